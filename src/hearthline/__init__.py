@@ -1,0 +1,1 @@
+"""Hearthline: the round coordinator of an open training pool."""

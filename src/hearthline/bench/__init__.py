@@ -1,0 +1,1 @@
+"""Load generator, adversaries, fault schedules and history checker."""

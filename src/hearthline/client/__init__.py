@@ -1,0 +1,1 @@
+"""Typed HTTP clients with failover, for every role and for users."""

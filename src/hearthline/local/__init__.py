@@ -1,0 +1,1 @@
+"""Starts and supervises a pool's processes on one machine."""

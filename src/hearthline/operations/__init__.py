@@ -1,0 +1,1 @@
+"""Operator and auditor jobs: init, export, verify, plan, backup."""

@@ -1,0 +1,1 @@
+"""The pool directory, its configuration file and key files."""

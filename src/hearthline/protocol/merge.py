@@ -1,0 +1,43 @@
+"""Merge arithmetic. Results do not depend on CPU, thread count, tree shape or order."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.protocol.genesis import ModelSpec
+
+MAX_WEIGHT = 1023
+STEP_DENOMINATOR = 1000
+CHECKSUM_MODULUS = 2**61 - 1
+
+
+def compute_weighted_sum(
+    value_count: int, terms: Iterable[tuple[NDArray[np.signedinteger[Any]], int]]
+) -> NDArray[np.int64]:
+    """Return the exact sum of `values * weight` over `terms`."""
+    total = np.zeros(value_count, np.int64)
+    for values, weight in terms:
+        total += values if weight == 1 else np.multiply(values, weight, dtype=np.int64)
+    return total
+
+
+def compute_mean(total: NDArray[np.signedinteger[Any]], total_weight: int) -> NDArray[np.int16]:
+    """Divide `total` by `total_weight`, rounding halves up."""
+    return ((total.astype(np.int64) + total_weight // 2) // total_weight).astype(np.int16)
+
+
+def apply_step(
+    spec: ModelSpec, adapter: NDArray[np.float32], mean: NDArray[np.int16], step: int
+) -> NDArray[np.float32]:
+    """Return `adapter + step / 1000 * mean`, from correctly rounded elementwise operations."""
+    if step == 0:
+        return adapter
+    factor = np.float32(step / STEP_DENOMINATOR * 2.0**-spec.scale_exponent)
+    return adapter + mean.astype(np.float32) * factor
+
+
+def combine_checksums(terms: Iterable[tuple[int, int]]) -> int:
+    """Return the checksum of a weighted sum, given (checksum, weight) of each input."""
+    return sum(checksum * weight for checksum, weight in terms) % CHECKSUM_MODULUS

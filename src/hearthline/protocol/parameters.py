@@ -1,0 +1,87 @@
+"""Parameters that an operator may change at a round boundary."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.scoring import ScoringConfig
+
+
+def _describe(description: str, minimum: int = 1, maximum: int = 2**40) -> Meta:
+    return Meta(description=description, ge=minimum, le=maximum)
+
+
+class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Round timing, committee sizes, admission and pay."""
+
+    commit_window_ms: Annotated[int, _describe("Time to train and commit.")] = 420_000
+    reveal_window_ms: Annotated[int, _describe("Time to upload reveals.")] = 120_000
+    drain_timeout_ms: Annotated[
+        int, _describe("Longest wait for storage nodes to log reveals that arrived in time.")
+    ] = 20_000
+    outage_threshold_ms: Annotated[
+        int, _describe("A longer gap in the log is an outage and extends the open window.")
+    ] = 1_000
+    storage_timeout_ms: Annotated[
+        int, _describe("A storage node without a heartbeat for this long is down.")
+    ] = 3_000
+    grace_ms: Annotated[int, _describe("Grace period for each silent seat of a leaf.")] = 300
+    task_timeout_ms: Annotated[
+        int, _describe("Time beyond its estimated cost after which a task gets new validators.")
+    ] = 3_000
+    hedge_delay_ms: Annotated[
+        int, _describe("Delay between the starts of consecutive seats of a sum task.", 0)
+    ] = 300
+    evaluation_time_ms: Annotated[
+        int, _describe("Time that the slowest supported validator needs for one evaluation.")
+    ] = 1_000
+    validator_bytes_per_s: Annotated[
+        int, _describe("Download rate of the slowest supported validator.")
+    ] = 100_000_000
+
+    committee_size: Annotated[int, _describe("Seats per leaf and per sum task.", 1, 64)] = 7
+    quorum_size: Annotated[int, _describe("Matching reports that a score needs.", 1, 64)] = 4
+    seats_per_validator: Annotated[int, _describe("Leaf seats per validator.", 1, 64)] = 8
+    jury_size: Annotated[int, _describe("Seats per jury and per step candidate.", 1, 1000)] = 41
+    merge_fan_in: Annotated[int, _describe("Inputs per inner sum task.", 2, 1000)] = 8
+    step_candidates: Annotated[
+        tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],
+        Meta(description="Step sizes tried beside 0, in thousandths.", min_length=1, max_length=8),
+    ] = (500, 1000, 2000, 4000)
+
+    max_workers: Annotated[int, _describe("Commitments admitted per round.", 1, 10**6)] = 25_000
+    reserved_percent: Annotated[
+        int, _describe("Largest share of slots held for keys paid in the last round.", 0, 100)
+    ] = 80
+    max_ticket_bits: Annotated[int, _describe("Hashcash difficulty of the last slot.", 0, 32)] = 18
+    reference_workers: Annotated[
+        tuple[PublicKey, ...], Meta(description="The operator's workers that set the thresholds.")
+    ] = ()
+
+    round_reward: Annotated[int, _describe("Reward units per round.", 0)] = 1_000_000_000
+    validator_percent: Annotated[int, _describe("Validators' share of the reward.", 0, 100)] = 10
+    minimum_stake: Annotated[int, _describe("Stake that one validator seat needs.")] = 1_000_000_000
+    stake_delay_rounds: Annotated[
+        int, _describe("Rounds before new stake is drawn, and before leaving stake is free.", 0)
+    ] = 2
+    slash_percent: Annotated[int, _describe("Stake lost for a gross error.", 0, 100)] = 50
+
+    replica_count: Annotated[int, _describe("Stored copies of each reveal and model.", 1, 9)] = 3
+    retention_rounds: Annotated[
+        int, _describe("Rounds for which updates are kept; 0 keeps them forever.", 0)
+    ] = 0
+
+    scoring: ScoringConfig = msgspec.field(default_factory=ScoringConfig)
+
+    def __post_init__(self) -> None:
+        if self.quorum_size > self.committee_size:
+            raise ValueError(
+                f"quorum_size ({self.quorum_size}) exceeds committee_size ({self.committee_size})"
+            )
+
+
+def compute_write_quorum(replica_count: int, storage_node_count: int) -> int:
+    """Return how many fsynced copies an acknowledgement needs."""
+    return min(replica_count, storage_node_count) // 2 + 1

@@ -1,0 +1,210 @@
+"""Public records of open and final rounds."""
+
+from enum import StrEnum
+from typing import Literal
+
+import msgspec
+
+from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed, hash_tagged
+from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode
+from hearthline.protocol.messages import Commit, Reveal
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring import Measurement, Reference, ScoringRules, ZeroReason
+
+BatchPurpose = Literal["score", "step"]
+
+
+class Phase(StrEnum):
+    """The phases of a round, in order."""
+
+    COMMIT = "commit"
+    REVEAL = "reveal"
+    SCORE = "score"
+    MERGE = "merge"
+    FINAL = "final"
+
+
+class PoolInfo(msgspec.Struct, frozen=True):
+    """What a client needs to join."""
+
+    pool_id: Digest
+    genesis: Genesis
+    coordinator_urls: tuple[str, ...]
+    storage_nodes: tuple[StorageNode, ...]
+
+
+class RoundOpening(msgspec.Struct, frozen=True):
+    """What is fixed when a round opens. Rounds are numbered from 1."""
+
+    round_number: int
+    previous_digest: Digest  # of the previous round's header; the pool ID for the first round
+    model: BlobRef
+    shard_seed: Seed
+    seed_digest: Digest  # hash_tagged("round-seed", seed)
+    validators: tuple[PublicKey, ...]
+    data: tuple[DataSegment, ...]
+    parameters: Parameters
+    reference: Reference
+
+
+class RoundChallenge(msgspec.Struct, frozen=True):
+    """What is disclosed when commits close."""
+
+    seed: Seed
+    rules: ScoringRules
+
+
+class HeldOutBatch(msgspec.Struct, frozen=True):
+    """A disclosed batch with its Merkle proof against the segment's `held_out_root`."""
+
+    segment_index: int
+    batch_index: int
+    tokens: bytes  # a tokens file
+    proof: tuple[Digest, ...]
+
+
+class ModelRecipe(msgspec.Struct, frozen=True):
+    """The inputs of `apply_step` from which storage nodes build the round's model."""
+
+    model: BlobRef
+    mean: BlobRef
+    step: int
+
+
+class Status(msgspec.Struct, frozen=True):
+    """The latest round. Before round 1 opens, it is round 0 in phase `final`."""
+
+    version: int  # grows when the round, phase, a deadline, the recipe or storage nodes change
+    now_ms: int  # pool time: monotonic, and unrelated to any wall clock
+    round_number: int
+    phase: Phase
+    model: BlobRef  # the latest final model
+    commit_deadline_ms: int
+    reveal_deadline_ms: int
+    extension_ms: int  # how far outages have moved the deadlines
+    commit_count: int
+    reveal_count: int
+    ticket_bits: int
+    recipe: ModelRecipe | None
+    storage_version: int  # grows when the list of storage nodes changes
+    down_storage_nodes: tuple[str, ...]
+    is_paused: bool
+    remaining_round_count: int  # rounds that the unused held-out data can still serve
+    waiting_for: str | None
+
+
+class UpdateResult(msgspec.Struct, frozen=True, gc=False):
+    """The outcome of one commitment."""
+
+    commit: Signed[Commit]
+    reveal: Reveal | None
+    measurement: Measurement | None
+    scorers: tuple[int, ...]  # indexes into the round's validators whose reports were counted
+    zero_reason: ZeroReason | None
+    credit: int  # the score after caps; weight and reward are proportional to it
+    weight: int
+    reward: int
+
+
+class ValidatorResult(msgspec.Struct, frozen=True):
+    """One validator's statement for a round."""
+
+    key: PublicKey
+    valid_report_count: int
+    missed_seat_count: int
+    dispute_count: int
+    token_count: int  # self-reported
+    conviction: str | None  # why the validator was suspended
+    slashed: int
+    reward: int
+
+
+class JuryRecord(msgspec.Struct, frozen=True):
+    """One dispute. Validators are indexes into the round's validators."""
+
+    leaf_index: int
+    update_index: int
+    parties: tuple[int, int]
+    convicted: tuple[int, ...]
+    is_closed: bool
+
+
+class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
+    """The hash-chained summary of a final round. Losses are in units of 1e-9 nats."""
+
+    format_version: Literal[1] = 1
+    round_number: int
+    previous_digest: Digest
+    body_digest: Digest
+    model: BlobRef
+    step: int
+    step_losses: tuple[tuple[int, int], ...]  # (step, loss); empty when no update was accepted
+    evaluation_loss: int | None  # of the model that the round started from
+    commit_count: int
+    reveal_count: int
+    accepted_count: int
+    jury_count: int
+    worker_reward: int
+    validator_reward: int
+    max_token_count: int  # the largest self-reported count of an unconvicted validator
+    extension_ms: int
+    # Pool time of opened, commit_deadline, reveal_deadline, sealed, scored, final and others.
+    timeline_ms: dict[str, int]
+
+
+class RoundBody(msgspec.Struct, frozen=True):
+    """Everything from which a round can be recomputed."""
+
+    opening: RoundOpening
+    challenge: RoundChallenge
+    batches: dict[BatchPurpose, tuple[int, int]]  # (segment index, batch index)
+    updates: list[UpdateResult]  # by update index
+    validators: list[ValidatorResult]  # in the order of `opening.validators`
+    juries: list[JuryRecord]
+    reveals_per_second: list[int]  # from the commit deadline on
+
+
+class RoundRecord(msgspec.Struct, frozen=True):
+    """The public record of a final round."""
+
+    header: RoundHeader
+    body: RoundBody
+
+
+class Stake(msgspec.Struct, frozen=True):
+    """A validator's deposit. It is drawn from `first_round` until it retires or is ejected."""
+
+    amount: int
+    first_round: int
+    release_round: int | None = None  # set on retirement or ejection: the stake is free from then
+    is_ejected: bool = False
+
+
+class LeafView(msgspec.Struct, frozen=True):
+    """One leaf of the open round. Reported values stay hidden."""
+
+    update_count: int
+    seat_count: int
+    report_count: int
+    is_locked: bool
+
+
+class TreeView(msgspec.Struct, frozen=True):
+    """Progress of the latest round's task tree, for display."""
+
+    round_number: int
+    leaves: list[LeafView]
+    sums: list[list[bool]]  # per level, whether each sum is done
+    juries: list[JuryRecord]
+    token_counts: list[int]
+    reveals_per_second: list[int]
+
+
+def compute_header_digest(header: RoundHeader) -> Digest:
+    """Return the digest that the next round's `previous_digest` repeats."""
+    return hash_tagged("round-header", header)
+
+
+def compute_body_digest(body: RoundBody) -> Digest:
+    """Return the digest that `RoundHeader.body_digest` holds."""
+    return hash_tagged("round-body", body)

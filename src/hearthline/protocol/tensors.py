@@ -1,0 +1,129 @@
+"""Canonical safetensors files for updates, sums, means, models and tokens."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import ModelSpec
+
+PROOF_BYTES_PER_TOKEN = 1
+
+_DTYPE_NAMES = {"|u1": "U8", "<i2": "I16", "<i4": "I32", "<i8": "I64", "<f4": "F32"}
+# One (tensor name, NumPy dtype string, shape) per tensor, in file order.
+_Schema = Sequence[tuple[str, str, tuple[int, ...]]]
+Buffer = bytes | bytearray | memoryview
+
+
+def _build_header(kind: str, schema: _Schema) -> tuple[bytes, int]:
+    """Return the only valid header for `schema`, and the size of the whole file.
+
+    Readers compare headers byte for byte, so no untrusted header is ever parsed.
+    """
+    fields: dict[str, object] = {"__metadata__": {"hearthline": f"{kind}/1"}}
+    offset = 0
+    for name, dtype, shape in schema:
+        end = offset + np.dtype(dtype).itemsize * math.prod(shape)
+        fields[name] = {"dtype": _DTYPE_NAMES[dtype], "shape": shape, "data_offsets": (offset, end)}
+        offset = end
+    text = msgspec.json.encode(fields)
+    text += b" " * (-len(text) % 8)
+    return len(text).to_bytes(8, "little") + text, 8 + len(text) + offset
+
+
+def _encode_arrays(kind: str, schema: _Schema, *arrays: NDArray[Any]) -> bytes:
+    header, size = _build_header(kind, schema)
+    data = b"".join([header, *(np.ascontiguousarray(array).ravel().data for array in arrays)])
+    if len(data) != size:
+        raise ValueError(f"{kind} arrays encode to {len(data)} bytes, expected {size}")
+    return data
+
+
+def _get_payload(kind: str, schema: _Schema, data: Buffer) -> memoryview:
+    header, size = _build_header(kind, schema)
+    if len(data) != size:
+        raise RefusedError(ErrorCode.MALFORMED, f"{kind} has {len(data)} bytes, expected {size}")
+    if data[: len(header)] != header:
+        raise RefusedError(ErrorCode.MALFORMED, f"{kind} lacks the canonical safetensors header")
+    return memoryview(data)[len(header) :]
+
+
+def _get_update_schema(spec: ModelSpec, sequence_count: int) -> _Schema:
+    proof_shape = (sequence_count, spec.sequence_length * PROOF_BYTES_PER_TOKEN)
+    return [("update", "<i2", (spec.value_count,)), ("proof", "|u1", proof_shape)]
+
+
+def build_update_header(spec: ModelSpec, sequence_count: int) -> tuple[bytes, int]:
+    """Return the header and file size of an update trained on `sequence_count` sequences."""
+    return _build_header("update", _get_update_schema(spec, sequence_count))
+
+
+def encode_update(spec: ModelSpec, values: NDArray[np.int16], proof: NDArray[np.uint8]) -> bytes:
+    """Encode a reveal. `proof` has one row per trained sequence."""
+    return _encode_arrays("update", _get_update_schema(spec, len(proof)), values, proof)
+
+
+def decode_update(
+    spec: ModelSpec, sequence_count: int, data: Buffer
+) -> tuple[NDArray[np.int16], NDArray[np.uint8]]:
+    """Return views of the values and shard proof in `data`."""
+    payload = _get_payload("update", _get_update_schema(spec, sequence_count), data)
+    values = np.frombuffer(payload, "<i2", spec.value_count)
+    return values, np.frombuffer(payload[values.nbytes :], np.uint8).reshape(sequence_count, -1)
+
+
+def build_sum_header(spec: ModelSpec, dtype: str) -> tuple[bytes, int]:
+    """Return the header and file size of a sum whose `dtype` is "<i4" or "<i8"."""
+    return _build_header("sum", [("sum", dtype, (spec.value_count,))])
+
+
+def encode_sum(values: NDArray[np.signedinteger[Any]]) -> bytes:
+    """Encode a weighted sum as int32 when every value fits, else as int64."""
+    dtype = "<i4" if int(values.min()) >= -(2**31) and int(values.max()) < 2**31 else "<i8"
+    return _encode_arrays("sum", [("sum", dtype, values.shape)], values.astype(dtype, copy=False))
+
+
+def decode_sum(spec: ModelSpec, data: Buffer) -> NDArray[np.signedinteger[Any]]:
+    """Return a view of the weighted sum in `data`."""
+    dtype = "<i4" if len(data) == build_sum_header(spec, "<i4")[1] else "<i8"
+    return np.frombuffer(_get_payload("sum", [("sum", dtype, (spec.value_count,))], data), dtype)
+
+
+def encode_mean(values: NDArray[np.int16]) -> bytes:
+    """Encode a round's weighted mean update."""
+    return _encode_arrays("mean", [("mean", "<i2", values.shape)], values)
+
+
+def decode_mean(spec: ModelSpec, data: Buffer) -> NDArray[np.int16]:
+    """Return a view of the weighted mean update in `data`."""
+    return np.frombuffer(_get_payload("mean", [("mean", "<i2", (spec.value_count,))], data), "<i2")
+
+
+def _get_model_schema(spec: ModelSpec) -> _Schema:
+    return [(tensor.name, "<f4", tensor.shape) for tensor in spec.layout]
+
+
+def encode_model(spec: ModelSpec, adapter: NDArray[np.float32]) -> bytes:
+    """Encode a flat `adapter` as a PEFT `adapter_model.safetensors` file."""
+    return _encode_arrays("model", _get_model_schema(spec), adapter)
+
+
+def decode_model(spec: ModelSpec, data: Buffer) -> NDArray[np.float32]:
+    """Return a flat view of the adapter in `data`."""
+    return np.frombuffer(_get_payload("model", _get_model_schema(spec), data), "<f4")
+
+
+def encode_tokens(tokens: NDArray[np.int32]) -> bytes:
+    """Encode token IDs of shape (sequence count, sequence length)."""
+    return _encode_arrays("tokens", [("tokens", "<i4", tokens.shape)], tokens)
+
+
+def decode_tokens(sequence_count: int, sequence_length: int, data: Buffer) -> NDArray[np.int32]:
+    """Return a view of the token IDs in `data`, which may be a memory map."""
+    shape = (sequence_count, sequence_length)
+    payload = _get_payload("tokens", [("tokens", "<i4", shape)], data)
+    return np.frombuffer(payload, "<i4").reshape(shape)

@@ -1,0 +1,1 @@
+"""HTTP server, logging and metrics code that all roles share."""

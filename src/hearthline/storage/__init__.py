@@ -1,0 +1,1 @@
+"""The storage role: receives reveals, replicates them and serves blobs."""

@@ -1,0 +1,1 @@
+"""The worker role: trains, commits and reveals."""
