@@ -1,0 +1,1 @@
+"""Simulated workers: honest ones, and the cheaters that scoring must not pay."""
