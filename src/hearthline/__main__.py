@@ -1,0 +1,5 @@
+"""Entry point of `python -m hearthline`."""
+
+from hearthline.cli.main import main
+
+main()

@@ -1,0 +1,49 @@
+"""The `hearthline` command. Each command's module defers heavy imports to the command's body."""
+
+import sys
+
+import typer
+
+from hearthline.cli.output import ExitCode, get_exit_code
+from hearthline.protocol.errors import HearthlineError
+
+app = typer.Typer(
+    help="Run or join an open training pool that pays by held-out loss.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,  # importing rich for --help would double its latency
+)
+
+
+def print_version(is_requested: bool) -> None:
+    """Print the installed version and exit, if `is_requested`."""
+    if is_requested:
+        from importlib.metadata import version
+
+        typer.echo(f"hearthline {version('hearthline')}")
+        raise typer.Exit
+
+
+@app.callback()
+def parse_global_options(
+    version: bool = typer.Option(
+        False, "--version", callback=print_version, is_eager=True, help="Print the version."
+    ),
+) -> None:
+    """Declare the options that precede a command."""
+
+
+# Commands, in the order of --help.
+
+
+def main() -> None:
+    """Run the command line; an expected error prints one line and sets the exit code."""
+    try:
+        app()
+    except HearthlineError as error:
+        typer.echo(f"error: {error}", err=True)
+        sys.exit(get_exit_code(error))
+    except OSError as error:
+        typer.echo(f"error: {error}", err=True)
+        sys.exit(ExitCode.ERROR)

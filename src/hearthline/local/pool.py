@@ -1,0 +1,70 @@
+"""All nodes of a pool as processes on this machine."""
+
+from pathlib import Path
+
+from hearthline.local.processes import ProcessGroup
+from hearthline.pool.directory import PoolDirectory
+
+# Model passes must not starve the coordinators and storage nodes that share their cores.
+MODEL_NICENESS = 10
+
+
+class LocalPool(ProcessGroup):
+    """Starts the nodes of `pool` by name. Logs go to `log_directory`, by default `POOL/logs`."""
+
+    def __init__(self, pool: PoolDirectory, log_directory: Path | None = None) -> None:
+        super().__init__(log_directory or pool.path / "logs")
+        self.pool = pool
+
+    @property
+    def urls(self) -> list[str]:
+        """The URLs of the coordinators."""
+        return [coordinator.url for coordinator in self.pool.config.coordinators]
+
+    def list_node_names(self, prefix: str) -> list[str]:
+        """Return the names `prefix`-N of the node directories that hold a key, ordered by N."""
+        paths = self.pool.get_node_directory(prefix).parent.glob(f"{prefix}-*/key")
+        return sorted((path.parent.name for path in paths), key=lambda name: (len(name), name))
+
+    def start_all(self) -> None:
+        """Start the servers, and each validator and worker that has a key in the pool directory."""
+        self.preload_torch()
+        self.start_servers()
+        for name in self.list_node_names("validator"):
+            self.start_validator(name)
+        for name in self.list_node_names("reference") + self.list_node_names("worker"):
+            self.start_worker(name)
+
+    def start_servers(self) -> None:
+        """Start every coordinator and storage node of the configuration."""
+        for coordinator in self.pool.config.coordinators:
+            self.start_coordinator(coordinator.name)
+        for storage_node in self.pool.config.storage:
+            self.start_storage(storage_node.name)
+
+    def start_coordinator(self, name: str, **options: object) -> None:
+        """Start coordinator `name`; `options` are keyword arguments of `run_coordinator`."""
+        self._start_server(name, "hearthline.coordinator.node:run_coordinator", options)
+
+    def start_storage(self, name: str, **options: object) -> None:
+        """Start storage node `name`; `options` are keyword arguments of `run_storage`."""
+        self._start_server(name, "hearthline.storage.node:run_storage", options)
+
+    def start_validator(self, name: str, **options: object) -> None:
+        """Start validator `name`; `options` are keyword arguments of `run_validator`."""
+        self._start_client(name, "hearthline.validator.node:run_validator", options)
+
+    def start_worker(self, name: str, **options: object) -> None:
+        """Start worker `name`; `options` are keyword arguments of `run_worker`."""
+        self._start_client(name, "hearthline.worker.node:run_worker", options)
+
+    def _start_server(self, name: str, target: str, options: dict[str, object]) -> None:
+        self.start(name, target, {"pool": PoolDirectory(self.pool.path), "name": name} | options)
+
+    def _start_client(self, name: str, target: str, options: dict[str, object]) -> None:
+        defaults = {
+            "urls": self.urls,
+            "directory": self.pool.get_node_directory(name),
+            "cache_directory": self.pool.public_directory,
+        }
+        self.start(name, target, defaults | options, uses_torch=True, niceness=MODEL_NICENESS)

@@ -1,0 +1,29 @@
+"""Orderly shutdown of a node on SIGINT, SIGTERM or SIGHUP."""
+
+import asyncio
+import signal
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+ResultT = TypeVar("ResultT")
+
+
+def run_until_signal(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | None:
+    """Run `coroutine` in a new event loop. A termination signal cancels it and returns None."""
+
+    async def run_task() -> ResultT | None:
+        task = asyncio.create_task(coroutine)
+
+        def cancel_once() -> None:
+            if not task.cancelling():  # a second cancellation would interrupt the cleanup
+                task.cancel()
+
+        signal_numbers = [signal.SIGINT, signal.SIGTERM]
+        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # nohup ignores SIGHUP
+            signal_numbers.append(signal.SIGHUP)
+        for signal_number in signal_numbers:
+            asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
+        await asyncio.wait([task])
+        return None if task.cancelled() else task.result()
+
+    return asyncio.run(run_task())

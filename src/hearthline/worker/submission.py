@@ -1,0 +1,49 @@
+"""The signed messages that submit one update. Pure: the caller supplies the salt."""
+
+import msgspec
+from nacl.signing import SigningKey
+
+from hearthline.protocol.admission import solve_ticket
+from hearthline.protocol.crypto import Digest, Signed, compute_digest, sign_message
+from hearthline.protocol.messages import Commit, Reveal, compute_commitment
+from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.tensors import Buffer
+
+
+class SignedSubmission(msgspec.Struct, frozen=True):
+    """A commit and the reveal that opens it."""
+
+    commit: Signed[Commit]
+    reveal: Signed[Reveal]
+
+
+def sign_submission(
+    signing_key: SigningKey,
+    pool_id: Digest,
+    opening: RoundOpening,
+    data: Buffer,
+    sequence_count: int,
+    *,
+    salt: Digest,
+    ticket_bits: int = 0,
+) -> SignedSubmission:
+    """Commit to the update file `data`. `salt` is 32 random bytes in hex."""
+    body = Reveal(opening.round_number, compute_digest(data), len(data), salt)
+    reveal = sign_message(signing_key, pool_id, body)
+    commit = sign_commit(signing_key, pool_id, opening, reveal, sequence_count, ticket_bits)
+    return SignedSubmission(commit, reveal)
+
+
+def sign_commit(
+    signing_key: SigningKey,
+    pool_id: Digest,
+    opening: RoundOpening,
+    reveal: Signed[Reveal],
+    sequence_count: int,
+    ticket_bits: int,
+) -> Signed[Commit]:
+    """Commit to `reveal`. After `ticket_too_weak`, call it again with the new `ticket_bits`."""
+    commitment = compute_commitment(pool_id, opening.model.digest, reveal.key, reveal.body)
+    nonce = solve_ticket(opening.shard_seed, reveal.key, ticket_bits)
+    body = Commit(opening.round_number, commitment, sequence_count, nonce)
+    return sign_message(signing_key, pool_id, body)

@@ -1,0 +1,29 @@
+"""Functions that tests run as nodes of a ProcessGroup."""
+
+import asyncio
+import subprocess
+import time
+
+
+async def run_with_child(directory):
+    """Start a child that this node never stops; create `cancelled` on an orderly shutdown."""
+    child = subprocess.Popen(["sleep", "600"])
+    (directory / "child.tmp").write_text(str(child.pid))
+    (directory / "child.tmp").rename(directory / "child")
+    try:
+        await asyncio.Event().wait()
+    finally:
+        (directory / "cancelled").touch()
+
+
+def raise_error(message):
+    raise RuntimeError(message)
+
+
+def own_group(directory):
+    """Own a group with one node until this process is killed."""
+    from hearthline.local.processes import ProcessGroup
+
+    with ProcessGroup(directory) as group:
+        group.start("inner", f"{__name__}:run_with_child", {"directory": directory})
+        time.sleep(600)
