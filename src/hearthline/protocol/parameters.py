@@ -85,3 +85,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 def compute_write_quorum(replica_count: int, storage_node_count: int) -> int:
     """Return how many fsynced copies an acknowledgement needs."""
     return min(replica_count, storage_node_count) // 2 + 1
+
+
+def compute_score_quorum(parameters: Parameters, validator_count: int) -> int:
+    """Return how many matching reports a score needs; a small pool needs its majority."""
+    return min(parameters.quorum_size, validator_count // 2 + 1)

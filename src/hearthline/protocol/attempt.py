@@ -1,0 +1,106 @@
+"""The validators' work after the seal: scores, sums and the step."""
+
+from typing import NamedTuple
+
+from hearthline.protocol.agreement import ScoreAgreement
+from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.leaves import Leaf
+from hearthline.protocol.merge_tree import MAX_BACKOFF_EXPONENT, MergeTree
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.rewards import compute_weight
+from hearthline.protocol.scoring import Measurement, ZeroReason, judge_update
+from hearthline.protocol.step_search import StepSearch
+from hearthline.protocol.submissions import RevealedUpdate
+from hearthline.protocol.task_registry import TaskRegistry
+
+
+class ScoredUpdate(NamedTuple):
+    """The agreed outcome of one commitment, in the field order of `UpdateResult`."""
+
+    measurement: Measurement | None = None
+    scorers: tuple[int, ...] = ()
+    zero_reason: ZeroReason | None = ZeroReason.NOT_REVEALED
+    credit: int = 0
+    weight: int = 0
+
+
+class Attempt:
+    """One pass from the sealed reveals to the step losses. Nearly every round needs only one."""
+
+    def __init__(
+        self,
+        registry: TaskRegistry,
+        parameters: Parameters,
+        assignment: Assignment,
+        reveals: dict[int, RevealedUpdate],
+        duplicates: set[int],
+    ) -> None:
+        self.agreement = ScoreAgreement(registry, parameters, assignment, reveals)
+        self.tree = MergeTree(registry, parameters, assignment.costs, len(assignment.leaves))
+        self.updates: dict[int, ScoredUpdate] = {}
+        self.step_losses: tuple[tuple[int, int], ...] = ()
+        self._registry = registry
+        self._parameters = parameters
+        self._rules = assignment.rules
+        self._reveals = reveals
+        self._duplicates = duplicates
+        self._step_search: StepSearch | None = None
+        self._mean_deadline_ms = 0
+        self._mean_timeout_count = 0
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the step losses are known, or no update was accepted."""
+        return self.tree.is_complete and (self.tree.mean is None or bool(self.step_losses))
+
+    def advance(self) -> None:
+        """Make every transition that the answers and the clock allow."""
+        for leaf in self.agreement.advance():
+            self._judge_leaf(leaf)
+        self.tree.advance()
+        if (mean := self.tree.mean) is None:
+            return
+        clock_ms = self._registry.clock_ms
+        if self._step_search is None:
+            self._step_search = StepSearch(self._registry, self._parameters, mean)
+            self._mean_deadline_ms = clock_ms + self._step_search.timeout_ms
+        elif clock_ms >= self._mean_deadline_ms:
+            self.tree.recompute_mean()
+            self._mean_timeout_count += 1
+            backoff = 2 ** min(self._mean_timeout_count, MAX_BACKOFF_EXPONENT)
+            self._mean_deadline_ms = clock_ms + self._step_search.timeout_ms * backoff
+        self.step_losses = self._step_search.advance(mean)
+
+    def list_milestones(self) -> list[str]:
+        """Return the names of the timeline's milestones that have been reached."""
+        reached = {
+            "majority_reported": self.agreement.has_majority_reported,
+            "scored": self.agreement.is_complete,
+        }
+        if self.agreement.is_complete:
+            for level, sums in enumerate(self.tree.build_view()[:-1]):
+                reached[f"summed_level_{level}"] = all(sums)
+            reached |= {"merged": self.tree.is_complete, "step_chosen": bool(self.step_losses)}
+        return [name for name, is_reached in reached.items() if is_reached]
+
+    def describe_progress(self) -> str | None:
+        """Return which validators' work the attempt is waiting for."""
+        if not self.agreement.is_complete:
+            return self.agreement.describe_progress()
+        if self._step_search is None:
+            return self.tree.describe_progress()
+        return self._step_search.describe_progress()
+
+    def _judge_leaf(self, leaf: Leaf) -> None:
+        accepted = []
+        for index, (row, scorers) in zip(leaf.update_indexes, leaf.compute_results(), strict=True):
+            update, measurement = self._reveals[index], Measurement(*row)
+            credit, zero_reason = judge_update(
+                self._rules, measurement, update.event.sequence_count, index in self._duplicates
+            )
+            weight = compute_weight(credit, self._rules.max_credit)
+            self.updates[index] = ScoredUpdate(measurement, scorers, zero_reason, credit, weight)
+            if weight:
+                accepted.append((update, weight))
+        holders = [validator for validator in leaf.committee if validator in leaf.reports]
+        self.tree.set_leaf(leaf.index, accepted, holders)

@@ -1,0 +1,131 @@
+"""Finalization: the round's record, its rewards and slashes, and the next pool state."""
+
+from hearthline.protocol.attempt import ScoredUpdate
+from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.records import (
+    RoundBody,
+    RoundHeader,
+    RoundRecord,
+    UpdateResult,
+    ValidatorResult,
+    compute_body_digest,
+    compute_header_digest,
+)
+from hearthline.protocol.rewards import choose_step, compute_reward_pools, split_reward
+from hearthline.protocol.round import Round
+from hearthline.protocol.scoring import advance_reference
+
+UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
+MEAN_HISTORY_ROUNDS = 1024  # the same for model differences
+
+
+def finalize_round(pool: PoolState, round_: Round) -> RoundRecord:
+    """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`."""
+    assert round_.challenge is not None
+    view = round_.build_tree_view()
+    body = RoundBody(
+        opening=round_.opening,
+        challenge=round_.challenge,
+        batches=round_.disclosed_batches,
+        updates=_pay_workers(round_),
+        validators=_pay_and_slash_validators(pool, round_),
+        juries=view.juries,
+        reveals_per_second=view.reveals_per_second,
+    )
+    header = _build_header(round_, body, pool.time_ms)
+    pool.final_round_number = round_.number
+    pool.previous_digest = compute_header_digest(header)
+    pool.model = header.model
+    _record_history(pool, round_, body)
+    return RoundRecord(header, body)
+
+
+def _pay_workers(round_: Round) -> list[UpdateResult]:
+    commits, reveals = round_.submissions.commits, round_.submissions.reveals
+    scored, unrevealed = round_.attempt.updates if round_.attempt else {}, ScoredUpdate()
+    outcomes = [scored.get(index, unrevealed) for index in range(len(commits))]
+    worker_pool, _ = compute_reward_pools(round_.opening.parameters)
+    rewards = split_reward(worker_pool, [outcome.credit for outcome in outcomes])
+    return [
+        UpdateResult(
+            commit,
+            reveals[index].entry.message.body if index in reveals else None,
+            *outcomes[index],
+            rewards[index],
+        )
+        for index, commit in enumerate(commits)
+    ]
+
+
+def _pay_and_slash_validators(pool: PoolState, round_: Round) -> list[ValidatorResult]:
+    parameters, registry = round_.opening.parameters, round_.registry
+    _, validator_pool = compute_reward_pools(parameters)
+    shares = [0 if conduct.conviction else conduct.pay_units for conduct in registry.conduct]
+    rewards = split_reward(validator_pool, shares)
+    return [
+        ValidatorResult(
+            key=key,
+            valid_report_count=conduct.valid_report_count,
+            missed_seat_count=conduct.missed_seat_count,
+            dispute_count=conduct.dispute_count,
+            token_count=conduct.token_count,
+            conviction=conduct.conviction,
+            slashed=(
+                pool.slash_validator(key, parameters.slash_percent) if conduct.is_error_gross else 0
+            ),
+            reward=reward,
+        )
+        for key, conduct, reward in zip(registry.keys, registry.conduct, rewards, strict=True)
+    ]
+
+
+def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
+    assert round_.final_model is not None
+    step_losses = round_.attempt.step_losses if round_.attempt else ()
+    evaluation = round_.evaluation_vote.verdict if round_.evaluation_vote else None
+    token_counts = [result.token_count for result in body.validators if not result.conviction]
+    return RoundHeader(
+        round_number=round_.number,
+        previous_digest=round_.opening.previous_digest,
+        body_digest=compute_body_digest(body),
+        model=round_.final_model,
+        step=choose_step(step_losses),
+        step_losses=step_losses,
+        evaluation_loss=int(evaluation.row[0]) if evaluation else None,
+        commit_count=len(body.updates),
+        reveal_count=len(round_.submissions.reveals),
+        accepted_count=sum(update.weight > 0 for update in body.updates),
+        jury_count=len(body.juries),
+        worker_reward=sum(update.reward for update in body.updates),
+        validator_reward=sum(result.reward for result in body.validators),
+        max_token_count=max(token_counts, default=0),
+        extension_ms=round_.windows.extension_ms,
+        timeline_ms=round_.timeline_ms | {"final": now_ms},
+    )
+
+
+def _record_history(pool: PoolState, round_: Round, body: RoundBody) -> None:
+    """Keep what later rounds need: the reference, the paid keys and the sketches."""
+    if round_.attempt is None:
+        return
+    parameters, submissions = round_.opening.parameters, round_.submissions
+    references = [
+        body.updates[submissions.indexes[key]]
+        for key in parameters.reference_workers
+        if key in submissions.indexes
+    ]
+    measurements = [
+        update.measurement
+        for update in references
+        if update.measurement
+        and update.commit.body.sequence_count == round_.spec.shard_sequence_count
+    ]
+    pool.reference = advance_reference(
+        parameters.scoring, pool.reference, body.challenge.rules, measurements
+    )
+    paid = sorted((item for item in body.updates if item.credit), key=lambda item: -item.credit)
+    pool.paid_workers = [update.commit.key for update in paid] or pool.paid_workers
+    sketches = b"".join(update.entry.sketch for update in submissions.reveals.values())
+    pool.update_sketches = [*pool.update_sketches, sketches][-UPDATE_HISTORY_ROUNDS:]
+    mean_sketch = round_.attempt.tree.mean_sketch
+    pool.mean_sketches = [*pool.mean_sketches, mean_sketch][-MEAN_HISTORY_ROUNDS:]

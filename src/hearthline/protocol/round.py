@@ -1,0 +1,200 @@
+"""One open round, from its opening to its stored model."""
+
+from collections import Counter
+
+from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.attempt import Attempt
+from hearthline.protocol.crypto import Digest, derive_seed, hash_tagged
+from hearthline.protocol.duplicates import DuplicateIndex
+from hearthline.protocol.entries import ModelEntry, RevealEntry
+from hearthline.protocol.errors import ErrorCode, Refusal
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.messages import Receipt
+from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.records import (
+    BatchPurpose,
+    ModelRecipe,
+    Phase,
+    RoundChallenge,
+    RoundOpening,
+    TreeView,
+)
+from hearthline.protocol.rewards import choose_step
+from hearthline.protocol.step_search import open_evaluation_vote
+from hearthline.protocol.submissions import Submissions
+from hearthline.protocol.task_registry import TaskRegistry
+from hearthline.protocol.tasks import LeafAssigned
+from hearthline.protocol.votes import Vote
+from hearthline.protocol.windows import Windows
+
+RETRY_TIMEOUT_FACTOR = 10  # task timeouts between a mass suspension and the next attempt
+
+
+class Round:
+    """Advances one round through its phases."""
+
+    def __init__(self, pool_id: Digest, spec: ModelSpec, secret: bytes, pool: PoolState) -> None:
+        self.number = pool.next_round_number
+        self._seed = derive_seed(secret, "round", self.number)
+        self.opening = RoundOpening(
+            round_number=self.number,
+            previous_digest=pool.previous_digest,
+            model=pool.model,
+            shard_seed=derive_seed(secret, "shard", self.number),
+            seed_digest=hash_tagged("round-seed", self._seed),
+            validators=pool.get_active_validators(),
+            data=pool.data,
+            parameters=pool.parameters,
+            reference=pool.reference,
+        )
+        self.windows = Windows(pool.parameters, pool.storage_health, pool.time_ms)
+        self.submissions = Submissions(pool_id, spec, self.opening, pool.paid_workers)
+        self.registry = TaskRegistry(self.opening.validators, self._seed)
+        self.challenge: RoundChallenge | None = None
+        self.disclosed_batches: dict[BatchPurpose, tuple[int, int]] = {}
+        self.evaluation_vote: Vote | None = None
+        self.attempt: Attempt | None = None
+        self.final_model: BlobRef | None = None
+        self.timeline_ms = {"opened": pool.time_ms}
+        self._pool = pool
+        self.spec = spec
+        self._assignment: Assignment | None = None
+        self._duplicate_index: DuplicateIndex | None = None
+        self._duplicates: set[int] = set()
+        self._reveal_seconds: Counter[int] = Counter()
+        self._retry_ms: int | None = None
+
+    @property
+    def phase(self) -> Phase:
+        """The phase, which is never `final` for an open round."""
+        if self.attempt is not None:
+            return Phase.MERGE if "scored" in self.timeline_ms else Phase.SCORE
+        return Phase.REVEAL if self.submissions.are_commits_closed else Phase.COMMIT
+
+    @property
+    def recipe(self) -> ModelRecipe | None:
+        """What storage nodes must build, once a step other than 0 has been chosen."""
+        if self.attempt is None or self._retry_ms is not None:
+            return None
+        step, mean = choose_step(self.attempt.step_losses), self.attempt.tree.mean
+        return ModelRecipe(self.opening.model, mean, step) if step and mean else None
+
+    def process_time(self, uptime_ms: int, *, outage_ms: int) -> None:
+        """Account for the time since the previous batch, before this batch's entries."""
+        now_ms = self._pool.time_ms
+        self.registry.clock_ms += uptime_ms
+        self.windows.process_log_outage(now_ms - uptime_ms - outage_ms, outage_ms)
+        if self.phase is Phase.REVEAL:
+            self.windows.process_storage_faults(now_ms, uptime_ms)
+        elif self.phase is Phase.COMMIT and now_ms > self.windows.commit_deadline_ms:
+            self._close_commits()
+
+    def process_reveal(self, entry: RevealEntry) -> Receipt | Refusal:
+        """Log a reveal that `Submissions.check_reveal` passed, if it arrived in time."""
+        assert self._assignment is not None and self._duplicate_index is not None
+        arrival_ms = min(entry.arrival_ms, self._pool.time_ms)
+        if arrival_ms > self.windows.reveal_deadline_ms:
+            return Refusal(
+                ErrorCode.UNAVAILABLE,
+                "the reveal is late unless an outage extends the deadline; retry for the result",
+            )
+        receipt = self.submissions.add_reveal(entry)
+        committee = self._assignment.committee_by_update[receipt.update_index]
+        self.registry.publish_event(committee, self.submissions.reveals[receipt.update_index].event)
+        self._assignment.backlog.add_update(committee, self.registry.clock_ms)
+        self._duplicate_index.add_sketch(receipt.update_index, entry.sketch)
+        self._reveal_seconds[max(0, arrival_ms - self.windows.commit_deadline_ms) // 1000] += 1
+        return receipt
+
+    def process_model(self, entry: ModelEntry) -> None:
+        """Accept the stored model if it was built from the current recipe."""
+        recipe, built = self.recipe, entry.recipe
+        if recipe and (built.mean.digest, built.step) == (recipe.mean.digest, recipe.step):
+            self.final_model = self.final_model or entry.model
+
+    def advance(self) -> None:
+        """Make the transitions that follow a batch's entries; the last one sets `final_model`."""
+        now_ms = self._pool.time_ms
+        if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
+            self._seal_reveals()
+        if self.evaluation_vote is not None:
+            self.evaluation_vote.advance(can_widen=False)
+        if self.attempt is None:
+            return
+        if self._retry_ms is not None:
+            if self.registry.clock_ms >= self._retry_ms:
+                self._retry_ms = self.evaluation_vote = None
+                self.registry.start_attempt()
+                self._start_attempt()
+            return
+        self.attempt.advance()
+        for milestone in self.attempt.list_milestones():
+            self.timeline_ms.setdefault(milestone, now_ms)
+        if len(self.registry.suspended) > max(1, len(self.opening.validators) // 3):
+            delay_ms = RETRY_TIMEOUT_FACTOR * self.opening.parameters.task_timeout_ms
+            self._retry_ms, self.final_model = self.registry.clock_ms + delay_ms, None
+        elif self.attempt.is_complete and self.recipe is None:
+            self.final_model = self.opening.model
+
+    def describe_delay(self) -> str | None:
+        """Return what the round is waiting for, other than a deadline."""
+        if self._retry_ms is not None:
+            return (
+                f"a new attempt: {len(self.registry.suspended)} of {len(self.opening.validators)} "
+                "validators are suspended, which indicates a bug or mixed versions"
+            )
+        if self.attempt is not None:
+            return self.attempt.describe_progress() or "storage nodes to store the model"
+        if self.phase is Phase.REVEAL:
+            return self.windows.describe_delay(self._pool.time_ms)
+        return None
+
+    def build_tree_view(self) -> TreeView:
+        """Return the public progress of the task tree."""
+        attempt, seconds = self.attempt, self._reveal_seconds
+        return TreeView(
+            round_number=self.number,
+            leaves=attempt.agreement.build_views() if attempt else [],
+            sums=attempt.tree.build_view() if attempt else [],
+            juries=attempt.agreement.disputes.build_records() if attempt else [],
+            token_counts=[conduct.token_count for conduct in self.registry.conduct],
+            reveals_per_second=[seconds[index] for index in range(max(seconds, default=-1) + 1)],
+        )
+
+    def _close_commits(self) -> None:
+        pool, commits, clock_ms = self._pool, self.submissions.commits, self.registry.clock_ms
+        self.submissions.are_commits_closed = True
+        self.windows.open_reveal_window()
+        self.timeline_ms["commit_deadline"] = self.windows.commit_deadline_ms
+        assignment = Assignment(self.spec, self.opening, self._seed, len(commits), clock_ms)
+        self._assignment = assignment
+        self.challenge = RoundChallenge(self._seed, assignment.rules)
+        if not commits:
+            return
+        self.disclosed_batches["score"] = pool.take_batch()
+        self._duplicate_index = DuplicateIndex(b"".join(pool.update_sketches + pool.mean_sketches))
+        for indexes, committee in zip(assignment.leaves, assignment.committees, strict=True):
+            leaf = [(commits[index].key, commits[index].body.sequence_count) for index in indexes]
+            self.registry.publish_event(committee, LeafAssigned(tuple(leaf)))
+        self.evaluation_vote = open_evaluation_vote(self.registry, self.opening.parameters)
+
+    def _seal_reveals(self) -> None:
+        self.submissions.is_sealed = True
+        self.timeline_ms["reveal_deadline"] = self.windows.reveal_deadline_ms
+        self.timeline_ms["sealed"] = self._pool.time_ms
+        if self._duplicate_index is None or not self.submissions.reveals:
+            self.final_model = self.opening.model
+            return
+        self.disclosed_batches["step"] = self._pool.take_batch()
+        self._duplicates = self._duplicate_index.find_duplicates()
+        self._start_attempt()
+
+    def _start_attempt(self) -> None:
+        assert self._assignment is not None
+        self.attempt = Attempt(
+            self.registry,
+            self.opening.parameters,
+            self._assignment,
+            self.submissions.reveals,
+            self._duplicates,
+        )
