@@ -1,1 +1,27 @@
-"""HTTP server, logging and metrics code that all roles share."""
+"""HTTP server plumbing that every role shares: refusals, health, metrics and logs."""
+
+from hearthline.service.application import (
+    METRICS_REGISTRY,
+    create_application,
+    serve_application,
+)
+from hearthline.service.logs import configure_logging
+from hearthline.service.requests import (
+    decode_message,
+    encode_response,
+    read_message,
+    read_parameters,
+    require_operator,
+)
+
+__all__ = [
+    "METRICS_REGISTRY",
+    "configure_logging",
+    "create_application",
+    "decode_message",
+    "encode_response",
+    "read_message",
+    "read_parameters",
+    "require_operator",
+    "serve_application",
+]

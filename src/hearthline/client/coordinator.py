@@ -1,0 +1,318 @@
+"""A typed client of a pool's coordinators."""
+
+import asyncio
+import math
+import secrets
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+
+import aiohttp
+import msgspec
+from blake3 import blake3
+
+from hearthline.client.failover import Failover, create_session, read_response
+from hearthline.protocol.crypto import Digest, PublicKey, Signed
+from hearthline.protocol.entries import OperatorEntry, StorageEntry
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.ledger import Account, Balance, Settlement
+from hearthline.protocol.messages import (
+    Commit,
+    LeaveRequest,
+    PayoutAddress,
+    Receipt,
+    Report,
+    Reveal,
+    SumClaim,
+)
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import (
+    BatchPurpose,
+    HeldOutBatch,
+    Phase,
+    PoolInfo,
+    RoundChallenge,
+    RoundHeader,
+    RoundOpening,
+    RoundRecord,
+    Stake,
+    Status,
+    TreeView,
+    UpdateResult,
+    ValidatorResult,
+)
+from hearthline.protocol.tasks import Feed
+
+T = TypeVar("T")
+
+MAX_PAGE_SIZE = 1000
+MAX_ENTRIES_PER_REQUEST = 500
+
+_HEDGE_DELAY_S = 0.5
+_BULK_HEDGE_DELAY_S = 5.0
+_READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedge delays
+_CONNECT_TIMEOUT_S = 5.0
+_SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
+_STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
+_MAX_WAIT_MS = 30_000
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """The result of an entry or a precheck. Without a refusal, it is (or would be) accepted."""
+
+    receipt: Signed[Receipt] | None = None
+    refusal: Refusal | None = None
+
+
+class Accepted(msgspec.Struct, frozen=True):
+    """The empty response to a message that is in the log and has no receipt."""
+
+
+class CoordinatorClient:
+    """Sends each request to any coordinator that answers.
+
+    Retryable errors are retried until the call is cancelled or, if set, `timeout_s` expires.
+    A refusal or an expired timeout raises `RefusedError`.
+    """
+
+    def __init__(
+        self,
+        urls: str | Iterable[str],
+        *,
+        operator_token: str | None = None,
+        session: aiohttp.ClientSession | None = None,
+        timeout_s: float | None = None,
+    ) -> None:
+        self._failover = Failover([urls] if isinstance(urls, str) else urls, timeout_s)
+        self._credentials = {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
+        self._session = session
+        self._owns_session = session is None
+        self._status: Status | None = None
+        self._clock_offset_ms = -math.inf
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the HTTP session, unless the caller supplied it."""
+        if self._owns_session and self._session is not None:
+            await self._session.close()
+
+    @property
+    def urls(self) -> tuple[str, ...]:
+        """The known coordinator URLs, the preferred one first."""
+        return tuple(self._failover.urls)
+
+    def now_ms(self) -> int:
+        """Return a lower bound of the pool time; 0 before the first `get_status`."""
+        return int(max(0.0, time.monotonic() * 1000 + self._clock_offset_ms))
+
+    async def get_pool(self) -> PoolInfo:
+        """Return the pool's description, and use all of its coordinators from now on."""
+        pool = await self.send_request("/v1/pool", PoolInfo)
+        self._failover.add_urls(pool.coordinator_urls)
+        return pool
+
+    async def get_status(self, after_version: int | None = None) -> Status:
+        """Return the status; with `after_version`, wait briefly for a greater version first."""
+        path, wait_ms = "/v1/status", 0
+        if after_version is not None and after_version >= 0:
+            wait_ms = self._choose_status_wait_ms()
+            path += f"?after_version={after_version}&wait_ms={wait_ms}"
+        send_ms = time.monotonic() * 1000
+        status = await self.send_request(path, Status, wait_ms=wait_ms)
+        # The coordinator read its clock between send and receipt. A previous offset within these
+        # bounds is the tighter estimate; one above them predates a restart of the pool.
+        min_offset_ms = status.now_ms - time.monotonic() * 1000
+        if not min_offset_ms <= self._clock_offset_ms <= status.now_ms - send_ms + 1:
+            self._clock_offset_ms = min_offset_ms
+        if self._status is None or status.version >= self._status.version:
+            self._status = status
+        return self._status
+
+    def _choose_status_wait_ms(self) -> int:
+        if self._credentials or self._status is None:
+            return _SHORT_WAIT_MS
+        wait_ms = self._status.commit_count * 1000 // _STATUS_POLLS_PER_S
+        return min(max(wait_ms, _SHORT_WAIT_MS), _MAX_WAIT_MS)
+
+    async def get_opening(self, round_number: int) -> RoundOpening:
+        """Return what was fixed when the round opened."""
+        return await self.send_request(f"/v1/rounds/{round_number}/opening", RoundOpening)
+
+    async def get_challenge(self, round_number: int) -> RoundChallenge:
+        """Return what was disclosed when the round's commits closed."""
+        return await self.send_request(f"/v1/rounds/{round_number}/challenge", RoundChallenge)
+
+    async def get_batch(self, round_number: int, purpose: BatchPurpose) -> HeldOutBatch:
+        """Return a held-out batch that the round has disclosed."""
+        return await self.send_request(f"/v1/rounds/{round_number}/batches/{purpose}", HeldOutBatch)
+
+    async def get_header(self, round_number: int, wait: bool = False) -> RoundHeader:
+        """Return the header of a final round; with `wait`, wait until the round is final."""
+        if wait:
+            status = self._status or await self.get_status()
+            while (status.round_number, status.phase is Phase.FINAL) < (round_number, True):
+                status = await self.get_status(status.version)
+        return await self.send_request(f"/v1/rounds/{round_number}", RoundHeader)
+
+    async def get_headers(self, first: int = 1, limit: int = MAX_PAGE_SIZE) -> list[RoundHeader]:
+        """Return up to `limit` headers of final rounds, in order, from round `first` on."""
+        headers: list[RoundHeader] = []
+        while page_size := min(limit - len(headers), MAX_PAGE_SIZE):
+            path = f"/v1/rounds?first={max(first, 0)}&limit={page_size}"
+            page = await self.send_request(path, list[RoundHeader])
+            headers += page
+            if len(page) < page_size:
+                break
+            first = page[-1].round_number + 1
+        return headers
+
+    async def get_record(self, round_number: int) -> RoundRecord:
+        """Return the whole public record of a final round."""
+        path = f"/v1/rounds/{round_number}/record"
+        return await self.send_request(path, RoundRecord, is_bulk=True)
+
+    async def get_update_result(self, round_number: int, key: PublicKey) -> UpdateResult:
+        """Return a worker's result in a final round; `not_found` if it did not commit."""
+        return await self.send_request(f"/v1/rounds/{round_number}/updates/{key}", UpdateResult)
+
+    async def get_validator_result(self, round_number: int, key: PublicKey) -> ValidatorResult:
+        """Return a validator's statement for a final round; `not_found` if it was not drawn."""
+        path = f"/v1/rounds/{round_number}/validators/{key}"
+        return await self.send_request(path, ValidatorResult)
+
+    async def get_feed(self, round_number: int, key: PublicKey, cursor: int) -> Feed:
+        """Wait briefly for a validator's events after `cursor`. The result may have none."""
+        path = f"/v1/rounds/{round_number}/feeds/{key}?cursor={cursor}&wait_ms={_SHORT_WAIT_MS}"
+        return await self.send_request(path, Feed, wait_ms=_SHORT_WAIT_MS)
+
+    async def get_tree(self) -> TreeView:
+        """Return the progress of the latest task tree; `not_found` if there is none."""
+        return await self.send_request("/v1/tree", TreeView)
+
+    async def get_account(self, key: PublicKey) -> Account:
+        """Return the balance, stake, payout address and latest ledger entries of `key`."""
+        return await self.send_request(f"/v1/accounts/{key}", Account)
+
+    async def get_balances(self) -> list[Balance]:
+        """Return every positive balance, sorted by key. Pages may be of different rounds."""
+        balances = page = await self.send_request("/v1/balances", list[Balance])
+        while len(page) == MAX_PAGE_SIZE:
+            page = await self.send_request(f"/v1/balances?after={page[-1].key}", list[Balance])
+            balances += page
+        return balances
+
+    async def get_settlement(self, first_round: int, last_round: int) -> Settlement:
+        """Return the payments for an inclusive range of rounds; `last_round` must be final."""
+        path = f"/v1/settlement?first_round={first_round}&last_round={last_round}"
+        return await self.send_request(path, Settlement, is_bulk=True)
+
+    async def get_stakes(self) -> dict[PublicKey, Stake]:
+        """Return every validator's stake."""
+        return await self.send_request("/v1/stakes", dict[PublicKey, Stake])
+
+    async def get_parameters(self) -> Parameters:
+        """Return the parameters with which the next round will open."""
+        return await self.send_request("/v1/parameters", Parameters)
+
+    async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
+        """Log a commit. An identical retry returns the same receipt."""
+        return await self.send_request("/v1/commits", Signed[Receipt], message)
+
+    async def submit_report(self, message: Signed[Report]) -> None:
+        """Log a validator's report."""
+        await self.send_request("/v1/reports", Accepted, message)
+
+    async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
+        """Log a payout address."""
+        await self.send_request("/v1/payout-addresses", Accepted, message)
+
+    async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
+        """Log a validator's request to retire."""
+        await self.send_request("/v1/leave-requests", Accepted, message)
+
+    async def append_entries(
+        self, entries: Sequence[StorageEntry | OperatorEntry]
+    ) -> list[Outcome]:
+        """Log `entries` in order and return one outcome for each. Needs the operator token."""
+        outcomes: list[Outcome] = []
+        for start in range(0, len(entries), MAX_ENTRIES_PER_REQUEST):
+            page = list(entries[start : start + MAX_ENTRIES_PER_REQUEST])
+            path = "/internal/v1/entries"
+            if any(isinstance(entry, OperatorEntry) for entry in page):
+                # A delayed duplicate of this request must not undo a later one.
+                path += f"?idempotency_key={secrets.token_hex(16)}"
+            outcomes += await self.send_request(path, list[Outcome], page)
+        return outcomes
+
+    async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
+        """Return whether a reveal is logged, refused or acceptable. Needs the operator token."""
+        return await self.send_request("/internal/v1/reveal-checks", Outcome, message)
+
+    async def check_sum(self, message: Signed[SumClaim]) -> Outcome:
+        """Return whether a sum claim is acceptable. Needs the operator token."""
+        return await self.send_request("/internal/v1/sum-checks", Outcome, message)
+
+    async def upload_held_out(self, path: Path) -> Digest:
+        """Store the file `path` on a majority of coordinators. Needs the operator token."""
+        digest = (await asyncio.to_thread(blake3().update_mmap, path)).hexdigest()
+        urls = (await self.get_pool()).coordinator_urls
+        uploads = [self._upload_file(f"{url}/internal/v1/held-out/{digest}", path) for url in urls]
+        results = await asyncio.gather(*uploads, return_exceptions=True)
+        errors = [f"{url}: {error}" for url, error in zip(urls, results, strict=True) if error]
+        if len(urls) - len(errors) <= len(urls) // 2:
+            raise RefusedError(
+                ErrorCode.UNAVAILABLE,
+                f"no majority of coordinators stored {path} ({'; '.join(errors)})",
+            )
+        return digest
+
+    async def _upload_file(self, url: str, path: Path) -> None:
+        with path.open("rb") as file:
+            async with self._get_session().put(
+                url,
+                data=file,
+                headers=self._credentials,
+                timeout=_build_timeout(_BULK_HEDGE_DELAY_S, 0),
+            ) as response:
+                await read_response(response)
+
+    async def send_request(
+        self,
+        path: str,
+        response_type: type[T],
+        message: object = None,
+        *,
+        wait_ms: int = 0,
+        is_bulk: bool = False,
+    ) -> T:
+        """GET `path`, or POST `message` to it. `wait_ms` is the duration of a long poll."""
+        method, body, headers = "GET", None, self._credentials
+        if message is not None:
+            method, body = "POST", msgspec.json.encode(message)
+            headers = {**headers, "Content-Type": "application/json"}
+        hedge_delay_s = _BULK_HEDGE_DELAY_S if is_bulk else _HEDGE_DELAY_S
+        timeout = _build_timeout(hedge_delay_s, wait_ms)
+
+        async def send_attempt(url: str) -> T:
+            async with self._get_session().request(
+                method, url + path, data=body, headers=headers, timeout=timeout
+            ) as response:
+                return msgspec.json.decode(await read_response(response), type=response_type)
+
+        return await self._failover.run_request(send_attempt, hedge_delay_s + wait_ms / 1000)
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = create_session()
+        return self._session
+
+
+def _build_timeout(hedge_delay_s: float, wait_ms: int) -> aiohttp.ClientTimeout:
+    read_timeout_s = hedge_delay_s * _READ_TIMEOUT_FACTOR + wait_ms / 1000
+    return aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S, sock_read=read_timeout_s)

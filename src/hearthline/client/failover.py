@@ -1,0 +1,131 @@
+"""Idempotent requests to any of several equivalent nodes, with hedging and retries."""
+
+import asyncio
+import random
+import ssl
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+
+T = TypeVar("T")
+
+_MIN_BACKOFF_S = 0.05
+_MAX_BACKOFF_S = 0.5
+
+
+def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
+    """Return a session without a connection limit that trusts `ca_file`, or the system's CAs."""
+    context = ssl.create_default_context(cafile=ca_file) if ca_file else True
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, ssl=context), cookie_jar=aiohttp.DummyCookieJar()
+    )
+
+
+async def read_response(response: aiohttp.ClientResponse) -> bytes:
+    """Return the body of a successful `response`, or raise its refusal.
+
+    An error without a `Refusal` body, such as a proxy's, is reported as `unavailable`.
+    """
+    body = await response.read()
+    if response.ok:
+        return body
+    try:
+        refusal = msgspec.json.decode(body, type=Refusal)
+    except (msgspec.DecodeError, UnicodeError):
+        refusal = Refusal(ErrorCode.UNAVAILABLE, f"HTTP status {response.status}")
+    raise RefusedError(refusal.code, refusal.message)
+
+
+class Failover:
+    """Orders node URLs by recent success and runs a request until one node answers it."""
+
+    def __init__(self, urls: Iterable[str], timeout_s: float | None) -> None:
+        self.urls: list[str] = []
+        self._timeout_s = timeout_s
+        self._last_failure = "no response"
+        self.add_urls(urls)
+        if not self.urls:
+            raise HearthlineError("at least one coordinator URL is required")
+
+    def add_urls(self, urls: Iterable[str]) -> None:
+        """Insert unknown `urls` at random ranks, which spreads clients evenly over the nodes."""
+        for url in urls:
+            if not url.lower().startswith(("http://", "https://")):
+                raise HearthlineError(f"URL {url!r} must start with http:// or https://")
+            if url.rstrip("/") not in self.urls:
+                rank = random.SystemRandom().randint(0, len(self.urls))
+                self.urls.insert(rank, url.rstrip("/"))
+
+    async def run_request(self, send: Callable[[str], Awaitable[T]], hedge_delay_s: float) -> T:
+        """Return the first result of `send(url)`, or raise the first final refusal.
+
+        An attempt that is silent for `hedge_delay_s` keeps running while the next node is tried,
+        so a paused node costs one delay and a slow pool still answers.
+        """
+        attempts: dict[asyncio.Task[T | Refusal], str] = {}
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                return await self._run_attempts(send, hedge_delay_s, attempts)
+        except TimeoutError:
+            raise RefusedError(
+                ErrorCode.UNAVAILABLE,
+                f"no coordinator of {', '.join(sorted(self.urls))} answered within "
+                f"{self._timeout_s} s ({self._last_failure})",
+            ) from None
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+
+    async def _run_attempts(
+        self,
+        send: Callable[[str], Awaitable[T]],
+        hedge_delay_s: float,
+        attempts: dict[asyncio.Task[T | Refusal], str],
+    ) -> T:
+        loop = asyncio.get_running_loop()
+        failure_count = 0
+        next_attempt_time = loop.time()
+        while True:
+            if not attempts or loop.time() >= next_attempt_time:
+                if not attempts and failure_count:
+                    await asyncio.sleep(next_attempt_time - loop.time())
+                if url := next((url for url in self.urls if url not in attempts.values()), None):
+                    attempts[loop.create_task(_catch_failure(send, url))] = url
+                next_attempt_time = loop.time() + hedge_delay_s * len(attempts)
+            finished, _ = await asyncio.wait(
+                attempts,
+                timeout=next_attempt_time - loop.time(),
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            for attempt in finished:
+                url, result = attempts.pop(attempt), attempt.result()
+                self.urls.remove(url)
+                if isinstance(result, Refusal) and result.code.is_retryable:
+                    self.urls.append(url)
+                    self._last_failure = f"{url}: {result.message}"
+                    failure_count += 1
+                    next_attempt_time = loop.time() + self._compute_backoff_s(failure_count)
+                    continue
+                self.urls.insert(0, url)
+                if isinstance(result, Refusal):
+                    raise RefusedError(result.code, result.message)
+                return result
+
+    def _compute_backoff_s(self, failure_count: int) -> float:
+        """Return 0 until every node could have failed once, then a growing, jittered delay."""
+        retry_count = max(0, failure_count - len(self.urls) + 1)
+        return min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * retry_count) * random.uniform(0.5, 1.0)
+
+
+async def _catch_failure(send: Callable[[str], Awaitable[T]], url: str) -> T | Refusal:
+    try:
+        return await send(url)
+    except RefusedError as error:
+        return error.refusal
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError) as error:
+        return Refusal(ErrorCode.UNAVAILABLE, str(error) or type(error).__name__)

@@ -1,0 +1,129 @@
+"""The aiohttp application and server that every role starts from."""
+
+import resource
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
+from functools import cache
+
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
+
+from hearthline.pool.config import TlsConfig
+from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+from hearthline.service.requests import encode_response
+
+METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
+
+_LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
+_LISTEN_BACKLOG = 8192
+_MAX_OPEN_FILES = 2**16
+_KEEPALIVE_TIMEOUT_S = 30.0
+_SHUTDOWN_TIMEOUT_S = 0.25
+
+
+def create_application(
+    role: str, get_health: Callable[[], Mapping[str, object]] = dict
+) -> web.Application:
+    """Return an application with `/healthz`, `/metrics` and `Refusal` bodies for errors.
+
+    `get_health` returns additional `/healthz` fields, or raises `RefusedError` when the node is
+    unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`.
+    """
+    registry = CollectorRegistry()
+    ProcessCollector(registry=registry)
+
+    async def handle_health(request: web.Request) -> web.Response:
+        return encode_response({"role": role, **get_health()})
+
+    async def handle_metrics(request: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=generate_latest(registry), headers=headers)
+
+    application = web.Application(middlewares=[_create_middleware(registry)])
+    application[METRICS_REGISTRY] = registry
+    application.router.add_get("/healthz", handle_health)
+    application.router.add_get("/metrics", handle_metrics)
+    return application
+
+
+def _create_middleware(registry: CollectorRegistry) -> Middleware:
+    durations = Histogram(
+        "hearthline_request_duration_seconds",
+        "Time spent in request handlers, including the wait of long polls.",
+        ["route", "status"],
+        buckets=_LATENCY_BUCKETS_S,
+        registry=registry,
+    )
+    get_histogram = cache(durations.labels)
+
+    @web.middleware
+    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        start_time = time.monotonic()
+        try:
+            response = await handler(request)
+        except RefusedError as error:
+            response = encode_response(error.refusal, error.code.http_status)
+        except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
+            message = f"no endpoint matches {request.method} {request.path[:100]!a}"
+            response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
+        route = request.match_info.route.resource
+        histogram = get_histogram(route.canonical if route else "unmatched", response.status)
+        histogram.observe(time.monotonic() - start_time)
+        return response
+
+    return handle_request
+
+
+@asynccontextmanager
+async def serve_application(
+    application: web.Application, listen: str, tls: TlsConfig | None = None
+) -> AsyncIterator[int]:
+    """Serve `application` on `listen` ("host:port") and yield the bound port."""
+    host, _, port = listen.rpartition(":")
+    if not port.isdecimal() or int(port) > 65535:
+        raise HearthlineError(f"listen address {listen!r} must have the form host:port")
+    _raise_open_file_limit()
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        auto_decompress=False,
+        keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+    )
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(
+                runner,
+                host.strip("[]") or "127.0.0.1",
+                int(port),
+                ssl_context=_create_server_context(tls) if tls else None,
+                backlog=_LISTEN_BACKLOG,
+            ).start()
+        except OSError as error:
+            raise HearthlineError(f"cannot listen on {listen}: {error}") from error
+        yield runner.addresses[0][1]
+    finally:
+        await runner.cleanup()
+
+
+def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(tls.certificate_file, tls.key_file)
+    except OSError as error:
+        raise HearthlineError(
+            f"cannot load certificate_file {tls.certificate_file} with key_file {tls.key_file}: "
+            f"{error}"
+        ) from error
+    return context
+
+
+def _raise_open_file_limit() -> None:
+    """Every connection needs a descriptor, and the usual soft limit is 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))

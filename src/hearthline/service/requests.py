@@ -1,0 +1,76 @@
+"""Bounded, typed parsing of requests and encoding of responses."""
+
+import asyncio
+import hmac
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from hearthline.protocol.errors import ErrorCode, RefusedError
+
+T = TypeVar("T")
+
+BODY_TIMEOUT_S = 5.0
+MAX_ERROR_LENGTH = 300
+
+
+def decode_message(data: bytes | bytearray | str, message_type: type[T]) -> T:
+    """Decode JSON `data` as `message_type`, or refuse it as malformed."""
+    try:
+        return msgspec.json.decode(data, type=message_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise RefusedError(
+            ErrorCode.MALFORMED, f"invalid message: {error}"[:MAX_ERROR_LENGTH]
+        ) from None
+
+
+async def read_message(request: web.Request, message_type: type[T], max_size: int = 4096) -> T:
+    """Read a JSON body of at most `max_size` bytes within `BODY_TIMEOUT_S`."""
+    _check_size(request.content_length or 0, max_size)
+    body = bytearray()
+    try:
+        if request.content.is_eof():  # the whole body is buffered, so no timer is needed
+            body += request.content.read_nowait()
+        else:
+            async with asyncio.timeout(BODY_TIMEOUT_S):
+                while len(body) <= max_size and (chunk := await request.content.readany()):
+                    body += chunk
+    except TimeoutError:
+        raise RefusedError(
+            ErrorCode.REQUEST_TIMEOUT, f"the body did not arrive within {BODY_TIMEOUT_S:g} s"
+        ) from None
+    except (HttpProcessingError, web.RequestPayloadError, ConnectionError):
+        raise RefusedError(ErrorCode.MALFORMED, "the body is truncated or badly framed") from None
+    _check_size(len(body), max_size)
+    return decode_message(body, message_type)
+
+
+def _check_size(size: int, max_size: int) -> None:
+    if size > max_size:
+        raise RefusedError(ErrorCode.TOO_LARGE, f"the body exceeds the limit of {max_size} bytes")
+
+
+def read_parameters(request: web.Request, parameter_type: type[T]) -> T:
+    """Convert the path and query parameters to the Struct `parameter_type`."""
+    try:
+        values = {**request.query, **request.match_info}
+        return msgspec.convert(values, parameter_type, strict=False)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise RefusedError(
+            ErrorCode.MALFORMED, f"invalid parameter: {error}"[:MAX_ERROR_LENGTH]
+        ) from None
+
+
+def encode_response(message: object, status: int = 200) -> web.Response:
+    """Return `message` as a JSON response. Wrap already encoded JSON in `msgspec.Raw`."""
+    body = msgspec.json.encode(message)
+    return web.Response(body=body, status=status, content_type="application/json")
+
+
+def require_operator(request: web.Request, token: str) -> None:
+    """Refuse `request` unless it carries `Authorization: Bearer <token>`."""
+    header = request.headers.get("Authorization", "")
+    if not (header.isascii() and hmac.compare_digest(header, f"Bearer {token}")):
+        raise RefusedError(ErrorCode.UNAUTHORIZED, "this endpoint requires the operator token")
