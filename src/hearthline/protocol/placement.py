@@ -1,0 +1,39 @@
+"""Rendezvous placement of blobs on storage nodes, and the relay tree of a popular blob."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from hearthline.protocol.crypto import Digest, hash_tagged
+
+RELAY_FAN_OUT = 4
+
+
+class Placement:
+    """Ranks storage nodes per digest. The order of two nodes never depends on a third node."""
+
+    def __init__(self, names: Iterable[str]) -> None:
+        self._names = sorted(names)
+        seeds = [int(hash_tagged("placement", name)[:16], 16) for name in self._names]
+        self._seeds = np.array(seeds, np.uint64)
+
+    def rank_nodes(self, digest: Digest) -> list[str]:
+        """Return all node names, starting with those that should hold `digest`."""
+        scores = self._seeds ^ np.uint64(int(digest[:16], 16))
+        for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):
+            scores = (scores ^ (scores >> np.uint64(30))) * np.uint64(multiplier)
+        return [self._names[index] for index in scores.argsort(kind="stable").tolist()]
+
+
+def find_relay_parent(ranking: Sequence[str], holders: Sequence[str], name: str) -> str | None:
+    """Return the node from which `name` pulls a popular blob, or None if it has no parent.
+
+    The nodes of `ranking` form a forest whose roots are `holders`.
+    """
+    relays = [node for node in ranking if node not in holders]
+    if not holders or name not in relays:
+        return None
+    index = relays.index(name)
+    if index < RELAY_FAN_OUT * len(holders):
+        return holders[index % len(holders)]
+    return relays[index // RELAY_FAN_OUT - len(holders)]
