@@ -9,7 +9,7 @@ from hearthline.protocol.crypto import PublicKey, Seed, expand_seed
 def draw_integers(seed: Seed, count: int, bound: int, *labels: object) -> NDArray[np.int64]:
     """Draw `count` integers in [0, `bound`) with replacement."""
     words = np.frombuffer(expand_seed(seed, 8 * count, *labels), dtype="<u8")
-    return (words % np.uint64(bound)).astype(np.int64)
+    return np.asarray(words % np.uint64(bound), np.int64)
 
 
 def compute_shuffle(seed: Seed, count: int, *labels: object) -> list[int]:

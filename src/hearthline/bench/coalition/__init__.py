@@ -1,0 +1,1 @@
+"""Colluding validators: one adversary that knows all of its validators and workers."""

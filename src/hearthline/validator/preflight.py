@@ -1,0 +1,42 @@
+"""Checks of a validator's numerics, speed and bandwidth against the pool's requirements."""
+
+import logging
+import time
+
+from hearthline.model.self_test import check_self_test
+from hearthline.validator.context import ValidatorContext
+
+# A download shorter than this mostly measures latency, so it proves nothing about bandwidth.
+MIN_DOWNLOAD_TIME_S = 0.5
+
+_logger = logging.getLogger(__name__)
+
+
+async def run_preflight(context: ValidatorContext) -> None:
+    """Raise HearthlineError on wrong numerics, which risk stake; log slowness, which costs pay."""
+    genesis, network = context.pool.genesis, context.network
+    parameters = await context.coordinator.get_parameters()
+    adapter = await context.assets.fetch_adapter(genesis.initial_model)
+    tokens = await context.assets.fetch_evaluation_tokens()
+    await context.run_model(check_self_test, network, adapter, tokens, genesis)
+
+    started = time.monotonic()
+    await context.run_model(network.compute_loss, adapter, tokens)
+    evaluation_ms = round(1000 * (time.monotonic() - started))
+    started = time.monotonic()
+    await context.storage.fetch_blob(genesis.initial_model, is_popular=True)
+    download_s = time.monotonic() - started
+    bytes_per_s = round(genesis.initial_model.size / download_s)
+
+    _logger.info(
+        "self-test passed; one evaluation takes %d ms (evaluation_time_ms is %d); "
+        "the model downloaded at %d bytes/s (validator_bytes_per_s is %d)",
+        evaluation_ms,
+        parameters.evaluation_time_ms,
+        bytes_per_s,
+        parameters.validator_bytes_per_s,
+    )
+    if evaluation_ms > parameters.evaluation_time_ms:
+        _logger.warning("evaluations are too slow for this pool; late reports earn nothing")
+    if download_s > MIN_DOWNLOAD_TIME_S and bytes_per_s < parameters.validator_bytes_per_s:
+        _logger.warning("downloads are too slow for this pool; late reports earn nothing")

@@ -1,0 +1,190 @@
+"""A validator's part in one round: it follows its feed and answers each task."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.model.scorer import RoundScorer
+from hearthline.pool.held_out import decode_held_out_batch
+from hearthline.protocol import tasks
+from hearthline.protocol.crypto import compute_digest, sign_message
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.merge import apply_step, compute_weighted_sum
+from hearthline.protocol.messages import Report, SumClaim
+from hearthline.protocol.records import BatchPurpose, RoundOpening
+from hearthline.protocol.tensors import decode_mean, decode_sum, decode_update, encode_sum
+from hearthline.validator.context import ValidatorContext
+from hearthline.validator.downloads import Downloads
+from hearthline.validator.measurer import Measurer
+
+ReportRows = Sequence[tuple[int, ...]]
+SumValues = NDArray[np.signedinteger[Any]]
+_StepInputs = tuple[NDArray[np.int16], NDArray[np.int32]]  # the mean and the step batch
+
+_logger = logging.getLogger(__name__)
+
+
+class ValidatorRound:
+    """Runs from the close of commits until the round is final."""
+
+    def __init__(
+        self, context: ValidatorContext, opening: RoundOpening, adapter: NDArray[np.float32]
+    ) -> None:
+        self.context = context
+        self.opening = opening
+        self.spec = context.pool.genesis.model
+        self._adapter = adapter
+        self._initial_token_count = context.network.token_count
+        self._downloads = Downloads(context.storage, context.directory)
+        self._measurer = Measurer(context, self._downloads, opening.seed_digest)
+        self._group = asyncio.TaskGroup()
+        self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
+        self._step_inputs: dict[BlobRef, asyncio.Task[_StepInputs]] = {}
+
+    async def run_until_final(self) -> None:
+        """Process the feed from its start, which also resumes a round after a restart."""
+        context, cursor = self.context, 0
+        try:
+            async with self._group:
+                self._group.create_task(self.run_scorer())
+                while True:
+                    feed = await context.coordinator.get_feed(
+                        self.opening.round_number, context.key, cursor
+                    )
+                    if feed.is_finished:
+                        raise _RoundFinishedError
+                    cursor += len(feed.events)
+                    for event in feed.events:
+                        self.process_event(event)
+        except* _RoundFinishedError:
+            pass
+        finally:
+            self._downloads.close()
+
+    async def run_scorer(self) -> None:
+        """Run the passes that all updates share, then measure updates until cancelled."""
+        context = self.context
+        challenge, tokens, training_set = await asyncio.gather(
+            context.coordinator.get_challenge(self.opening.round_number),
+            self._fetch_batch("score"),
+            context.assets.fetch_training_set(self.opening.data),
+        )
+        scorer = await context.run_model(
+            RoundScorer,
+            context.network,
+            self._adapter,
+            tokens,
+            challenge,
+            self.opening.shard_seed,
+            training_set,
+        )
+        await self._measurer.run_scorer(scorer)
+
+    def process_event(self, event: tasks.Event) -> None:
+        """Start or stop the work that `event` calls for."""
+        match event:
+            case tasks.LeafAssigned():
+                self._measurer.add_leaf(event.commitments)
+            case tasks.UpdateRevealed():
+                self._measurer.add_update(event, self._group)
+            case tasks.TaskClosed():
+                self._cancel_task(event.task_id)
+            case _:
+                self._cancel_task(event.task_id)  # a repeated task names new holders
+                self._tasks[event.task_id] = event, self._group.create_task(self.answer_task(event))
+
+    async def answer_task(self, task: tasks.Task) -> None:
+        """Compute and submit the answer to `task`."""
+        if isinstance(task, tasks.SumTask):
+            await asyncio.sleep(task.delay_ms / 1000)
+            await self.submit_sum(task, await self.compute_sum(task))
+        elif isinstance(task, tasks.ScoreTask):
+            await self.submit_report(task.task_id, await self.compute_scores(task))
+        else:
+            await self.submit_report(task.task_id, [(await self.compute_loss(task),)])
+
+    async def compute_scores(self, task: tasks.ScoreTask) -> ReportRows:
+        """Return one measurement per update of `task`."""
+        return await self._measurer.wait_for_measurements(task.update_indexes)
+
+    async def compute_sum(self, task: tasks.SumTask) -> SumValues:
+        """Return the weighted sum of the inputs of `task`."""
+        inputs: list[SumValues]
+        if task.level == 0:
+            blobs = await asyncio.gather(*map(self._downloads.fetch_update, task.inputs))
+            pairs = zip(task.sequence_counts, blobs, strict=True)
+            inputs = [decode_update(self.spec, count, data)[0] for count, data in pairs]
+        else:
+            blobs = await asyncio.gather(*map(self._downloads.fetch_blob, task.inputs))
+            inputs = [decode_sum(self.spec, data) for data in blobs]
+        terms = list(zip(inputs, task.weights, strict=True))
+        return await asyncio.to_thread(compute_weighted_sum, self.spec.value_count, terms)
+
+    async def compute_loss(self, task: tasks.StepTask | tasks.EvaluationTask) -> int:
+        """Return the loss that `task` asks for."""
+        if isinstance(task, tasks.EvaluationTask):
+            adapter, tokens = self._adapter, await self.context.assets.fetch_evaluation_tokens()
+        else:
+            if task.mean not in self._step_inputs:
+                self._step_inputs[task.mean] = self._group.create_task(
+                    self._fetch_step_inputs(task)
+                )
+            mean, tokens = await asyncio.shield(self._step_inputs[task.mean])
+            adapter = apply_step(self.spec, self._adapter, mean, task.step)
+        return await self.context.run_model(self.context.network.compute_loss, adapter, tokens)
+
+    async def submit_report(self, task_id: int, rows: ReportRows) -> None:
+        """Sign and submit `rows` as the answer to `task_id`."""
+        context = self.context
+        token_count = context.network.token_count - self._initial_token_count
+        report = Report(self.opening.round_number, task_id, tuple(rows), token_count)
+        message = sign_message(context.signing_key, context.pool.pool_id, report)
+        await _log_refusal(task_id, context.coordinator.submit_report(message))
+
+    async def submit_sum(self, task: tasks.SumTask, values: SumValues) -> None:
+        """Sign and upload `values` as the answer to `task`."""
+        context, data = self.context, encode_sum(values)
+        claim = SumClaim(
+            self.opening.round_number, task.task_id, compute_digest(data), len(data), task.divisor
+        )
+        message = sign_message(context.signing_key, context.pool.pool_id, claim)
+        await _log_refusal(task.task_id, context.storage.upload_sum(message, data))
+
+    async def _fetch_batch(self, purpose: BatchPurpose) -> NDArray[np.int32]:
+        batch = await self.context.coordinator.get_batch(self.opening.round_number, purpose)
+        return decode_held_out_batch(self.spec, self.opening.data, batch)
+
+    async def _fetch_step_inputs(self, task: tasks.StepTask) -> _StepInputs:
+        data, tokens = await asyncio.gather(
+            self._downloads.fetch_blob(task.mean, is_popular=True), self._fetch_batch("step")
+        )
+        return decode_mean(self.spec, data), tokens
+
+    def _cancel_task(self, task_id: int) -> None:
+        if task_id not in self._tasks:
+            return
+        task, coroutine_task = self._tasks.pop(task_id)
+        coroutine_task.cancel()
+        if isinstance(task, tasks.ScoreTask):
+            unneeded = set(task.update_indexes)
+            for other, _ in self._tasks.values():
+                if isinstance(other, tasks.ScoreTask):
+                    unneeded.difference_update(other.update_indexes)
+            self._measurer.cancel_updates(unneeded)
+
+
+class _RoundFinishedError(Exception):
+    """Cancels every task of the round's task group."""
+
+
+async def _log_refusal(task_id: int, submission: Awaitable[object]) -> None:
+    try:
+        await submission
+    except RefusedError as error:
+        if error.code not in (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED):
+            _logger.warning("the answer to task %d was refused: %s", task_id, error)

@@ -1,0 +1,56 @@
+"""A validator's resource use per round, as a file of JSON lines and as metrics."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+from prometheus_client import CollectorRegistry, Gauge
+
+from hearthline.validator.context import ValidatorContext
+
+
+class Usage(msgspec.Struct, frozen=True):
+    """One line of `usage.jsonl`."""
+
+    round_number: int
+    evaluation_count: float
+    byte_count: int
+    cpu_s: float
+    format_version: Literal[1] = 1
+
+
+class UsageRecorder:
+    """Reads the counters at the model and network boundaries before and after each round."""
+
+    def __init__(self, context: ValidatorContext, registry: CollectorRegistry) -> None:
+        self._context = context
+        self._gauge = Gauge(
+            "hearthline_validator_last_round",
+            "Number and resource use of the last round that this validator served.",
+            ["quantity"],
+            registry=registry,
+        )
+
+    @contextlib.contextmanager
+    def record_round(self, round_number: int) -> Iterator[None]:
+        """Record the resources that the enclosed block uses."""
+        network, storage = self._context.network, self._context.storage
+        token_count, byte_count, cpu_s = (
+            network.token_count,
+            storage.byte_count,
+            time.process_time(),
+        )
+        yield
+        usage = Usage(
+            round_number,
+            (network.token_count - token_count)
+            / self._context.pool.genesis.model.batch_token_count,
+            storage.byte_count - byte_count,
+            time.process_time() - cpu_s,
+        )
+        with (self._context.directory / "usage.jsonl").open("ab") as file:
+            file.write(msgspec.json.encode(usage) + b"\n")
+        for quantity in ("round_number", "evaluation_count", "byte_count", "cpu_s"):
+            self._gauge.labels(quantity).set(getattr(usage, quantity))
