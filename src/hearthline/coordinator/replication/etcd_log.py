@@ -1,0 +1,196 @@
+"""The log of a pool with several coordinators, stored through the coordinator's own etcd member.
+
+One key holds the head position, and one key per index holds a digest and a compressed record.
+"""
+
+import asyncio
+import zlib
+from contextlib import suppress
+
+import aiohttp
+import msgspec
+
+from hearthline.coordinator.replication.etcd_client import (
+    EtcdClient,
+    KeyValue,
+    Request,
+    TransactionResponse,
+)
+from hearthline.coordinator.replication.log import (
+    LOG_START,
+    LogPosition,
+    LogRecord,
+    LogUnavailableError,
+    chain_record,
+    check_page,
+)
+
+_HEAD_KEY = b"hearthline/1/head"
+_RECORD_PREFIX = b"hearthline/1/records/"
+_DIGEST_SIZE = 32
+_PAGE_RECORD_COUNT = 64
+_MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
+_POLL_INTERVAL_S = 0.5  # bounds the delay when the watch loses an event
+_WATCH_RETRY_S = 0.1
+_READ_HEAD: Request = {"request_range": {"key": _HEAD_KEY, "serializable": True}}
+# etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable range with stale data after a
+# process pause. A transaction that contains a delete is ordered by the Raft log instead. Deleting
+# a key that never exists creates no revision, and is allowed when the space quota is exhausted.
+_BARRIER: Request = {"request_delete_range": {"key": b"hearthline/1/barrier"}}
+
+
+class EtcdLog:
+    """Implements `Log`. Calls fail until the supervisor reports a leader with `set_leader`."""
+
+    def __init__(self, client: EtcdClient) -> None:
+        self._client = client
+        self._leader: tuple[str | None, int] = (None, 0)
+        self._request_timeouts: set[asyncio.Timeout] = set()
+        self._changed = asyncio.Event()
+        self._head_lock = asyncio.Lock()
+        self._next_head_read: asyncio.Task[LogPosition | str] | None = None
+
+    def get_leader_name(self) -> str | None:
+        return self._leader[0]
+
+    def set_leader(self, name: str | None, term: int) -> None:
+        """Record the Raft leader, and abort requests that were sent to the previous one.
+
+        etcd drops a proposal that it forwarded to a failed leader without telling the client.
+        """
+        if (name, term) != self._leader:
+            self._leader = (name, term)
+            while self._request_timeouts:
+                self._request_timeouts.pop().reschedule(0)
+            self._notify_readers()
+
+    async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
+        record = chain_record(previous, data)
+        if len(data) < _MIN_THREAD_SIZE:
+            value = _encode_record(record)
+        else:
+            value = await asyncio.to_thread(_encode_record, record)
+        key = _encode_key(record.position.index)
+        head_value = msgspec.json.encode(record.position)
+        response = await self._run_transaction(
+            compare=[_compare_head(previous)],
+            success=[
+                {"request_put": {"key": key, "value": value}},
+                {"request_put": {"key": _HEAD_KEY, "value": head_value}},
+            ],
+            failure=[{"request_range": {"key": key}}],
+        )
+        if response.succeeded:
+            return record
+        stored = response.responses[0].response_range.kvs
+        return record if stored and stored[0].value.startswith(value[:_DIGEST_SIZE]) else None
+
+    async def read_head(self) -> LogPosition:
+        # Callers share a read only if it has not been sent yet.
+        if self._next_head_read is None:
+            self._next_head_read = asyncio.create_task(self._read_shared_head())
+        result = await asyncio.shield(self._next_head_read)
+        if isinstance(result, str):
+            raise LogUnavailableError(result)
+        return result
+
+    async def read_records(self, after: LogPosition, timeout_s: float = 0.0) -> list[LogRecord]:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_s
+        while True:
+            changed = self._changed
+            records = await self._read_page(after)
+            if records or loop.time() >= deadline:
+                return records
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(min(deadline, loop.time() + _POLL_INTERVAL_S)):
+                    await changed.wait()
+
+    async def trim(self, index: int) -> None:
+        key_range = {"key": _encode_key(0), "range_end": _encode_key(index + 1)}
+        response = await self._run_transaction(success=[{"request_delete_range": key_range}])
+        # This fails if the revision is already compacted; the next trim covers other failures.
+        with suppress(LogUnavailableError):
+            await self._client.compact_history(response.header.revision)
+
+    async def watch_head(self) -> None:
+        """Wake waiting readers whenever the head key changes, until cancelled."""
+        url = f"{self._client.url}/v3/watch"
+        body = msgspec.json.encode({"create_request": {"key": _HEAD_KEY}})
+        timeout = aiohttp.ClientTimeout(total=None)
+        while True:
+            with suppress(aiohttp.ClientError, OSError):
+                async with self._client.session.post(url, data=body, timeout=timeout) as response:
+                    async for _ in response.content.iter_any():
+                        self._notify_readers()
+            await asyncio.sleep(_WATCH_RETRY_S)
+
+    def _notify_readers(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def _run_transaction(self, **branches: list[Request]) -> TransactionResponse:
+        if self.get_leader_name() is None:
+            raise LogUnavailableError("this coordinator is not part of a quorum")
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._request_timeouts.add(timeout)
+                return await self._client.run_transaction({**branches})
+        except TimeoutError:
+            raise LogUnavailableError("the leader changed during the request") from None
+        finally:
+            self._request_timeouts.discard(timeout)
+
+    async def _read_shared_head(self) -> LogPosition | str:
+        """Return the head, or an error message: the task may outlive all of its callers."""
+        async with self._head_lock:
+            self._next_head_read = None
+            try:
+                return _decode_head(await self._run_transaction(success=[_READ_HEAD, _BARRIER]))
+            except LogUnavailableError as error:
+                return str(error)
+
+    async def _read_page(self, after: LogPosition) -> list[LogRecord]:
+        response = await self._read_range(after.index + 1, _PAGE_RECORD_COUNT)
+        if _decode_head(response).index < after.index:
+            # Only a linearizable read distinguishes a lagging member from a rollback.
+            response = await self._read_range(after.index + 1, 1, _BARRIER)
+        records = [_decode_record(item) for item in response.responses[1].response_range.kvs]
+        check_page(after, records, _decode_head(response))
+        return records
+
+    async def _read_range(self, first: int, count: int, *extra: Request) -> TransactionResponse:
+        key_range = {"key": _encode_key(first), "range_end": _encode_key(first + count)}
+        read_range: Request = {"request_range": {**key_range, "serializable": True}}
+        try:
+            return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
+        except LogUnavailableError as error:
+            # The gateway of etcd 3.4.16 rejects responses over 4 MiB.
+            if count == 1 or "larger than max" not in str(error):
+                raise
+        return await self._read_range(first, count // 4, *extra)
+
+
+def _compare_head(expected: LogPosition) -> Request:
+    if expected == LOG_START:
+        return {"key": _HEAD_KEY, "target": "VERSION", "version": 0}
+    return {"key": _HEAD_KEY, "target": "VALUE", "value": msgspec.json.encode(expected)}
+
+
+def _decode_head(response: TransactionResponse) -> LogPosition:
+    stored = response.responses[0].response_range.kvs
+    return msgspec.json.decode(stored[0].value, type=LogPosition) if stored else LOG_START
+
+
+def _encode_key(index: int) -> bytes:
+    return b"%s%020d" % (_RECORD_PREFIX, index)
+
+
+def _encode_record(record: LogRecord) -> bytes:
+    return bytes.fromhex(record.position.digest) + zlib.compress(record.data, level=1)
+
+
+def _decode_record(item: KeyValue) -> LogRecord:
+    index = int(item.key.removeprefix(_RECORD_PREFIX))
+    position = LogPosition(index, item.value[:_DIGEST_SIZE].hex())
+    return LogRecord(position, zlib.decompress(item.value[_DIGEST_SIZE:]))

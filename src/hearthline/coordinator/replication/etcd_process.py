@@ -1,0 +1,156 @@
+"""Runs the etcd binary as a child process that cannot outlive the coordinator."""
+
+import asyncio
+import ctypes
+import ipaddress
+import os
+import re
+import shutil
+import signal
+import sys
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from yarl import URL
+
+from hearthline.coordinator.replication.certificates import Credentials
+from hearthline.coordinator.replication.log import MAX_RECORD_SIZE, LogUnavailableError
+from hearthline.pool.config import CoordinatorConfig, EtcdConfig
+from hearthline.protocol.errors import HearthlineError
+
+QUOTA_SIZE = 8 * 2**30
+_PR_SET_PDEATHSIG = 1
+_RAFT_START_PATTERN = re.compile(rb"newRaft .* lastindex: (\d+), lastterm: (\d+)\]")
+
+
+class RaftPosition(NamedTuple):
+    """The last entry of a member's Raft log. A greater position is a more advanced log."""
+
+    term: int
+    entry_index: int
+
+
+EMPTY_POSITION = RaftPosition(0, 0)
+
+
+class EtcdLauncher:
+    """Starts etcd with the addresses and certificates of `coordinator`."""
+
+    def __init__(
+        self, config: EtcdConfig, coordinator: CoordinatorConfig, credentials: Credentials
+    ) -> None:
+        self._binary = find_binary(config.binary)
+        self._options: dict[str, object] = {
+            "name": coordinator.name,
+            "advertise-client-urls": coordinator.etcd_client_url,
+            "listen-client-urls": get_listen_url(coordinator.etcd_client_url),
+            "listen-peer-urls": get_listen_url(coordinator.etcd_peer_url),
+            "heartbeat-interval": config.heartbeat_ms,
+            "election-timeout": config.election_ms,
+            "pre-vote": "true",
+            # The strict check refuses to add a learner while any other member is down.
+            "strict-reconfig-check": "false",
+            "max-request-bytes": MAX_RECORD_SIZE + 2**16,
+            "quota-backend-bytes": QUOTA_SIZE,
+            "snapshot-count": 2000,  # bounds the Raft entries in memory; the default is 100,000
+            "max-wals": 2,
+            "log-level": "error",
+            # A multi-homed peer may connect from an address that it does not advertise.
+            "experimental-peer-skip-client-san-verification": "true",
+        }
+        for prefix in ("", "peer-"):
+            self._options |= {
+                f"{prefix}cert-file": credentials.certificate_file,
+                f"{prefix}key-file": credentials.key_file,
+                f"{prefix}trusted-ca-file": credentials.authority_file,
+                f"{prefix}client-cert-auth": "true",
+            }
+
+    def run_member(
+        self, directory: Path, options: dict[str, str]
+    ) -> AbstractAsyncContextManager[asyncio.subprocess.Process]:
+        """Run a member on `directory` with the additional `options` while the context is open."""
+        return self._run_process(directory, self._options | options, stderr=None)
+
+    async def read_position(self, directory: Path) -> RaftPosition:
+        """Return the end of the Raft log in `directory`, including uncommitted entries.
+
+        etcd has no API for this without a quorum, but logs it on startup. This process has no
+        certificates and no TCP listener, so it cannot vote or serve.
+        """
+        if not any(directory.glob("member/wal/*.wal")):
+            return EMPTY_POSITION
+        options: dict[str, object] = {
+            "listen-peer-urls": "unix://localhost:1",
+            "listen-client-urls": "unix://localhost:2",
+            "advertise-client-urls": "unix://localhost:2",
+            "election-timeout": 50_000,
+            "initial-election-tick-advance": "false",
+        }
+        output = b""
+        async with self._run_process(directory, options, asyncio.subprocess.PIPE) as process:
+            assert process.stderr is not None
+            while chunk := await process.stderr.read(2**16):
+                output += chunk
+                if match := _RAFT_START_PATTERN.search(output):
+                    return RaftPosition(term=int(match[2]), entry_index=int(match[1]))
+        raise LogUnavailableError(
+            f"etcd cannot read {directory}; free disk space, or delete the directory if it is "
+            f"corrupt: {output[-1000:].decode(errors='replace')}"
+        )
+
+    @asynccontextmanager
+    async def _run_process(
+        self, directory: Path, options: dict[str, object], stderr: int | None
+    ) -> AsyncIterator[asyncio.subprocess.Process]:
+        parent_id = os.getpid()
+        libc = ctypes.CDLL(None)
+
+        def set_parent_death_signal() -> None:
+            libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != parent_id:
+                os._exit(1)
+
+        process = await asyncio.create_subprocess_exec(
+            self._binary,
+            f"--data-dir={directory}",
+            "--logger=zap",
+            *(f"--{name}={value}" for name, value in options.items()),
+            cwd=directory,
+            env={name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
+            stdin=asyncio.subprocess.DEVNULL,
+            stderr=stderr,
+            preexec_fn=set_parent_death_signal if sys.platform == "linux" else None,
+        )
+        try:
+            yield process
+        finally:
+            if process.returncode is None:
+                with suppress(ProcessLookupError):
+                    os.kill(process.pid, signal.SIGKILL)
+            await process.communicate()
+            for socket_path in directory.glob("localhost:*"):
+                socket_path.unlink()
+
+
+def find_binary(binary: str) -> str:
+    """Return the absolute path of `binary`, from PATH or from the interpreter's directory."""
+    path = shutil.which(binary) or shutil.which(binary, path=Path(sys.executable).parent)
+    if path is None:
+        raise HearthlineError(
+            f"a pool with several coordinators needs etcd, but {binary!r} is not on PATH: "
+            "install etcd 3.4 or later, or set etcd.binary in pool.toml"
+        )
+    return os.path.abspath(path)
+
+
+def get_listen_url(url: str) -> URL:
+    """Return the URL to bind for `url`: its IP address, or all interfaces for a DNS name."""
+    parsed = URL(url)
+    try:
+        ipaddress.ip_address(parsed.host or "")
+    except ValueError:
+        return parsed.with_host("127.0.0.1" if parsed.host == "localhost" else "0.0.0.0")
+    return parsed

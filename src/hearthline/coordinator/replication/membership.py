@@ -1,0 +1,65 @@
+"""Changes to the member list of a cluster that has a quorum."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from yarl import URL
+
+from hearthline.coordinator.replication.etcd_client import Member
+from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.peers import POLL_INTERVAL_S, PeerGroup, Stage
+
+_logger = logging.getLogger(__name__)
+_LEARNER_CHECK_COUNT = 4
+
+
+def get_peer_urls(peers: PeerGroup, members: list[Member]) -> dict[str, str]:
+    """Return the peer URL of each of `members` by coordinator name."""
+    return {peers.get_member_name(member): member.urls[0] for member in members}
+
+
+async def register_learner(peers: PeerGroup, serving_name: str) -> list[Member]:
+    """Replace this coordinator's stopped member with a learner, through `serving_name`."""
+    client = peers.get_client(serving_name)
+    members = {peers.get_member_name(member): member for member in await client.list_members()}
+    previous = members.pop(peers.own.name, None)
+    for name, member in members.items():
+        if member.is_learner:  # etcd allows one learner at a time
+            await _check_learner_stopped(peers, name)
+            await client.remove_member(member.id)
+    if previous is not None:
+        await client.remove_member(previous.id)
+    # An empty member takes its ID from the first peer that answers, by matching peer URLs. With a
+    # unique URL, a lagging peer cannot assign it the ID of the removed voter.
+    peer_url = URL(peers.own.etcd_peer_url).with_user(peers.state.attempt_id)
+    return await client.add_learner(str(peer_url))
+
+
+async def _check_learner_stopped(peers: PeerGroup, name: str) -> None:
+    for _ in range(_LEARNER_CHECK_COUNT):
+        state = (await peers.fetch_states()).get(name)
+        if state is not None and state.stage is not Stage.STOPPED:
+            raise LogUnavailableError(f"waiting for coordinator {name} to finish joining")
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def promote_learner(peers: PeerGroup, member_id: int) -> None:
+    """Ask a serving peer to promote `member_id`. etcd refuses until the learner has caught up."""
+    for name, state in (await peers.fetch_states()).items():
+        if state.stage is Stage.SERVING:
+            with suppress(LogUnavailableError):
+                return await peers.get_client(name).promote_learner(member_id)
+
+
+async def remove_unlisted_members(peers: PeerGroup) -> None:
+    """Remove members that pool.toml does not list, once every listed coordinator is serving."""
+    client = peers.get_client(peers.own.name)
+    members = {peers.get_member_name(member): member for member in await client.list_members()}
+    if not members.keys() > peers.coordinators.keys():
+        return
+    states = await peers.fetch_states()
+    if peers.is_unanimous(states) and all(item.stage is Stage.SERVING for item in states.values()):
+        for name in members.keys() - peers.coordinators.keys():
+            await client.remove_member(members[name].id)
+            _logger.warning("removed etcd member %s", name)

@@ -1,0 +1,136 @@
+"""The state that supervisors exchange, and the mutual TLS endpoint that serves it."""
+
+import asyncio
+import secrets
+import ssl
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from enum import StrEnum
+from typing import Literal
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from hearthline.coordinator.replication.etcd_client import EtcdClient, Member, request_json
+from hearthline.coordinator.replication.etcd_process import RaftPosition, get_listen_url
+from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.pool.config import CoordinatorConfig
+from hearthline.protocol.errors import HearthlineError
+
+POLL_INTERVAL_S = 0.1
+_PEER_TIMEOUT_S = 1.5
+
+
+class Stage(StrEnum):
+    """What a supervisor's etcd member is doing."""
+
+    STOPPED = "stopped"
+    JOINING = "joining"  # starting, catching up, or without a leader
+    SERVING = "serving"  # a voter that knows the leader
+
+
+class Invitation(msgspec.Struct, frozen=True):
+    """Permission for the coordinators `names` to start one empty voter each."""
+
+    names: list[str]
+    peer_urls: dict[str, str]
+    is_new_cluster: bool
+
+
+class PeerState(msgspec.Struct):
+    """A supervisor's state. `attempt_id` changes whenever it returns to `Stage.STOPPED`."""
+
+    coordinator_names: list[str]
+    attempt_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
+    stage: Stage = Stage.STOPPED
+    position: RaftPosition | None = None  # None until the disk has been read
+    reserved_by: str | None = None  # the only attempt whose invitation this supervisor accepts
+    invitation: Invitation | None = None
+    format_version: Literal[1] = 1
+
+
+class PeerGroup:
+    """The configured `coordinators`, as seen by the supervisor of `own`."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        coordinators: Sequence[CoordinatorConfig],
+        own: CoordinatorConfig,
+    ) -> None:
+        self.session = session
+        self.coordinators = {coordinator.name: coordinator for coordinator in coordinators}
+        self.own = own
+        self.state = PeerState(sorted(self.coordinators))
+
+    def reset_state(self) -> None:
+        """Start a new attempt. No etcd member of this supervisor may be running."""
+        self.state = PeerState(sorted(self.coordinators))
+
+    def get_client(self, name: str) -> EtcdClient:
+        """Return a client of the etcd member of coordinator `name`."""
+        return EtcdClient(self.session, self.coordinators[name].etcd_client_url)
+
+    def get_member_name(self, member: Member) -> str:
+        """Return the coordinator at the address of `member`, or a name that no coordinator has."""
+        origin = URL(member.urls[0]).origin()
+        for coordinator in self.coordinators.values():
+            if URL(coordinator.etcd_peer_url).origin() == origin:
+                return coordinator.name
+        return f"unlisted:{origin.authority}"
+
+    def is_unanimous(self, states: dict[str, PeerState]) -> bool:
+        """Return whether every coordinator answered, and all have the same coordinator list."""
+        return len(states) == len(self.coordinators) and all(
+            state.coordinator_names == self.state.coordinator_names for state in states.values()
+        )
+
+    async def fetch_states(self, reserve_for: str | None = None) -> dict[str, PeerState]:
+        """Return the states of all reachable supervisors, including this one.
+
+        With `reserve_for`, each stopped peer is first reserved for that attempt.
+        """
+        states = {self.own.name: self.state}
+
+        async def fetch_state(peer: CoordinatorConfig) -> None:
+            url = f"{peer.supervisor_url.rstrip('/')}/v1/state"
+            with suppress(LogUnavailableError):
+                states[peer.name] = await request_json(
+                    self.session, url, reserve_for, PeerState, _PEER_TIMEOUT_S
+                )
+
+        peers = [peer for peer in self.coordinators.values() if peer != self.own]
+        await asyncio.gather(*map(fetch_state, peers))
+        return states
+
+    @asynccontextmanager
+    async def serve_state(self, context: ssl.SSLContext) -> AsyncIterator[None]:
+        """Answer the other supervisors while the context is open."""
+        application = web.Application()
+        application.router.add_get("/v1/state", self._handle_read)
+        application.router.add_post("/v1/state", self._handle_reservation)
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        url = get_listen_url(self.own.supervisor_url)
+        try:
+            try:
+                await web.TCPSite(runner, url.host, url.port, ssl_context=context).start()
+            except OSError as error:
+                raise HearthlineError(f"cannot listen on supervisor_url {url}: {error}") from error
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def _handle_read(self, request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(self.state), content_type="application/json")
+
+    async def _handle_reservation(self, request: web.Request) -> web.Response:
+        try:
+            attempt_id = msgspec.json.decode(await request.read(), type=str)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise web.HTTPBadRequest(text=f"expected an attempt ID: {error}") from error
+        if self.state.stage is Stage.STOPPED:
+            self.state.reserved_by = attempt_id
+        return await self._handle_read(request)

@@ -1,0 +1,91 @@
+"""Agreement on how to start a cluster when no member is running.
+
+All supervisors compare their Raft logs. The one with the most advanced log, the source, restarts
+its member and invites just enough empty voters to elect it. Those voters are not a quorum by
+themselves, so they cannot elect a shorter log if the source fails. The rest join as learners.
+"""
+
+import asyncio
+
+from hearthline.coordinator.replication.etcd_client import Member, request_json
+from hearthline.coordinator.replication.etcd_process import EMPTY_POSITION
+from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.membership import get_peer_urls
+from hearthline.coordinator.replication.peers import (
+    POLL_INTERVAL_S,
+    Invitation,
+    PeerGroup,
+    PeerState,
+    Stage,
+)
+
+_BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
+
+
+def choose_source(peers: PeerGroup, states: dict[str, PeerState]) -> str:
+    """Return the coordinator with the most advanced log. Raises until all members are stopped."""
+    positions = {
+        name: state.position
+        for name, state in states.items()
+        if state.stage is Stage.STOPPED and state.position is not None
+    }
+    if missing := sorted(peers.coordinators.keys() - positions.keys()):
+        raise LogUnavailableError(f"no quorum is running; waiting for {', '.join(missing)}")
+    if not peers.is_unanimous(states):
+        raise LogUnavailableError("the coordinators were started with different coordinator lists")
+    return max(sorted(positions), key=positions.__getitem__)
+
+
+def is_majority_erased(states: dict[str, PeerState]) -> bool:
+    """Return whether a cluster once had a leader, and most of its disks are now empty."""
+    positions = [state.position or EMPTY_POSITION for state in states.values()]
+    has_history = max(positions).term > _BOOTSTRAP_TERM
+    return has_history and positions.count(EMPTY_POSITION) > len(positions) // 2
+
+
+async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
+    """Confirm that no member ran since `states` was read, and void all earlier invitations.
+
+    The caller leaves `Stage.STOPPED` first, so at most one of two concurrent callers succeeds.
+    """
+    peers.state.stage = Stage.JOINING
+    attempt_id = peers.state.attempt_id
+    replies = await peers.fetch_states(reserve_for=attempt_id)
+    for name in states.keys() - {peers.own.name}:
+        reply = replies.get(name)
+        expected = (states[name].attempt_id, attempt_id)
+        if reply is None or (reply.attempt_id, reply.reserved_by) != expected:
+            raise LogUnavailableError(f"coordinator {name} changed state during recovery")
+
+
+def find_invitation(peers: PeerGroup, states: dict[str, PeerState]) -> Invitation | None:
+    """Return this coordinator's invitation from the source that reserved it last, if any."""
+    for state in states.values():
+        is_current = state.attempt_id == peers.state.reserved_by
+        if is_current and state.invitation and peers.own.name in state.invitation.names:
+            return state.invitation
+    return None
+
+
+async def publish_invitation(peers: PeerGroup) -> None:
+    """Invite a quorum minus one of the voters that the restarted source lists."""
+    members = await _read_replayed_members(peers)
+    voters = [peers.get_member_name(member) for member in members if not member.is_learner]
+    candidates = sorted((peers.coordinators.keys() & voters) - {peers.own.name})
+    names = candidates[: len(voters) // 2]
+    peers.state.invitation = Invitation(names, get_peer_urls(peers, members), is_new_cluster=False)
+
+
+async def _read_replayed_members(peers: PeerGroup) -> list[Member]:
+    """Poll the peer port, which answers without a quorum, until the member list is stable."""
+    url = f"{peers.own.etcd_peer_url.rstrip('/')}/members"
+    previous: list[Member] = []
+    while True:
+        await asyncio.sleep(2 * POLL_INTERVAL_S)
+        try:
+            members = await request_json(peers.session, url, None, list[Member])
+        except LogUnavailableError:
+            continue
+        if members and members == previous:
+            return members
+        previous = members

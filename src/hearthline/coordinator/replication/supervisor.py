@@ -1,0 +1,247 @@
+"""Keeps one etcd member running for a coordinator, without ever trusting its disk.
+
+A member that restarts on an old or empty directory has forgotten votes and acknowledgements, and
+cannot detect that. So a stopped member joins a running quorum as a new learner. When no quorum is
+running, all coordinators take part in the recovery that `recovery.py` describes.
+"""
+
+import asyncio
+import logging
+import random
+import shutil
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+from hearthline.coordinator.replication import membership, recovery
+from hearthline.coordinator.replication.etcd_log import EtcdLog
+from hearthline.coordinator.replication.etcd_process import EMPTY_POSITION, QUOTA_SIZE, EtcdLauncher
+from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.peers import (
+    POLL_INTERVAL_S,
+    Invitation,
+    PeerGroup,
+    PeerState,
+    Stage,
+)
+
+_logger = logging.getLogger(__name__)
+
+DATA_LOSS_MARKER = "accept-data-loss"
+_MAINTENANCE_INTERVAL_S = 2.0
+_MIN_FREE_SIZE = 256 * 2**20  # etcd reuses free pages, so only a large excess is defragmented
+_MAX_BACKOFF_EXPONENT = 5
+
+
+class MemberSupervisor:
+    """Runs the etcd member of `peers.own` in subdirectories of `directory`."""
+
+    def __init__(
+        self,
+        peers: PeerGroup,
+        launcher: EtcdLauncher,
+        log: EtcdLog,
+        directory: Path,
+        election_ms: int,
+    ) -> None:
+        self._peers = peers
+        self._launcher = launcher
+        self._log = log
+        self._directory = directory
+        self._client = peers.get_client(peers.own.name)
+        self._election_s = election_ms / 1000
+        self._best_directory: Path | None = None
+        self._failure_count = 0  # consecutive starts after which the member never served
+        self._leader = (0, 0)  # member ID and term
+        self._last_message = ""
+
+    async def run(self) -> None:
+        """Start the member, and start it again whenever it stops, until cancelled."""
+        while True:
+            try:
+                await self._start_member()
+            except (LogUnavailableError, OSError) as error:
+                if str(error) != self._last_message:
+                    _logger.warning("the etcd member is stopped: %s", error)
+                self._last_message = str(error)
+            delay_s = POLL_INTERVAL_S
+            if self._peers.state.stage is not Stage.STOPPED:
+                self._peers.reset_state()
+                delay_s *= self._get_backoff_factor() * random.uniform(1, 2)
+            await asyncio.sleep(delay_s)
+
+    async def _start_member(self) -> None:
+        states = await self._peers.fetch_states()
+        serving_names = [name for name, state in states.items() if state.stage is Stage.SERVING]
+        if serving_names:
+            await self._join_quorum(random.choice(serving_names), states)
+        elif invitation := recovery.find_invitation(self._peers, states):
+            await self._accept_invitation(invitation)
+        elif self._peers.state.position is None:
+            await self._read_disk()
+        elif recovery.choose_source(self._peers, states) == self._peers.own.name:
+            await self._recover_cluster(states)
+
+    async def _join_quorum(self, serving_name: str, states: dict[str, PeerState]) -> None:
+        for name, state in states.items():
+            # A peer that does not list this coordinator would not wait for it in a recovery.
+            if self._peers.own.name not in state.coordinator_names:
+                raise LogUnavailableError(
+                    f"restart {name} with a pool.toml that lists {self._peers.own.name}"
+                )
+        self._peers.state.stage = Stage.JOINING
+        members = await membership.register_learner(self._peers, serving_name)
+        _logger.info("joining the etcd cluster as a learner through %s", serving_name)
+        # A quorum without this member committed the change, so it holds every acknowledged write.
+        await self._delete_directories(keep=None)
+        await self._run_empty_member(membership.get_peer_urls(self._peers, members), "existing")
+
+    async def _read_disk(self) -> None:
+        positions = {
+            directory: await self._launcher.read_position(directory)
+            for directory in self._directory.glob("etcd-*")
+        }
+        self._best_directory = max(positions, key=positions.__getitem__, default=None)
+        await self._delete_directories(keep=self._best_directory)
+        self._peers.state.position = max(positions.values(), default=EMPTY_POSITION)
+
+    async def _recover_cluster(self, states: dict[str, PeerState]) -> None:
+        marker = self._directory / DATA_LOSS_MARKER
+        if recovery.is_majority_erased(states) and not marker.exists():
+            raise LogUnavailableError(
+                "a majority of coordinators have empty disks, so acknowledged writes may be lost; "
+                f"restore their disks, or create the file {marker} to continue from this log"
+            )
+        await recovery.reserve_peers(self._peers, states)
+        state = self._peers.state
+        if self._best_directory is None or state.position == EMPTY_POSITION:
+            urls = {name: item.etcd_peer_url for name, item in self._peers.coordinators.items()}
+            state.reserved_by = state.attempt_id
+            state.invitation = Invitation(list(urls), urls, is_new_cluster=True)
+            await self._accept_invitation(state.invitation)
+        else:
+            _logger.info("recovering the etcd cluster from this log at %s", state.position)
+            await self._run_member(self._best_directory, {}, is_source=True)
+
+    async def _accept_invitation(self, invitation: Invitation) -> None:
+        self._peers.state.stage = Stage.JOINING
+        cluster_state = "new" if invitation.is_new_cluster else "existing"
+        _logger.info("starting an empty voter of the %s etcd cluster", cluster_state)
+        await self._run_empty_member(invitation.peer_urls, cluster_state)
+
+    async def _run_empty_member(self, peer_urls: dict[str, str], cluster_state: str) -> None:
+        directory = self._directory / f"etcd-{self._peers.state.attempt_id}"
+        directory.mkdir(mode=0o700)
+        options = {
+            "initial-advertise-peer-urls": peer_urls[self._peers.own.name],
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+            "initial-cluster-state": cluster_state,
+            "initial-cluster-token": f"hearthline-{self._peers.state.reserved_by}",
+        }
+        await self._run_member(directory, options, is_source=False)
+
+    async def _run_member(self, directory: Path, options: dict[str, str], is_source: bool) -> None:
+        """Run etcd until it exits or must stop, and raise the reason."""
+        self._failure_count += 1
+        try:
+            async with (
+                self._launcher.run_member(directory, options) as process,
+                asyncio.TaskGroup() as tasks,
+            ):
+                if is_source:
+                    tasks.create_task(recovery.publish_invitation(self._peers))
+                tasks.create_task(_repeat_call(self._update_leader, POLL_INTERVAL_S))
+                tasks.create_task(self._stop_when_stalled())
+                tasks.create_task(self._maintain_member(directory))
+                raise LogUnavailableError(f"etcd exited with status {await process.wait()}")
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from None
+        finally:
+            self._leader = (0, 0)
+            self._log.set_leader(None, 0)
+
+    async def _update_leader(self) -> None:
+        state = self._peers.state
+        try:
+            status = await self._client.get_status()
+        except LogUnavailableError:
+            self._set_leader(None, 0, 0)
+            raise
+        if status.is_learner:
+            await membership.promote_learner(self._peers, status.header.member_id)
+        elif (status.leader, status.raft_term) != self._leader or state.stage is Stage.JOINING:
+            members = await self._client.list_members()
+            names = {member.id: self._peers.get_member_name(member) for member in members}
+            self._set_leader(names.get(status.leader), status.leader, status.raft_term)
+
+    def _set_leader(self, name: str | None, member_id: int, term: int) -> None:
+        self._leader = (member_id, term)
+        self._peers.state.stage = Stage.JOINING if name is None else Stage.SERVING
+        if name is not None and name not in self._peers.coordinators:
+            name = self._peers.own.name  # requests cannot be forwarded to an unlisted coordinator
+        self._log.set_leader(name, term)
+
+    async def _stop_when_stalled(self) -> None:
+        """Raise when the member stays without a leader although a restart could give it one.
+
+        That is the case when another member has a quorum, or when all supervisors can take part in
+        a recovery. Otherwise the member keeps running, because its vote may still be needed.
+        """
+        stalled_since = time.monotonic()
+        while True:
+            await asyncio.sleep(2 * POLL_INTERVAL_S)
+            is_serving = self._peers.state.stage is Stage.SERVING
+            states = {} if is_serving else await self._peers.fetch_states()
+            stages = [state.stage for state in states.values()]
+            has_quorum = stages.count(Stage.SERVING) > len(self._peers.coordinators) // 2
+            timeout_s = (1 + 3 * self._election_s) * self._get_backoff_factor()
+            if has_quorum:
+                timeout_s *= 4  # a learner may be receiving a snapshot
+            elif Stage.SERVING in stages or not self._peers.is_unanimous(states):
+                stalled_since = time.monotonic()
+            if time.monotonic() - stalled_since > timeout_s:
+                raise LogUnavailableError(f"the member had no leader for {timeout_s:.0f} s")
+
+    async def _maintain_member(self, directory: Path) -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            with suppress(LogUnavailableError):
+                await self._log.read_head()
+                break
+        # The linearizable read shows that this member holds every acknowledged write.
+        _logger.info("the etcd member is serving; the leader is %s", self._log.get_leader_name())
+        self._failure_count = 0
+        self._last_message = ""
+        self._peers.state.invitation = None
+        (self._directory / DATA_LOSS_MARKER).unlink(missing_ok=True)
+        await self._delete_directories(keep=directory)
+        await _repeat_call(self._run_maintenance, _MAINTENANCE_INTERVAL_S)
+
+    async def _run_maintenance(self) -> None:
+        status = await self._client.get_status()
+        has_alarm = any("NOSPACE" in error for error in status.errors)
+        is_leader = status.leader == status.header.member_id
+        free_size = status.db_size - status.db_size_in_use
+        if free_size > max(_MIN_FREE_SIZE, status.db_size_in_use) and (has_alarm or not is_leader):
+            await self._client.defragment_database()
+        elif has_alarm and status.db_size < QUOTA_SIZE * 3 // 4:
+            await self._client.clear_space_alarm(status.header.member_id)
+        await membership.remove_unlisted_members(self._peers)
+
+    async def _delete_directories(self, keep: Path | None) -> None:
+        # After the rename, an interrupted deletion cannot be mistaken for a corrupt member.
+        for directory in set(self._directory.glob("etcd-*")) - {keep}:
+            directory.rename(directory.with_name(f"deleted-{directory.name}"))
+        for directory in list(self._directory.glob("deleted-*")):
+            await asyncio.to_thread(shutil.rmtree, directory)
+
+    def _get_backoff_factor(self) -> int:
+        return 1 << min(self._failure_count, _MAX_BACKOFF_EXPONENT)
+
+
+async def _repeat_call(function: Callable[[], Awaitable[None]], interval_s: float) -> None:
+    while True:
+        with suppress(LogUnavailableError):
+            await function()
+        await asyncio.sleep(interval_s)

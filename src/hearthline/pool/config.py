@@ -1,0 +1,195 @@
+"""pool.toml: the operator's nodes and the pool's parameters."""
+
+import random
+import socket
+from collections import Counter
+from pathlib import Path
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta
+
+from hearthline.pool.files import write_atomically
+from hearthline.pool.toml_file import format_toml, read_toml
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters
+
+# Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes a stopped
+# node's port.
+_LOCAL_PORTS = range(10_000, 32_000)
+_HEADING = """Hearthline pool configuration.
+Nodes read their addresses at startup. After editing [parameters] or [[storage]] of a pool that
+has started, run `hearthline pool apply`."""
+
+_Name = Annotated[
+    str, Meta(description="Unique node name.", pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")
+]
+_Url = Annotated[str, Meta(description="URL at which clients and other nodes reach this node.")]
+_Listen = Annotated[str, Meta(description="HOST:PORT on which the node listens.")]
+
+
+def check_url(field_name: str, url: str) -> None:
+    """Raise ValueError unless `url` is an HTTP or HTTPS URL without a trailing slash."""
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+        raise ValueError(f"{field_name} is {url!r}, expected http://HOST:PORT or https://HOST:PORT")
+    if url.endswith("/"):
+        raise ValueError(f"{field_name} is {url!r}; remove the trailing slash")
+
+
+class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A table of pool.toml."""
+
+
+class StorageConfig(_Section, frozen=True):
+    """The addresses of one storage node."""
+
+    name: _Name
+    url: _Url
+    listen: _Listen
+
+    def __post_init__(self) -> None:
+        _check_addresses(self.url, self.listen)
+
+
+class CoordinatorConfig(_Section, frozen=True):
+    """The addresses of one coordinator. A pool's only coordinator needs no etcd URLs."""
+
+    name: _Name
+    url: _Url
+    listen: _Listen
+    etcd_client_url: Annotated[
+        str, Meta(description="Client URL of its etcd member; only coordinators may reach it.")
+    ] = ""
+    etcd_peer_url: Annotated[
+        str, Meta(description="Peer URL of its etcd member; only coordinators may reach it.")
+    ] = ""
+    supervisor_url: Annotated[
+        str, Meta(description="URL of its etcd supervisor; only coordinators may reach it.")
+    ] = ""
+
+    def __post_init__(self) -> None:
+        _check_addresses(self.url, self.listen)
+
+
+def _check_addresses(url: str, listen: str) -> None:
+    check_url("url", url)
+    host, _, port = listen.rpartition(":")
+    if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"listen is {listen!r}, expected HOST:PORT such as 0.0.0.0:7400")
+
+
+class TlsConfig(_Section, frozen=True):
+    """PEM files. Relative paths start at the directory of pool.toml."""
+
+    certificate_file: Annotated[str, Meta(description="Certificate chain of this machine.")]
+    key_file: Annotated[str, Meta(description="Private key of the certificate.")]
+    ca_file: Annotated[
+        str | None, Meta(description="Certificate authority that signed the nodes' certificates.")
+    ] = None
+
+
+class EtcdConfig(_Section, frozen=True):
+    """Settings of the etcd members that replicated coordinators supervise."""
+
+    binary: Annotated[str, Meta(description="Name on PATH, or path, of etcd.")] = "etcd"
+    heartbeat_ms: Annotated[int, Meta(description="Leader heartbeat interval.", ge=1)] = 75
+    election_ms: Annotated[
+        int, Meta(description="Election timeout; at least 5 times heartbeat_ms.", le=50_000)
+    ] = 750
+
+    def __post_init__(self) -> None:
+        if self.election_ms < 5 * self.heartbeat_ms:
+            raise ValueError(
+                f"election_ms ({self.election_ms}) must be at least 5 times "
+                f"heartbeat_ms ({self.heartbeat_ms})"
+            )
+
+
+class PoolConfig(_Section, frozen=True):
+    """The content of pool.toml. One coordinator embeds SQLite; several replicate through etcd."""
+
+    coordinators: Annotated[tuple[CoordinatorConfig, ...], Meta(min_length=1)]
+    storage: Annotated[tuple[StorageConfig, ...], Meta(min_length=1)]
+    tls: TlsConfig | None = None
+    etcd: EtcdConfig = msgspec.field(default_factory=EtcdConfig)
+    parameters: Parameters = msgspec.field(default_factory=Parameters)
+    format_version: Literal[1] = 1
+
+    def __post_init__(self) -> None:
+        nodes: list[CoordinatorConfig | StorageConfig] = [*self.coordinators, *self.storage]
+        for field_name in ("name", "url"):
+            for value, count in Counter(getattr(node, field_name) for node in nodes).items():
+                if count > 1:
+                    raise ValueError(f"{count} nodes have {field_name} {value!r}; make it unique")
+        if len(self.coordinators) > 1:
+            for node in self.coordinators:
+                for field_name in ("etcd_client_url", "etcd_peer_url", "supervisor_url"):
+                    check_url(f"{field_name} of {node.name}", url := getattr(node, field_name))
+                    if not url.startswith("https://") or urlsplit(url).port is None:
+                        raise ValueError(f"{field_name} of {node.name} must be https://HOST:PORT")
+
+    @property
+    def coordinator_urls(self) -> tuple[str, ...]:
+        """The URL of each coordinator."""
+        return tuple(node.url for node in self.coordinators)
+
+    @property
+    def storage_nodes(self) -> tuple[StorageNode, ...]:
+        """The storage nodes as the log records them."""
+        return tuple(StorageNode(node.name, node.url) for node in self.storage)
+
+
+def read_config(path: Path) -> PoolConfig:
+    """Read and validate pool.toml at `path`, and make its TLS paths absolute."""
+    config = read_toml(path, PoolConfig)
+    if config.tls is None:
+        return config
+    file_paths = {
+        field_name: str(path.parent.absolute() / value)
+        for field_name, value in msgspec.structs.asdict(config.tls).items()
+        if value is not None
+    }
+    return msgspec.structs.replace(config, tls=TlsConfig(**file_paths))
+
+
+def write_config(path: Path, config: PoolConfig) -> None:
+    """Write `config` to `path`, with a comment above each field."""
+    write_atomically(path, format_toml(config, _HEADING).encode())
+
+
+def find_free_ports(count: int) -> list[int]:
+    """Return `count` distinct random ports that are free on the loopback interface."""
+    ports: list[int] = []
+    for port in random.SystemRandom().sample(_LOCAL_PORTS, min(len(_LOCAL_PORTS), 4 * count + 64)):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        ports.append(port)
+        if len(ports) >= count:
+            return ports[:count]
+    raise HearthlineError(f"found {len(ports)} free loopback ports, but {count} are needed")
+
+
+def build_local_config(
+    coordinator_count: int = 1, storage_count: int = 1, parameters: Parameters | None = None
+) -> PoolConfig:
+    """Return a configuration whose nodes all listen on free loopback ports."""
+    ports = find_free_ports(4 * coordinator_count + storage_count)
+    addresses = (f"127.0.0.1:{port}" for port in ports)
+    coordinators = []
+    for index in range(coordinator_count):
+        listen = next(addresses)
+        etcd_urls = [f"https://{next(addresses)}" for _ in range(3) if coordinator_count > 1]
+        coordinators.append(
+            CoordinatorConfig(f"coordinator-{index}", f"http://{listen}", listen, *etcd_urls)
+        )
+    storage = tuple(
+        StorageConfig(f"storage-{index}", f"http://{listen}", listen)
+        for index, listen in zip(range(storage_count), addresses, strict=False)
+    )
+    return PoolConfig(tuple(coordinators), storage, parameters=parameters or Parameters())

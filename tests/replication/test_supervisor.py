@@ -1,0 +1,149 @@
+import time
+
+import msgspec
+import psutil
+import pytest
+
+from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
+from hearthline.local.processes import is_process_alive
+from hearthline.pool.config import build_local_config
+from tests.support.liveness import wait_until
+from tests.support.log_cluster import LogCluster
+
+with_five_members = pytest.mark.parametrize("cluster", [5], indirect=True)
+with_each_disk_fault = pytest.mark.parametrize(
+    "damage_disk", [LogCluster.erase_disk, LogCluster.restore_disk]
+)
+
+
+@pytest.fixture
+def cluster(request, tmp_path):
+    with LogCluster(tmp_path, getattr(request, "param", 3)) as cluster:
+        cluster.start_members(cluster.member_names)
+        cluster.wait_for_appends(cluster.member_names)
+        yield cluster
+    cluster.check_history()
+    for name in cluster.names:
+        cluster.erase_disk(name)
+
+
+@with_each_disk_fault
+def test_leader_rejoins_with_a_damaged_disk(cluster, damage_disk):
+    leader, *followers = cluster.sort_leader_first()
+    cluster.copy_disk(leader)
+    cluster.wait_for_appends(cluster.member_names)
+    cluster.kill(leader)
+    cluster.wait_for_appends(followers)
+    damage_disk(cluster, leader)
+    cluster.restart(leader)
+    cluster.wait_for_appends([leader])
+    cluster.kill(followers[0])
+    cluster.wait_for_appends([leader, followers[1]])
+
+
+@with_each_disk_fault
+def test_damaged_and_lagging_members_wait_for_the_leader(cluster, damage_disk):
+    leader, damaged, lagging = cluster.sort_leader_first()
+    cluster.copy_disk(damaged)
+    cluster.kill(lagging)
+    cluster.wait_for_appends([leader, damaged], count=10)
+    cluster.kill_members([leader, damaged])
+    damage_disk(cluster, damaged)
+    cluster.get_log_path(lagging).write_text("")
+    restart_s = time.monotonic()
+    cluster.start_members([damaged, lagging])
+    cluster.wait_for_message(lagging, f'waiting for {leader}"')
+    assert not cluster.list_appends(damaged, restart_s) + cluster.list_appends(lagging, restart_s)
+    cluster.restart(leader)
+    cluster.wait_for_appends(cluster.member_names)
+
+
+@pytest.mark.parametrize("cluster", [3, 5], indirect=True)
+def test_restart_of_all_members_keeps_the_last_append(cluster):
+    for _ in range(2):
+        cluster.kill_members(cluster.member_names)
+        cluster.start_members(cluster.member_names)
+        cluster.wait_for_appends(cluster.member_names)
+
+
+def test_survivor_takes_part_in_recovery_after_loss_of_a_majority(cluster):
+    majority = cluster.sort_leader_first()[:2]
+    cluster.kill_members(majority)
+    cluster.start_members(majority)
+    cluster.wait_for_appends(cluster.member_names)
+
+
+def test_paused_leader_returns_no_stale_head(cluster):
+    for _ in range(3):
+        leader, *followers = cluster.sort_leader_first()
+        cluster.pause(leader)
+        cluster.wait_for_appends(followers)
+        cluster.resume(leader)
+        cluster.wait_for_appends([leader])
+
+
+@with_five_members
+def test_member_rejoins_while_another_stays_down(cluster):
+    down, restarted, *others = cluster.sort_leader_first()
+    cluster.kill_members([down, restarted])
+    cluster.restart(restarted)
+    cluster.wait_for_appends([restarted])
+    cluster.kill(others[0])
+    cluster.wait_for_appends([restarted, *others[1:]])
+
+
+def test_loss_of_most_disks_needs_the_operators_consent(cluster):
+    intact, *erased = cluster.sort_leader_first()
+    cluster.kill_members(cluster.member_names)
+    for name in erased:
+        cluster.erase_disk(name)
+    restart_s = time.monotonic()
+    cluster.start_members(cluster.member_names)
+    cluster.wait_for_message(intact, DATA_LOSS_MARKER)
+    assert not cluster.list_appends(intact, restart_s)
+    (cluster.directory / intact / DATA_LOSS_MARKER).touch()
+    cluster.wait_for_appends(cluster.member_names)
+    wait_until(lambda: not (cluster.directory / intact / DATA_LOSS_MARKER).exists())
+
+
+def test_crashed_etcd_is_restarted_and_exits_with_its_parent(cluster):
+    name = cluster.member_names[0]
+    parent = psutil.Process(cluster.get_pid(name))
+    parent.children()[0].kill()
+    cluster.wait_for_appends([name])
+    (etcd,) = parent.children()
+    cluster.wait_for_message(name, "etcd exited")
+    parent.kill()
+    wait_until(lambda: not is_process_alive(etcd))
+
+
+def restart_with_config(cluster, names, config):
+    for name in names:
+        cluster.kill(name)
+        cluster.start_members([name], config)
+        cluster.wait_for_appends([name])
+
+
+def test_cluster_grows_to_five_members_and_shrinks_to_three(cluster):
+    coordinators = cluster.config.coordinators + build_local_config(5).coordinators[3:]
+    names = [coordinator.name for coordinator in coordinators]
+    large_config = msgspec.structs.replace(cluster.config, coordinators=coordinators)
+    restart_with_config(cluster, names[:3], large_config)
+    cluster.start_members(names[3:], large_config)
+    cluster.wait_for_appends(names)
+
+    small_config = msgspec.structs.replace(cluster.config, coordinators=coordinators[2:])
+    restart_with_config(cluster, names[2:], small_config)
+    for coordinator in coordinators[:2]:
+        text = f"removed etcd member unlisted:{coordinator.etcd_peer_url.removeprefix('https://')}"
+        wait_until(lambda t=text: any(t in cluster.get_log_path(n).read_text() for n in names))
+    cluster.kill_members(names[:3])
+    cluster.wait_for_appends(names[3:])
+
+
+def test_destroyed_member_is_replaced_at_a_new_address(cluster):
+    coordinators = (*cluster.config.coordinators[1:], build_local_config(4).coordinators[3])
+    names = [coordinator.name for coordinator in coordinators]
+    cluster.kill_members(cluster.member_names)
+    cluster.start_members(names, msgspec.structs.replace(cluster.config, coordinators=coordinators))
+    cluster.wait_for_appends(names)
