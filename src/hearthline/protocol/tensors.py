@@ -117,6 +117,11 @@ def decode_model(spec: ModelSpec, data: Buffer) -> NDArray[np.float32]:
     return np.frombuffer(_get_payload("model", _get_model_schema(spec), data), "<f4")
 
 
+def build_tokens_header(sequence_count: int, sequence_length: int) -> tuple[bytes, int]:
+    """Return the header and size of a tokens file."""
+    return _build_header("tokens", [("tokens", "<i4", (sequence_count, sequence_length))])
+
+
 def encode_tokens(tokens: NDArray[np.int32]) -> bytes:
     """Encode token IDs of shape (sequence count, sequence length)."""
     return _encode_arrays("tokens", [("tokens", "<i4", tokens.shape)], tokens)

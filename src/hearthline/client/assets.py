@@ -1,0 +1,119 @@
+"""A content-addressed disk cache of a pool's public files, shared by any number of processes."""
+
+import asyncio
+import fcntl
+import os
+import re
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.client.storage import StorageClient
+from hearthline.pool.files import compute_blob_ref, replace_durably
+from hearthline.pool.training_set import TrainingSet, map_training_tokens
+from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec
+from hearthline.protocol.tensors import decode_model, decode_tokens
+
+_LOCK_POLL_INTERVAL_S = 0.05
+# Data files only: a pool can make its clients store neither code nor pickles.
+BASE_FILE_PATTERN = re.compile(r"\w[\w.-]*\.(json|safetensors|txt|model|jinja|tiktoken)")
+
+
+def get_default_cache_directory() -> Path:
+    """Return `hearthline` in the user's XDG cache directory."""
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "hearthline"
+
+
+def link_base_directory(spec: ModelSpec, cache_directory: Path) -> Path:
+    """Return a Hugging Face model directory of symbolic links to files in `cache_directory`."""
+    digests = {name: blob.digest for name, blob in spec.base_files.items()}
+    directory = cache_directory / "models" / hash_tagged("base-files", digests)
+    directory.mkdir(parents=True, exist_ok=True)
+    for name, digest in digests.items():
+        if not BASE_FILE_PATTERN.fullmatch(name):
+            raise HearthlineError(f"the pool's base model has a disallowed file name: {name!r}")
+        with suppress(FileExistsError):
+            (directory / name).symlink_to(Path("..", "..", digest))
+    return directory
+
+
+@asynccontextmanager
+async def _lock_file(path: Path) -> AsyncIterator[None]:
+    """Hold an exclusive lock on `path`. Polling keeps the wait cancellable."""
+    with path.open("a") as file:
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
+        yield
+
+
+def _is_file_valid(path: Path, blob: BlobRef) -> bool:
+    return path.is_file() and compute_blob_ref(path).digest == blob.digest
+
+
+class AssetCache:
+    """Fetches the base model, tokens and adapters, and checks their digests before use."""
+
+    def __init__(
+        self, storage_client: StorageClient, genesis: Genesis, cache_directory: Path | None = None
+    ) -> None:
+        self._storage = storage_client
+        self._genesis = genesis
+        self._directory = cache_directory or get_default_cache_directory()
+        self._verified_digests: set[Digest] = set()
+
+    async def fetch_file(self, blob: BlobRef) -> Path:
+        """Return the cached file of `blob`; download it first if it is missing or corrupt."""
+        path = self._directory / blob.digest
+        if blob.digest not in self._verified_digests:
+            if not await asyncio.to_thread(_is_file_valid, path, blob):
+                await self._download_file(blob, path)
+            self._verified_digests.add(blob.digest)
+        return path
+
+    async def _download_file(self, blob: BlobRef, path: Path) -> None:
+        download_directory = self._directory / "downloads"
+        download_directory.mkdir(parents=True, exist_ok=True)
+        async with _lock_file(download_directory / f"{blob.digest}.lock"):
+            if not await asyncio.to_thread(_is_file_valid, path, blob):
+                await self._storage.download_blob(blob, download_directory / blob.digest)
+                await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)
+
+    async def fetch_base_directory(self) -> Path:
+        """Return a Hugging Face directory with the base model and its tokenizer."""
+        spec = self._genesis.model
+        directory = link_base_directory(spec, self._directory)
+        await asyncio.gather(*map(self.fetch_file, spec.base_files.values()))
+        return directory
+
+    async def fetch_training_set(self, segments: Sequence[DataSegment]) -> TrainingSet:
+        """Return the memory-mapped training sequences of `segments`."""
+        await asyncio.gather(*(self.fetch_file(segment.training) for segment in segments))
+        length = self._genesis.model.sequence_length
+        return TrainingSet(
+            [map_training_tokens(self._directory, segment, length) for segment in segments]
+        )
+
+    async def fetch_evaluation_tokens(self) -> NDArray[np.int32]:
+        """Return the pool's fixed evaluation batch."""
+        spec = self._genesis.model
+        path = await self.fetch_file(self._genesis.evaluation_set)
+        return decode_tokens(spec.batch_sequence_count, spec.sequence_length, path.read_bytes())
+
+    async def fetch_adapter(self, blob: BlobRef) -> NDArray[np.float32]:
+        """Return the flat adapter in the model file `blob`.
+
+        Only the initial model is cached: any other is replaced after one round.
+        """
+        spec = self._genesis.model
+        if blob.digest == self._genesis.initial_model.digest:
+            return decode_model(spec, (await self.fetch_file(blob)).read_bytes())
+        return decode_model(spec, await self._storage.fetch_blob(blob, is_popular=True))

@@ -1,0 +1,84 @@
+"""The pool directory that `hearthline init` writes."""
+
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+from nacl.signing import SigningKey
+
+from hearthline.pool.config import PoolConfig, read_config
+from hearthline.protocol.crypto import derive_seed, get_public_key
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import Genesis, compute_pool_id
+
+GENESIS_FILE = "genesis.json"
+CONFIG_FILE = "pool.toml"
+SECRET_FILE = "secret"
+PUBLIC_DIRECTORY = "public"
+HELD_OUT_DIRECTORY = "held-out"
+CORPUS_DIRECTORY = "corpus"
+NODES_DIRECTORY = "nodes"
+
+
+def derive_signing_key(secret: bytes) -> SigningKey:
+    """Return the key with which coordinators sign receipts."""
+    return SigningKey(bytes.fromhex(derive_seed(secret, "signing-key")))
+
+
+class PoolDirectory:
+    """A pool's genesis record, configuration, secret and data files."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.config_path = self.path / CONFIG_FILE
+        self.public_directory = self.path / PUBLIC_DIRECTORY
+        self.held_out_directory = self.path / HELD_OUT_DIRECTORY
+        genesis_path = self.path / GENESIS_FILE
+        if not genesis_path.is_file():
+            raise HearthlineError(
+                f"{path} is not a pool directory: it has no {GENESIS_FILE}; "
+                "create one with `hearthline init`"
+            )
+        try:
+            self.genesis = msgspec.json.decode(genesis_path.read_bytes(), type=Genesis)
+        except msgspec.DecodeError as error:
+            raise HearthlineError(
+                f"{genesis_path} is corrupt or has an unsupported format version: {error}"
+            ) from error
+        self.pool_id = compute_pool_id(self.genesis)
+
+    @cached_property
+    def config(self) -> PoolConfig:
+        """The content of pool.toml at the time of the first access."""
+        return read_config(self.config_path)
+
+    @cached_property
+    def secret(self) -> bytes:
+        """The secret from which seeds, the signing key and the operator token derive."""
+        path = self.path / SECRET_FILE
+        try:
+            secret = bytes.fromhex(path.read_text(encoding="utf-8-sig"))
+        except (OSError, ValueError) as error:
+            raise HearthlineError(f"cannot read the pool secret {path}: {error}") from error
+        if get_public_key(derive_signing_key(secret)) != self.genesis.pool_key:
+            raise HearthlineError(f"{path} does not match pool_key in {GENESIS_FILE}")
+        return secret
+
+    @cached_property
+    def signing_key(self) -> SigningKey:
+        """The key that signs receipts."""
+        return derive_signing_key(self.secret)
+
+    @cached_property
+    def operator_token(self) -> str:
+        """The bearer token of operator commands and of requests between the operator's nodes."""
+        return derive_seed(self.secret, "operator-token")
+
+    def get_node_directory(self, name: str) -> Path:
+        """Return the default data directory of node `name`. It may not exist yet."""
+        return self.path / NODES_DIRECTORY / name
+
+    def list_node_names(self, prefix: str) -> list[str]:
+        """Return the names `prefix`-N of the node directories that hold a key, ordered by N."""
+        names = [path.parent.name for path in self.path.glob(f"{NODES_DIRECTORY}/{prefix}-*/key")]
+        return sorted(names, key=lambda name: (len(name), name))

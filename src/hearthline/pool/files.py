@@ -1,0 +1,67 @@
+"""Durable file writes and file digests."""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from blake3 import blake3
+
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.tensors import Buffer
+
+
+def sync_path(path: Path) -> None:
+    """Fsync the file or directory at `path`."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def create_temporary_file(directory: Path) -> Iterator[Path]:
+    """Yield a new empty file with mode 0600 in `directory`; delete it unless it was renamed."""
+    directory.mkdir(parents=True, exist_ok=True)
+    descriptor, name = tempfile.mkstemp(prefix=".", suffix=".partial", dir=directory)
+    os.close(descriptor)
+    try:
+        yield Path(name)
+    finally:
+        Path(name).unlink(missing_ok=True)
+
+
+def replace_durably(source: Path, path: Path, mode: int = 0o644) -> None:
+    """Fsync `source`, rename it to `path` and fsync the directory."""
+    source.chmod(mode)
+    sync_path(source)
+    source.replace(path)
+    sync_path(path.parent)
+
+
+def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
+    """Replace `path` with `data`; after a crash, `path` has either its old or its new content."""
+    with create_temporary_file(path.parent) as temporary_path:
+        temporary_path.write_bytes(data)
+        replace_durably(temporary_path, path, mode)
+
+
+def compute_blob_ref(path: Path) -> BlobRef:
+    """Return the digest and size of the file at `path`."""
+    return BlobRef(blake3().update_mmap(path).hexdigest(), path.stat().st_size)
+
+
+def move_to_store(path: Path, directory: Path, mode: int = 0o644) -> BlobRef:
+    """Move the file at `path` into `directory`, under its digest."""
+    blob = compute_blob_ref(path)
+    replace_durably(path, directory / blob.digest, mode)
+    return blob
+
+
+def write_to_store(data: Buffer, directory: Path) -> BlobRef:
+    """Write `data` into `directory`, under its digest."""
+    with create_temporary_file(directory) as temporary_path:
+        temporary_path.write_bytes(data)
+        return move_to_store(temporary_path, directory)
