@@ -6,13 +6,13 @@ import secrets
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
-from blake3 import blake3
 
 from hearthline.client.failover import Failover, create_session, read_response
+from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
@@ -30,7 +30,6 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
     BatchPurpose,
     HeldOutBatch,
-    Phase,
     PoolInfo,
     RoundChallenge,
     RoundHeader,
@@ -47,6 +46,7 @@ from hearthline.protocol.tasks import Feed
 T = TypeVar("T")
 
 MAX_PAGE_SIZE = 1000
+MAX_WAIT_MS = 30_000
 MAX_ENTRIES_PER_REQUEST = 500
 
 _HEDGE_DELAY_S = 0.5
@@ -55,7 +55,6 @@ _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedg
 _CONNECT_TIMEOUT_S = 5.0
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
 _STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
-_MAX_WAIT_MS = 30_000
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -138,7 +137,7 @@ class CoordinatorClient:
         if self._credentials or self._status is None:
             return _SHORT_WAIT_MS
         wait_ms = self._status.commit_count * 1000 // _STATUS_POLLS_PER_S
-        return min(max(wait_ms, _SHORT_WAIT_MS), _MAX_WAIT_MS)
+        return min(max(wait_ms, _SHORT_WAIT_MS), MAX_WAIT_MS)
 
     async def get_opening(self, round_number: int) -> RoundOpening:
         """Return what was fixed when the round opened."""
@@ -154,11 +153,13 @@ class CoordinatorClient:
 
     async def get_header(self, round_number: int, wait: bool = False) -> RoundHeader:
         """Return the header of a final round; with `wait`, wait until the round is final."""
-        if wait:
-            status = self._status or await self.get_status()
-            while (status.round_number, status.phase is Phase.FINAL) < (round_number, True):
-                status = await self.get_status(status.version)
-        return await self.send_request(f"/v1/rounds/{round_number}", RoundHeader)
+        header_or_none: Any = RoundHeader | None
+        header: RoundHeader | None = None
+        while header is None:
+            wait_ms = self._choose_status_wait_ms() if wait else 0
+            path = f"/v1/rounds/{round_number}?wait_ms={wait_ms}"
+            header = await self.send_request(path, header_or_none, wait_ms=wait_ms)
+        return header
 
     async def get_headers(self, first: int = 1, limit: int = MAX_PAGE_SIZE) -> list[RoundHeader]:
         """Return up to `limit` headers of final rounds, in order, from round `first` on."""
@@ -260,7 +261,7 @@ class CoordinatorClient:
 
     async def upload_held_out(self, path: Path) -> Digest:
         """Store the file `path` on a majority of coordinators. Needs the operator token."""
-        digest = (await asyncio.to_thread(blake3().update_mmap, path)).hexdigest()
+        digest = (await asyncio.to_thread(compute_blob_ref, path)).digest
         urls = (await self.get_pool()).coordinator_urls
         uploads = [self._upload_file(f"{url}/internal/v1/held-out/{digest}", path) for url in urls]
         results = await asyncio.gather(*uploads, return_exceptions=True)

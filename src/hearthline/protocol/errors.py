@@ -25,6 +25,7 @@ class ErrorCode(StrEnum):
     NOT_ASSIGNED = "not_assigned"
     TASK_CLOSED = "task_closed"
     ALREADY_REPORTED = "already_reported"
+    STALE_SEQUENCE_NUMBER = "stale_sequence_number"
     WRONG_OFFSET = "wrong_offset"
     REQUEST_TIMEOUT = "request_timeout"
     OVERLOADED = "overloaded"

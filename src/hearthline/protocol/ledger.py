@@ -1,10 +1,12 @@
 """Accounts and settlements: the public views of the reward ledger."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
-from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.crypto import Digest, PublicKey, encode_tagged
+from hearthline.protocol.merkle import MerkleTree, hash_leaf, is_proof_valid
 from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.records import Stake
 
@@ -54,5 +56,38 @@ class Settlement(msgspec.Struct, frozen=True, kw_only=True):
     first_round: int
     last_round: int
     total_amount: int
+    payment_count: int
     root: Digest
     payments: list[Payment]  # sorted by key; amounts are positive
+
+
+def build_settlement(
+    pool_id: Digest,
+    first_round: int,
+    last_round: int,
+    rows: Sequence[tuple[PublicKey, str | None, int]],
+) -> Settlement:
+    """Return the settlement of `rows` of (key, address, amount), which are sorted by key."""
+    tree = MerkleTree([_hash_payment(pool_id, first_round, last_round, *row) for row in rows])
+    return Settlement(
+        pool_id=pool_id,
+        first_round=first_round,
+        last_round=last_round,
+        total_amount=sum(amount for _, _, amount in rows),
+        payment_count=len(rows),
+        root=tree.root,
+        payments=[Payment(index, *row, tree.get_proof(index)) for index, row in enumerate(rows)],
+    )
+
+
+def is_payment_valid(settlement: Settlement, payment: Payment) -> bool:
+    """Return whether the proof of `payment` leads to the root of `settlement`."""
+    scope = (settlement.pool_id, settlement.first_round, settlement.last_round)
+    leaf = _hash_payment(*scope, payment.key, payment.address, payment.amount)
+    return is_proof_valid(
+        settlement.root, leaf, payment.index, settlement.payment_count, payment.proof
+    )
+
+
+def _hash_payment(*fields: object) -> Digest:
+    return hash_leaf(encode_tagged("payment", *fields))

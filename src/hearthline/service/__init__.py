@@ -9,6 +9,7 @@ from hearthline.service.logs import configure_logging
 from hearthline.service.requests import (
     decode_message,
     encode_response,
+    is_operator,
     read_message,
     read_parameters,
     require_operator,
@@ -20,6 +21,7 @@ __all__ = [
     "create_application",
     "decode_message",
     "encode_response",
+    "is_operator",
     "read_message",
     "read_parameters",
     "require_operator",

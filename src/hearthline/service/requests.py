@@ -69,8 +69,13 @@ def encode_response(message: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json")
 
 
-def require_operator(request: web.Request, token: str) -> None:
-    """Refuse `request` unless it carries `Authorization: Bearer <token>`."""
+def is_operator(request: web.Request, token: str) -> bool:
+    """Return whether `request` carries `Authorization: Bearer <token>`."""
     header = request.headers.get("Authorization", "")
-    if not (header.isascii() and hmac.compare_digest(header, f"Bearer {token}")):
+    return header.isascii() and hmac.compare_digest(header, f"Bearer {token}")
+
+
+def require_operator(request: web.Request, token: str) -> None:
+    """Refuse `request` unless it carries the operator's `token`."""
+    if not is_operator(request, token):
         raise RefusedError(ErrorCode.UNAUTHORIZED, "this endpoint requires the operator token")

@@ -1,0 +1,31 @@
+"""The parts of one running coordinator."""
+
+from msgspec import Raw
+
+from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.follower import Follower
+from hearthline.coordinator.held_out_store import HeldOutStore
+from hearthline.coordinator.intake import Intake
+from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replication.log import Log
+from hearthline.coordinator.writer import Writer
+from hearthline.pool.directory import PoolDirectory
+
+
+class Coordinator:
+    """What request handlers and background tasks share."""
+
+    def __init__(
+        self, pool: PoolDirectory, name: str, log: Log, replica: Replica, peers: Peers
+    ) -> None:
+        self.pool = pool
+        self.name = name
+        self.replica = replica
+        self.follower = Follower(log, replica, peers)
+        self.writer = Writer(name, log, replica, self.follower, peers)
+        self.intake = Intake(pool, replica, self.follower, self.writer)
+        self.held_out = HeldOutStore(pool.held_out_directory, pool.genesis.model, peers)
+        self.response_cache = TaskCache[Raw](capacity=16)
+        self.bulk_cache = TaskCache[bytes](capacity=2)
+        self.bulk_response_count = 0

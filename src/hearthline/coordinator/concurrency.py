@@ -1,0 +1,114 @@
+"""Event-loop primitives for long polls, shared work and rate limits."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable, Coroutine, Hashable
+from typing import Any, Generic, TypeVar
+
+from hearthline.protocol.errors import ErrorCode, RefusedError
+
+T = TypeVar("T")
+
+
+class Waiters:
+    """Tasks that wait for a topic.
+
+    At most `wakeups_per_iteration` of them resume per event-loop iteration, so that thousands of
+    long polls cannot delay the log's own I/O.
+    """
+
+    def __init__(self, wakeups_per_iteration: int = 2**30) -> None:
+        self.waiter_count = 0
+        self._wakeups_per_iteration = wakeups_per_iteration
+        self._futures: dict[Hashable, dict[asyncio.Future[None], None]] = {}
+        self._notified: deque[asyncio.Future[None]] = deque()
+
+    async def wait_for_topic(self, topic: Hashable, timeout_s: float | None = None) -> None:
+        """Return after the next notification of `topic`, or after `timeout_s`."""
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[None] = loop.create_future()
+        futures = self._futures.setdefault(topic, {})
+        futures[future] = None
+        timer = None if timeout_s is None else loop.call_later(timeout_s, _resolve_future, future)
+        self.waiter_count += 1
+        try:
+            await future
+        finally:
+            self.waiter_count -= 1
+            if timer is not None:
+                timer.cancel()
+            del futures[future]
+            if not futures and self._futures.get(topic) is futures:
+                del self._futures[topic]
+
+    def notify_topic(self, topic: Hashable) -> None:
+        """Resume the tasks that wait for `topic`."""
+        if futures := self._futures.pop(topic, None):
+            is_scheduled = bool(self._notified)
+            self._notified.extend(futures)
+            if not is_scheduled:
+                self._resume_notified()
+
+    def notify_all(self) -> None:
+        """Resume the tasks of every topic."""
+        for topic in list(self._futures):
+            self.notify_topic(topic)
+
+    def _resume_notified(self) -> None:
+        for _ in range(min(self._wakeups_per_iteration, len(self._notified))):
+            _resolve_future(self._notified.popleft())
+        if self._notified:
+            asyncio.get_running_loop().call_soon(self._resume_notified)
+
+
+def _resolve_future(future: asyncio.Future[None]) -> None:
+    if not future.done():
+        future.set_result(None)
+
+
+class TaskCache(Generic[T]):
+    """An LRU cache in which concurrent misses share one computation. Failures are not cached."""
+
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self._values: dict[Hashable, T] = {}
+        self._tasks: dict[Hashable, asyncio.Task[T]] = {}
+
+    async def get_value(self, key: Hashable, compute: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """Return the cached value of `key`, calling `compute` if there is none."""
+        if key in self._values:
+            value = self._values.pop(key)
+        else:
+            if key not in self._tasks:
+                self._tasks[key] = asyncio.create_task(compute())
+                self._tasks[key].add_done_callback(lambda _: self._tasks.pop(key))
+            value = await asyncio.shield(self._tasks[key])
+        self._values[key] = value
+        if len(self._values) > self._capacity:
+            del self._values[next(iter(self._values))]
+        return value
+
+
+class RateLimiter:
+    """A token bucket that holds `burst_size` tokens and gains `rate_per_s` a second."""
+
+    def __init__(self, subject: str, rate_per_s: float, burst_size: int) -> None:
+        self._subject = subject
+        self._rate_per_s = rate_per_s
+        self._burst_size = burst_size
+        self._token_count = float(burst_size)
+        self._refill_time = time.monotonic()
+
+    def take_token(self) -> None:
+        """Take one token, or refuse with `overloaded`."""
+        now = time.monotonic()
+        refill_count = (now - self._refill_time) * self._rate_per_s
+        self._token_count = min(self._burst_size, self._token_count + refill_count)
+        self._refill_time = now
+        if self._token_count < 1:
+            raise RefusedError(
+                ErrorCode.OVERLOADED,
+                f"{self._subject} are limited to {self._rate_per_s:g} per second; retry later",
+            )
+        self._token_count -= 1

@@ -1,0 +1,125 @@
+"""Follows the log, and proves with read barriers that the replica is current."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Hashable
+
+from hearthline.coordinator.concurrency import Waiters
+from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replication.log import (
+    Log,
+    LogTrimmedError,
+    LogUnavailableError,
+    check_page,
+)
+from hearthline.coordinator.snapshots import restore_from_peers
+from hearthline.protocol.errors import ErrorCode, RefusedError
+
+BARRIER_INTERVAL_S = 0.2  # idle barriers detect a lost quorum, and serve expiring long polls
+BARRIER_TIMEOUT_S = 2.0  # longer than an election
+RETRY_DELAY_S = 0.05
+READ_TIMEOUT_S = 1.0
+MAX_LONG_POLLS = 40_000
+
+logger = logging.getLogger(__name__)
+
+
+class Follower:
+    """Keeps `replica` at the head of `log`. Without a recent barrier, it is unavailable."""
+
+    def __init__(self, log: Log, replica: Replica, peers: Peers) -> None:
+        self.failure: str | None = "this coordinator is starting"
+        self._log = log
+        self._replica = replica
+        self._peers = peers
+        self._waiters = Waiters()
+        self._requested_time = 0.0
+        self._barrier_time = -1.0  # when the last successful barrier started
+
+    def require_available(self) -> None:
+        """Refuse with `unavailable` if the last barrier failed."""
+        if self.failure is not None:
+            raise RefusedError(ErrorCode.UNAVAILABLE, self.failure)
+
+    async def wait_for_barrier(self, since: float | None = None) -> None:
+        """Wait until the replica has applied every append acknowledged before `since` (or now)."""
+        since = time.monotonic() if since is None else since
+        while self._barrier_time <= since:
+            self.require_available()
+            self._requested_time = max(self._requested_time, since)
+            self._waiters.notify_topic("requested")
+            await self._waiters.wait_for_topic("finished")
+
+    async def wait_until(
+        self, predicate: Callable[[], bool], waiters: Waiters, topic: Hashable, timeout_s: float
+    ) -> bool:
+        """Serve a long poll: return whether `predicate` became true within `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while not predicate():
+            self.require_available()
+            if (remaining_s := deadline - time.monotonic()) <= 0:
+                return False
+            if waiters.waiter_count >= MAX_LONG_POLLS:
+                raise RefusedError(ErrorCode.OVERLOADED, f"{MAX_LONG_POLLS} long polls are waiting")
+            await waiters.wait_for_topic(topic, remaining_s)
+        return True
+
+    async def follow_log(self) -> None:
+        """Apply new records until cancelled."""
+        replica = self._replica
+        while True:
+            delay_s = RETRY_DELAY_S
+            try:
+                if not replica.database.is_backlogged:
+                    records = await self._log.read_records(replica.position, READ_TIMEOUT_S)
+                    replica.apply_records(records)
+                    delay_s = 0
+            except LogTrimmedError:
+                await restore_from_peers(replica, self._peers)
+            except LogUnavailableError as error:
+                logger.debug("cannot read the log: %s", error)
+            await asyncio.sleep(delay_s)
+
+    async def run_barriers(self) -> None:
+        """Run one barrier at a time for all waiting requests, until cancelled."""
+        while True:
+            start_time = time.monotonic()
+            self._set_failure(await self._run_barrier())
+            if self.failure is None:
+                self._barrier_time = start_time
+            self._waiters.notify_topic("finished")
+            if self.failure is not None:
+                await asyncio.sleep(RETRY_DELAY_S)
+            elif self._requested_time < start_time:
+                await self._waiters.wait_for_topic("requested", BARRIER_INTERVAL_S)
+
+    async def _run_barrier(self) -> str | None:
+        """Wait until the replica reaches the current head; return the reason if it does not."""
+        replica = self._replica
+        if replica.database.is_backlogged:
+            return "this coordinator's database is behind: its disk is slow or full"
+        failure = "this coordinator cannot reach a quorum of the log"
+        try:
+            async with asyncio.timeout(BARRIER_TIMEOUT_S):
+                position = replica.position
+                head = await self._log.read_head()
+                if head.index <= position.index:
+                    check_page(position, [], head)  # halts on a rollback or a fork
+                failure = "this coordinator is catching up with the log"
+                while replica.position.index < head.index:
+                    await replica.waiters.wait_for_topic("applied")
+        except TimeoutError:
+            return failure
+        except LogUnavailableError as error:
+            return f"{failure}: {error}"
+        return None
+
+    def _set_failure(self, failure: str | None) -> None:
+        was_available, self.failure = self.failure is None, failure
+        if was_available and failure is not None:
+            logger.warning("unavailable: %s", failure)
+            self._replica.notify_all()
+        elif not was_available and failure is None:
+            logger.info("available at log index %d", self._replica.position.index)

@@ -1,0 +1,100 @@
+"""Runs one coordinator."""
+
+import asyncio
+import logging
+from contextlib import AsyncExitStack, closing, suppress
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+
+from hearthline.client.failover import create_session
+from hearthline.coordinator import internal_api, ledger_api, queries, round_api, submission_api
+from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
+from hearthline.coordinator.follower import RETRY_DELAY_S
+from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
+from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replication.factory import open_log
+from hearthline.coordinator.replication.log import Log
+from hearthline.coordinator.snapshots import run_trimming
+from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.entries import SetStorageNodes
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.service import METRICS_REGISTRY, create_application, serve_application
+
+ENDPOINTS = [
+    *submission_api.ENDPOINTS,
+    *round_api.ENDPOINTS,
+    *ledger_api.ENDPOINTS,
+    *internal_api.ENDPOINTS,
+]
+
+logger = logging.getLogger(__name__)
+
+
+async def run_coordinator(
+    pool: PoolDirectory, name: str, data_directory: Path | None = None
+) -> None:
+    """Run the coordinator `name` of `pool` until cancelled."""
+    configs, tls = {config.name: config for config in pool.config.coordinators}, pool.config.tls
+    if name not in configs:
+        raise HearthlineError(
+            f"{pool.config_path} has no coordinator {name!r}; expected one of {', '.join(configs)}"
+        )
+    directory = data_directory or pool.get_node_directory(name)
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    peer_urls = {config.name: config.url for config in configs.values() if config.name != name}
+    async with AsyncExitStack() as stack:
+        database = stack.enter_context(
+            closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id))
+        )
+        log = await stack.enter_async_context(open_log(pool, name, directory))
+        session = await stack.enter_async_context(create_session(tls.ca_file if tls else None))
+        peers = Peers(peer_urls, pool.operator_token, session)
+        replica = Replica(pool.genesis, pool.secret, database)
+        replica.apply_snapshot(await database.run_query(queries.read_snapshot))
+        coordinator = Coordinator(pool, name, log, replica, peers)
+        async with serve_application(build_application(coordinator), configs[name].listen, tls):
+            logger.info("%s listens on %s", name, configs[name].listen)
+            await run_background_tasks(coordinator, log, peers)
+
+
+def build_application(coordinator: Coordinator) -> web.Application:
+    """Return the application with every route of `coordinator`."""
+    application = create_application("coordinator", partial(get_health, coordinator))
+    application[METRICS_REGISTRY].register(CoordinatorCollector(coordinator))
+    for endpoint in ENDPOINTS:
+        handler = partial(endpoint.handle_request, coordinator)
+        application.router.add_route(endpoint.method, endpoint.path, handler)
+    return application
+
+
+async def run_background_tasks(coordinator: Coordinator, log: Log, peers: Peers) -> None:
+    """Run until cancelled. The first task that fails halts the coordinator."""
+    replica = coordinator.replica
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(coordinator.follower.follow_log())
+            tasks.create_task(coordinator.follower.run_barriers())
+            tasks.create_task(coordinator.writer.run_appends())
+            tasks.create_task(replica.database.run_flushes())
+            tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
+            tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
+            tasks.create_task(_register_storage_nodes(coordinator))
+    except ExceptionGroup as group:
+        error: Exception = group
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
+
+
+async def _register_storage_nodes(coordinator: Coordinator) -> None:
+    """Log the configured storage nodes if the pool has none yet."""
+    nodes = tuple(StorageNode(node.name, node.url) for node in coordinator.pool.config.storage)
+    while not coordinator.replica.machine.pool.storage_nodes:
+        await asyncio.sleep(RETRY_DELAY_S)
+        with suppress(RefusedError):
+            await coordinator.writer.propose_entries([SetStorageNodes(nodes, is_initial=True)])

@@ -1,0 +1,62 @@
+"""Single, authenticated requests to the other coordinators."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import aiohttp
+
+from hearthline.client.failover import read_response
+from hearthline.protocol.errors import ErrorCode, RefusedError
+
+
+class Peers:
+    """The other coordinators of the pool, by name."""
+
+    def __init__(self, urls: dict[str, str], token: str, session: aiohttp.ClientSession) -> None:
+        self.urls = urls
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._session = session
+
+    @asynccontextmanager
+    async def open_response(
+        self, name: str, path: str, idle_timeout_s: float, body: bytes | None = None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """GET `path` from peer `name`, or POST `body`. Every failure is a `RefusedError`."""
+        try:
+            async with self._session.request(
+                "GET" if body is None else "POST",
+                self.urls[name].rstrip("/") + path,
+                data=body,
+                headers=self._headers,
+                timeout=aiohttp.ClientTimeout(
+                    total=None if body is None else idle_timeout_s,
+                    sock_connect=idle_timeout_s,
+                    sock_read=idle_timeout_s,
+                ),
+            ) as response:
+                if not response.ok:
+                    await read_response(response)
+                yield response
+        except (aiohttp.ClientError, OSError) as error:
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name}: {error!r}") from error
+
+    async def send_request(
+        self, name: str, path: str, idle_timeout_s: float, body: bytes | None = None
+    ) -> bytes:
+        """Return the body of the response that `open_response` yields."""
+        async with self.open_response(name, path, idle_timeout_s, body) as response:
+            return await response.read()
+
+    async def fetch_durable_indexes(self, timeout_s: float = 1.0) -> dict[str, int]:
+        """Return the durable log index of each peer that answers, the highest first."""
+
+        async def fetch_index(name: str) -> int:
+            try:
+                return int(await self.send_request(name, "/internal/v1/durable-index", timeout_s))
+            except (RefusedError, ValueError):
+                return -1
+
+        indexes = await asyncio.gather(*map(fetch_index, self.urls))
+        ranking = sorted(zip(indexes, self.urls, strict=True), reverse=True)
+        return {name: index for index, name in ranking if index >= 0}

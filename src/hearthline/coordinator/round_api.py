@@ -1,0 +1,273 @@
+"""Public reads of the pool and its rounds.
+
+Mutable state and every `not_found` follow a read barrier. An immutable fact needs none.
+"""
+
+import time
+from collections.abc import Callable
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Raw
+
+from hearthline.client.coordinator import MAX_PAGE_SIZE, MAX_WAIT_MS
+from hearthline.coordinator import queries
+from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.protocol.crypto import Count, PublicKey
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import (
+    BatchPurpose,
+    HeldOutBatch,
+    PoolInfo,
+    RoundChallenge,
+    RoundHeader,
+    RoundOpening,
+    RoundRecord,
+    Status,
+    TreeView,
+    UpdateResult,
+    ValidatorResult,
+)
+from hearthline.protocol.tasks import Feed
+from hearthline.service import is_operator
+
+T = TypeVar("T")
+WaitMs = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS, description="Longest wait of the long poll.")]
+PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
+
+ENDPOINTS = EndpointTable()
+
+
+class _StatusQuery(msgspec.Struct):
+    after_version: Count = 0
+    wait_ms: WaitMs = 0
+
+
+class _HeadersQuery(msgspec.Struct):
+    first: Count = 1
+    limit: PageSize = MAX_PAGE_SIZE
+
+
+class _RoundQuery(msgspec.Struct):
+    round_number: Count
+
+
+class _HeaderQuery(_RoundQuery):
+    wait_ms: WaitMs = 0
+
+
+class _BatchQuery(_RoundQuery):
+    purpose: BatchPurpose
+
+
+class _KeyQuery(_RoundQuery):
+    key: PublicKey
+
+
+class _FeedQuery(_KeyQuery):
+    cursor: Count = 0
+    wait_ms: WaitMs = 0
+
+
+class _Disclosure(msgspec.Struct):
+    """What an open or final round has made public."""
+
+    opening: RoundOpening
+    challenge: RoundChallenge | None
+    batches: dict[BatchPurpose, tuple[int, int]]
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/pool", PoolInfo)
+async def get_pool(coordinator: Coordinator) -> PoolInfo:
+    """Get the genesis record and the URLs of all coordinators and storage nodes."""
+    await coordinator.follower.wait_for_barrier()
+    pool, nodes = coordinator.pool, coordinator.replica.machine.pool.storage_nodes
+    if not nodes:
+        raise RefusedError(ErrorCode.UNAVAILABLE, "the storage nodes are not yet in the log")
+    urls = tuple(config.url for config in pool.config.coordinators)
+    return PoolInfo(pool.pool_id, pool.genesis, urls, nodes)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/status", Status)
+async def get_status(
+    coordinator: Coordinator, parameters: _StatusQuery, request: web.Request
+) -> Status:
+    """Get the latest round's status, waiting up to `wait_ms` for a version over `after_version`."""
+    replica, arrival_time = coordinator.replica, time.monotonic()
+    await coordinator.follower.wait_until(
+        lambda: replica.machine.status_version > parameters.after_version,
+        replica.waiters
+        if is_operator(request, coordinator.pool.operator_token)
+        else replica.public_waiters,
+        "status",
+        parameters.wait_ms / 1000,
+    )
+    await coordinator.follower.wait_for_barrier(arrival_time)
+    return replica.get_status()
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/parameters", Parameters)
+async def get_parameters(coordinator: Coordinator) -> Parameters:
+    """Get the parameters with which the next round will open."""
+    await coordinator.follower.wait_for_barrier()
+    return coordinator.replica.machine.pool.parameters
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/tree", TreeView)
+async def get_tree(coordinator: Coordinator) -> Raw:
+    """Get the progress of the latest task tree."""
+    await coordinator.follower.wait_for_barrier()
+
+    async def encode_view() -> Raw:
+        if (view := coordinator.replica.machine.get_tree_view()) is None:
+            raise RefusedError(ErrorCode.NOT_FOUND, "there is no task tree until commits close")
+        return Raw(msgspec.json.encode(view))
+
+    cache_key = ("tree", coordinator.replica.position.index)
+    return await coordinator.response_cache.get_value(cache_key, encode_view)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds", list[RoundHeader])
+async def list_headers(coordinator: Coordinator, parameters: _HeadersQuery) -> list[Raw]:
+    """List the headers of final rounds in order, from round `first` on."""
+    await coordinator.follower.wait_for_barrier()
+    database = coordinator.replica.database
+    return await database.run_query(queries.read_headers, parameters.first, parameters.limit)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}", RoundHeader | None)
+async def get_header(coordinator: Coordinator, parameters: _HeaderQuery) -> RoundHeader | None:
+    """Get a final round's header. A long poll that expires first returns null."""
+    replica, number = coordinator.replica, parameters.round_number
+    if parameters.wait_ms:
+        arrival_time = time.monotonic()
+        if not await coordinator.follower.wait_until(
+            lambda: replica.is_round_over(number),
+            replica.public_waiters,
+            "final",
+            parameters.wait_ms / 1000,
+        ):
+            await coordinator.follower.wait_for_barrier(arrival_time)
+        if not replica.is_round_over(number):
+            return None
+    return (await _get_summary(coordinator, number)).header
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed)
+async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
+    """Get a validator's events from index `cursor` on, waiting up to `wait_ms` for one."""
+    replica, arrival_time = coordinator.replica, time.monotonic()
+
+    def read_feed() -> Feed:
+        return replica.machine.get_feed(parameters.round_number, parameters.key, parameters.cursor)
+
+    def has_changed() -> bool:
+        return (feed := read_feed()).is_finished or bool(feed.events)
+
+    # Only a staked key can have events, so polls for other keys never compete with the round.
+    is_staked = parameters.key in replica.machine.pool.stakes
+    waiters = replica.waiters if is_staked else replica.public_waiters
+    timeout_s = parameters.wait_ms / 1000
+    if not await coordinator.follower.wait_until(has_changed, waiters, parameters.key, timeout_s):
+        await coordinator.follower.wait_for_barrier(arrival_time)
+    return read_feed()
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/updates/{key}", UpdateResult)
+async def get_update_result(coordinator: Coordinator, parameters: _KeyQuery) -> Raw:
+    """Get a worker's measurement, reward or reason for a zero in a final round."""
+    return await _get_result(coordinator, parameters, "updates")
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/opening", RoundOpening)
+async def get_opening(coordinator: Coordinator, parameters: _RoundQuery) -> Raw:
+    """Get what was fixed when a round opened."""
+    number = parameters.round_number
+    opening = await _get_disclosed(coordinator, number, "opening", lambda item: item.opening)
+
+    async def encode_opening() -> Raw:
+        return Raw(msgspec.json.encode(opening))
+
+    return await coordinator.response_cache.get_value(("opening", number), encode_opening)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/challenge", RoundChallenge)
+async def get_challenge(coordinator: Coordinator, parameters: _RoundQuery) -> RoundChallenge:
+    """Get the seed and scoring rules that a round discloses when its commits close."""
+    number = parameters.round_number
+    return await _get_disclosed(coordinator, number, "challenge", lambda item: item.challenge)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/batches/{purpose}", HeldOutBatch)
+async def get_batch(coordinator: Coordinator, parameters: _BatchQuery) -> Raw:
+    """Get a disclosed held-out batch with its Merkle proof."""
+    number, purpose = parameters.round_number, parameters.purpose
+    segment_index, batch_index = await _get_disclosed(
+        coordinator, number, f"{purpose} batch", lambda item: item.batches.get(purpose)
+    )
+    segment = coordinator.replica.machine.pool.data[segment_index]
+    return await coordinator.held_out.get_batch(segment, segment_index, batch_index)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/validators/{key}", ValidatorResult)
+async def get_validator_result(coordinator: Coordinator, parameters: _KeyQuery) -> Raw:
+    """Get a validator's statement for a final round."""
+    return await _get_result(coordinator, parameters, "validators")
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/record", RoundRecord, is_bulk=True)
+async def get_record(coordinator: Coordinator, parameters: _RoundQuery) -> bytes:
+    """Get everything from which a final round can be recomputed."""
+    number, database = parameters.round_number, coordinator.replica.database
+    await _get_summary(coordinator, number)
+    return await coordinator.bulk_cache.get_value(
+        ("record", number), lambda: database.run_query(queries.read_record, number, is_bulk=True)
+    )
+
+
+async def require_round_over(coordinator: Coordinator, round_number: int) -> None:
+    """Refuse with `not_found` unless the round is final or was skipped."""
+    if not coordinator.replica.is_round_over(round_number):
+        await coordinator.follower.wait_for_barrier()
+    if not (round_number and coordinator.replica.is_round_over(round_number)):
+        raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is not final")
+
+
+async def _get_summary(coordinator: Coordinator, round_number: int) -> RoundRecord:
+    await require_round_over(coordinator, round_number)
+    return await coordinator.replica.archive.get_summary(round_number)
+
+
+async def _get_result(coordinator: Coordinator, query: _KeyQuery, kind: queries.ResultKind) -> Raw:
+    await require_round_over(coordinator, query.round_number)
+    found = await coordinator.replica.archive.find_result(query.round_number, kind, query.key)
+    if found is None:
+        raise RefusedError(
+            ErrorCode.NOT_FOUND, f"the {kind} of round {query.round_number} have no key {query.key}"
+        )
+    return found.result
+
+
+async def _get_disclosed(
+    coordinator: Coordinator, number: int, subject: str, select: Callable[[_Disclosure], T | None]
+) -> T:
+    for needs_barrier in (False, True):
+        if needs_barrier:
+            await coordinator.follower.wait_for_barrier()
+        disclosure = await _find_disclosure(coordinator, number)
+        if disclosure is not None and (value := select(disclosure)) is not None:
+            return value
+    raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} has not disclosed its {subject}")
+
+
+async def _find_disclosure(coordinator: Coordinator, round_number: int) -> _Disclosure | None:
+    machine = coordinator.replica.machine
+    if (opening := machine.get_opening()) and opening.round_number == round_number:
+        return _Disclosure(opening, machine.get_challenge(), machine.get_disclosed_batches())
+    if round_number and coordinator.replica.is_round_over(round_number):
+        body = (await coordinator.replica.archive.get_summary(round_number)).body
+        return _Disclosure(body.opening, body.challenge, body.batches)
+    return None

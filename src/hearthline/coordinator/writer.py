@@ -1,0 +1,187 @@
+"""Group commit. One coordinator appends for all; any other takes over when it is silent.
+
+The writer is whoever appended the last record. That only avoids contention: every append is
+conditional on its predecessor, so two coordinators that both act as the writer lose nothing.
+"""
+
+import asyncio
+import itertools
+import secrets
+import time
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import Raw
+
+from hearthline.coordinator.follower import RETRY_DELAY_S, Follower
+from hearthline.coordinator.formats import LogBatch, Proposal
+from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replication.log import Log, LogUnavailableError
+from hearthline.protocol.entries import Entry
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.machine import Outcome
+
+MAX_PROPOSAL_SIZE = 2**20
+MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
+TAKEOVER_DELAY_S = 0.5
+FORWARDER_COUNT = 2  # concurrent requests to the writer
+
+
+class Writer:
+    """Gets proposals into the log, and appends the empty batches that advance the pool time."""
+
+    def __init__(
+        self, name: str, log: Log, replica: Replica, follower: Follower, peers: Peers
+    ) -> None:
+        self.conflict_count = 0
+        self._name = name
+        self._log = log
+        self._replica = replica
+        self._follower = follower
+        self._peers = peers
+        self._id_prefix = secrets.token_urlsafe(9)
+        self._id_counter = itertools.count()
+        # A proposal stays in `_queued` or `_forwarded` until the replica applies it.
+        self._queued: dict[str, Raw] = {}
+        self._forwarded: dict[str, tuple[Raw, float]] = {}  # with the time to take over
+        self._forward_target: str | None = None
+        self._has_forward_failed = False
+        self._can_forward = asyncio.Event()
+        self._futures: dict[str, asyncio.Future[list[Outcome]]] = {}
+        replica.on_outcomes = self._resolve_proposal
+
+    @property
+    def pending_count(self) -> int:
+        """The number of proposals that are waiting for the log."""
+        return len(self._queued) + len(self._forwarded)
+
+    def propose_entries(
+        self, entries: list[Entry], idempotency_key: str | None = None
+    ) -> asyncio.Future[list[Outcome]]:
+        """Log `entries`. After `unavailable`, they may or may not be in the log."""
+        proposal_id = f"{self._id_prefix}{next(self._id_counter)}"
+        self.enqueue_proposal(Proposal(proposal_id, entries, idempotency_key))
+        future = self._futures[proposal_id] = asyncio.get_running_loop().create_future()
+        return future
+
+    def enqueue_proposal(self, proposal: Proposal) -> None:
+        """Queue a proposal of this coordinator or of a peer."""
+        self._follower.require_available()
+        encoded = msgspec.json.encode(proposal)
+        if len(encoded) > MAX_PROPOSAL_SIZE:
+            raise RefusedError(
+                ErrorCode.TOO_LARGE, f"the entries exceed the limit of {MAX_PROPOSAL_SIZE} bytes"
+            )
+        if proposal.id not in self._forwarded:
+            self._queued[proposal.id] = Raw(encoded)
+            self._wake_appender()
+
+    async def run_appends(self) -> None:
+        """Append or forward proposals until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(FORWARDER_COUNT):
+                tasks.create_task(self._run_forwarder())
+            while True:
+                if self._follower.failure is not None:
+                    self._fail_proposals(self._follower.failure)
+                    await self._replica.waiters.wait_for_topic("writer", RETRY_DELAY_S)
+                elif (delay_s := self._schedule_append()) > 0:
+                    await self._replica.waiters.wait_for_topic("writer", delay_s)
+                else:
+                    await self._append_batch()
+
+    def _wake_appender(self) -> None:
+        self._replica.waiters.notify_topic("writer")
+
+    def _choose_forward_target(self) -> str | None:
+        """Return the peer that should append. The log's leader appends itself, saving one hop."""
+        writer = self._replica.writer
+        is_leader = self._log.get_leader_name() == self._name
+        return writer if writer in self._peers.urls and not is_leader else None
+
+    def _schedule_append(self) -> float:
+        """Start forwarding if a peer is the writer; return the delay until our own append."""
+        if (target := self._choose_forward_target()) != self._forward_target:
+            self._forward_target = target
+            self._requeue_forwarded()
+        replica = self._replica
+        due_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
+        if self._has_forward_failed or (target is None and self._queued):
+            return 0.0
+        if target is not None:
+            due_time += TAKEOVER_DELAY_S
+            if self._forwarded:
+                due_time = min(due_time, next(iter(self._forwarded.values()))[1])
+            if self._queued:
+                self._can_forward.set()
+                due_time = min(due_time, time.monotonic() + TAKEOVER_DELAY_S)
+        return due_time - time.monotonic()
+
+    async def _append_batch(self) -> None:
+        replica, previous = self._replica, self._replica.position
+        self._requeue_forwarded()
+        proposals = list(_select_batch(self._queued.items()).values())
+        batch = LogBatch(replica.clock.get_time_ms(), self._name, proposals, replica.origin)
+        try:
+            record = await self._log.append(previous, msgspec.json.encode(batch))
+        except LogUnavailableError as error:
+            self._fail_proposals(f"cannot append to the log: {error}")
+            await asyncio.sleep(RETRY_DELAY_S)
+            return
+        if record is not None:
+            replica.apply_records([record])
+            return
+        self.conflict_count += 1
+        if replica.position == previous:
+            await replica.waiters.wait_for_topic("applied", TAKEOVER_DELAY_S)
+
+    async def _run_forwarder(self) -> None:
+        while True:
+            await self._can_forward.wait()
+            target = self._forward_target
+            if target is None or not self._queued or self._has_forward_failed:
+                self._can_forward.clear()
+                continue
+            proposals = _select_batch(self._queued.items())
+            takeover_time = time.monotonic() + TAKEOVER_DELAY_S
+            for proposal_id in proposals:
+                self._forwarded[proposal_id] = (self._queued.pop(proposal_id), takeover_time)
+            body = msgspec.json.encode(list(proposals.values()))
+            try:
+                path = "/internal/v1/proposals"
+                await self._peers.send_request(target, path, TAKEOVER_DELAY_S, body)
+            except RefusedError:
+                if target == self._forward_target and proposals.keys() & self._forwarded.keys():
+                    self._has_forward_failed = True
+                    self._wake_appender()
+
+    def _requeue_forwarded(self) -> None:
+        self._has_forward_failed = False
+        self._can_forward.clear()
+        if self._forwarded:
+            forwarded = {key: encoded for key, (encoded, _) in self._forwarded.items()}
+            self._queued, self._forwarded = forwarded | self._queued, {}
+
+    def _resolve_proposal(self, proposal_id: str, outcomes: list[Outcome]) -> None:
+        self._queued.pop(proposal_id, None)
+        self._forwarded.pop(proposal_id, None)
+        future = self._futures.pop(proposal_id, None)
+        if future is not None and not future.done():
+            future.set_result(outcomes)
+
+    def _fail_proposals(self, reason: str) -> None:
+        futures, self._futures, self._queued, self._forwarded = self._futures, {}, {}, {}
+        for future in futures.values():
+            if not future.done():
+                future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
+
+
+def _select_batch(proposals: Iterable[tuple[str, Raw]]) -> dict[str, Raw]:
+    batch, size = {}, 0
+    for proposal_id, encoded in proposals:
+        batch[proposal_id] = encoded
+        size += len(encoded)
+        if size >= MAX_BATCH_SIZE:
+            break
+    return batch
