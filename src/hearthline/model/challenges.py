@@ -1,0 +1,67 @@
+"""Shard challenges: recomputing sequences of a worker's shard to check its proof."""
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from hearthline.model.network import Network
+from hearthline.model.proof import Projections, ProofRecorder, compute_agreements
+from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.records import RoundChallenge
+from hearthline.protocol.sampling import compute_shard, draw_integers
+
+
+class ShardChallenger:
+    """Computes and caches one round's challenges, which need no update."""
+
+    def __init__(
+        self,
+        network: Network,
+        adapter: Tensor,
+        challenge: RoundChallenge,
+        shard_seed: Seed,
+        training_set: TrainingSet,
+    ) -> None:
+        self._network = network
+        self._factors = network.split_adapter(adapter)
+        self._challenge = challenge
+        self._shard_seed = shard_seed
+        self._training_set = training_set
+        self._expected: dict[tuple[PublicKey, int], Projections] = {}
+
+    def _draw_rows(self, worker: PublicKey, sequence_count: int) -> NDArray[np.int64]:
+        count = self._challenge.rules.challenge_sequence_count
+        return draw_integers(self._challenge.seed, count, sequence_count, "challenge", worker)
+
+    def prepare_challenge(self, worker: PublicKey, sequence_count: int) -> Projections:
+        """Return the projections of the challenged sequences, computing them on first use."""
+        if (worker, sequence_count) not in self._expected:
+            self._expected[worker, sequence_count] = self._compute_projections(
+                worker, sequence_count
+            )
+        return self._expected[worker, sequence_count]
+
+    def _compute_projections(self, worker: PublicKey, sequence_count: int) -> Projections:
+        network, rules = self._network, self._challenge.rules
+        shard = compute_shard(
+            self._shard_seed, worker, sequence_count, self._training_set.sequence_count
+        )
+        sequences = self._training_set.get_sequences(shard[self._draw_rows(worker, sequence_count)])
+        tokens = sequences[:, : rules.challenge_length]
+        is_forward_only = not rules.has_gradient_challenge
+        recorder = ProofRecorder(
+            network.model, self._shard_seed, worker, is_forward_only=is_forward_only
+        )
+        with recorder, torch.inference_mode(is_forward_only):
+            if is_forward_only:
+                network.compute_logits(self._factors, tokens)
+            else:
+                network.accumulate_gradient(self._factors, tokens)
+        return recorder.get_projections()
+
+    def measure_proof(self, worker: PublicKey, proof: NDArray[np.uint8]) -> tuple[float, float]:
+        """Return the hidden and gradient agreement of the challenged rows of `proof`."""
+        expected = self.prepare_challenge(worker, len(proof))
+        return compute_agreements(expected, proof[self._draw_rows(worker, len(proof))])

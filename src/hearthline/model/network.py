@@ -1,0 +1,163 @@
+"""The model boundary: every pass through the base model starts here and is counted here."""
+
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from safetensors import SafetensorError
+from torch import Tensor
+from transformers import AutoModelForCausalLM
+from transformers.utils.logging import disable_progress_bar
+
+from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
+from hearthline.model.layers import LoraLinear, find_target_layers
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.scoring import GRADIENT_PASS_COST, LOSS_SCALE
+
+Tokens = NDArray[np.int32]
+MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss
+_CPU_PASS_TOKEN_COUNT = 256  # bounds the activations that a pass keeps in memory
+_ACCELERATOR_PASS_TOKEN_COUNT = 2048
+
+
+def set_thread_count(thread_count: int) -> None:
+    """Set how many threads this process uses for model passes."""
+    torch.set_num_threads(thread_count)
+
+
+def load_base_model(base_directory: Path) -> Any:
+    """Load a frozen causal language model in float32 with eager attention."""
+    disable_progress_bar()  # type: ignore[no-untyped-call]
+    try:
+        model: Any = AutoModelForCausalLM.from_pretrained(
+            base_directory,
+            dtype=torch.float32,
+            attn_implementation="eager",
+            local_files_only=True,
+            use_safetensors=True,
+            trust_remote_code=False,
+        )
+    except (OSError, ValueError, SafetensorError) as error:
+        raise HearthlineError(
+            f"cannot load a causal language model from {base_directory}: {error}"
+        ) from error
+    return model.eval().requires_grad_(False)
+
+
+def compute_token_losses(logits: Tensor, tokens: Tokens) -> Tensor:
+    """Return the next-token losses, with shape (sequence count, sequence length - 1)."""
+    targets = torch.tensor(tokens[:, 1:, None], dtype=torch.int64, device=logits.device)
+    return -logits.log_softmax(-1).gather(-1, targets).squeeze(-1)
+
+
+class Network:
+    """The pool's base model, run with any adapter. One thread at a time may use it.
+
+    `token_count` counts tokens through the model; a backward pass counts twice. With
+    `evaluation_floor_s`, one evaluation's worth of tokens takes at least that long.
+    """
+
+    def __init__(
+        self,
+        spec: ModelSpec,
+        base_directory: Path,
+        *,
+        evaluation_floor_s: float = 0.0,
+        device: str = "cpu",
+    ) -> None:
+        self.spec = spec
+        self.token_count = 0
+        self.evaluation_floor_s = evaluation_floor_s
+        try:
+            self.device = torch.empty(0, device=device).device
+        except (RuntimeError, AssertionError) as error:
+            raise HearthlineError(f"device {device!r} is not usable: {error}") from error
+        self.model = load_base_model(base_directory).to(self.device)
+        self._layers: list[tuple[LoraLinear, str, str]] = []
+        for path, base in find_target_layers(self.model, spec.target_modules).items():
+            layer = LoraLinear(base, spec.alpha / spec.rank)
+            self.model.set_submodule(path, layer)
+            self._layers.append((layer, build_tensor_name(path, "A"), build_tensor_name(path, "B")))
+
+    def load_vector(self, vector: NDArray[Any]) -> Tensor:
+        """Return a copy of `vector` on the model's device, in the model's precision."""
+        return torch.tensor(vector, dtype=self.model.dtype, device=self.device)
+
+    def split_adapter(self, adapter: Tensor) -> dict[str, Tensor]:
+        """Return differentiable views of a flat `adapter` for `compute_logits`."""
+        return split_vector(self.spec, adapter)
+
+    def split_trainable_adapter(self, adapter: Tensor, gradient: Tensor) -> dict[str, Tensor]:
+        """Return views of `adapter` whose gradients accumulate in the flat `gradient`."""
+        factors = self.split_adapter(adapter)
+        for name, part in self.split_adapter(gradient).items():
+            factors[name] = factors[name].detach().requires_grad_()
+            factors[name].grad = part
+        return factors
+
+    def split_passes(self, tokens: Tokens) -> list[Tokens]:
+        """Split `tokens` into groups of sequences that one pass can hold."""
+        is_cpu = self.device.type == "cpu"
+        limit = _CPU_PASS_TOKEN_COUNT if is_cpu else _ACCELERATOR_PASS_TOKEN_COUNT
+        row_count = max(1, limit // tokens.shape[1])
+        return np.array_split(tokens, max(1, len(tokens) // row_count))
+
+    def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
+        """Run one forward pass with the adapter `factors`, and count it and its backward passes."""
+        for layer, a_name, b_name in self._layers:
+            layer.factors[:] = factors[a_name], factors[b_name]
+        input_ids = torch.tensor(tokens, dtype=torch.int64, device=self.device)
+        logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
+        self._count_tokens(input_ids.numel())
+        if logits.requires_grad:
+            backward_count = (GRADIENT_PASS_COST - 1) * input_ids.numel()
+            logits.register_hook(lambda _: self._count_tokens(backward_count))  # type: ignore[no-untyped-call]
+        return logits
+
+    def _count_tokens(self, token_count: int) -> None:
+        self.token_count += token_count
+
+    @contextmanager
+    def enforce_floor(self) -> Iterator[None]:
+        """Sleep on exit until the enclosed passes have taken their share of the floor."""
+        start_s, start_count = time.monotonic(), self.token_count
+        yield
+        evaluation_count = (self.token_count - start_count) / self.spec.batch_token_count
+        remaining_s = start_s + evaluation_count * self.evaluation_floor_s - time.monotonic()
+        if remaining_s > 0:
+            time.sleep(remaining_s)
+
+    def compute_mean_loss(self, factors: Mapping[str, Tensor], tokens: Tokens) -> float:
+        """Return the mean next-token loss in nats."""
+        total = 0.0
+        with torch.inference_mode():
+            for rows in self.split_passes(tokens):
+                losses = compute_token_losses(self.compute_logits(factors, rows), rows)
+                total += losses.cpu().double().sum().item()
+        return total / tokens[:, 1:].size
+
+    def compute_loss(self, adapter: Adapter, tokens: Tokens) -> int:
+        """Return the mean next-token loss in units of 1e-9 nats, at most MAX_LOSS nats."""
+        with self.enforce_floor():
+            loss = self.compute_mean_loss(self.split_adapter(self.load_vector(adapter)), tokens)
+        return round((loss if loss < MAX_LOSS else MAX_LOSS) * LOSS_SCALE)
+
+    def accumulate_gradient(self, factors: Mapping[str, Tensor], tokens: Tokens) -> None:
+        """Backpropagate the mean loss on `tokens` into whatever requires a gradient."""
+        for rows in self.split_passes(tokens):
+            losses = compute_token_losses(self.compute_logits(factors, rows), rows)
+            torch.autograd.backward(losses.sum() / tokens[:, 1:].size)
+
+    def compute_gradient(self, adapter: Adapter, tokens: Tokens) -> Adapter:
+        """Return the gradient of the mean loss on `tokens` with respect to `adapter`."""
+        values = self.load_vector(adapter)
+        gradient = torch.zeros_like(values)
+        with self.enforce_floor():
+            self.accumulate_gradient(self.split_trainable_adapter(values, gradient), tokens)
+        return gradient.cpu().numpy()

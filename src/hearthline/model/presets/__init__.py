@@ -1,0 +1,41 @@
+"""Model options, and the base models that ship with the package."""
+
+from pathlib import Path
+
+import msgspec
+
+from hearthline.protocol.errors import HearthlineError
+
+
+class ModelOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """What an operator chooses about the adapter, the batches and the standard worker."""
+
+    rank: int = 16
+    alpha: int = 16
+    target_modules: tuple[str, ...] = ()  # empty: every linear layer but the output layer
+    sequence_length: int = 128
+    batch_sequence_count: int = 64
+    shard_sequence_count: int = 64
+    training_batch_size: int = 8
+    learning_rate: float = 3e-4
+
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            bound = 1 if name == "sequence_length" else 0
+            if name != "target_modules" and not value > bound:
+                raise HearthlineError(f"{name} must be greater than {bound}, got {value}")
+
+
+PRESETS = {
+    "stand-in": ModelOptions(rank=56, alpha=56, learning_rate=2e-4),
+    "tiny": ModelOptions(
+        rank=16, alpha=16, sequence_length=64, shard_sequence_count=64, learning_rate=1e-3
+    ),
+}
+
+
+def get_preset_directory(name: str) -> Path:
+    """Return the Hugging Face model directory of the preset `name`."""
+    if name not in PRESETS:
+        raise HearthlineError(f"unknown preset {name!r}; expected one of {', '.join(PRESETS)}")
+    return Path(__file__).parent / name
