@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 from hearthline.protocol.agreement import ScoreAgreement
 from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.grace import compute_backoff_ms
 from hearthline.protocol.leaves import Leaf
-from hearthline.protocol.merge_tree import MAX_BACKOFF_EXPONENT, MergeTree
+from hearthline.protocol.merge_tree import MergeTree
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rewards import compute_weight
 from hearthline.protocol.scoring import Measurement, ZeroReason, judge_update
@@ -67,8 +68,8 @@ class Attempt:
         elif clock_ms >= self._mean_deadline_ms:
             self.tree.recompute_mean()
             self._mean_timeout_count += 1
-            backoff = 2 ** min(self._mean_timeout_count, MAX_BACKOFF_EXPONENT)
-            self._mean_deadline_ms = clock_ms + self._step_search.timeout_ms * backoff
+            timeout_ms = compute_backoff_ms(self._step_search.timeout_ms, self._mean_timeout_count)
+            self._mean_deadline_ms = clock_ms + timeout_ms
         self.step_losses = self._step_search.advance(mean)
 
     def list_milestones(self) -> list[str]:

@@ -6,6 +6,13 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring import ScoringRules
 
+MAX_TIMEOUT_COUNT = 5
+
+
+def compute_backoff_ms(timeout_ms: int, timeout_count: int) -> int:
+    """Double `timeout_ms` for each earlier timeout, at most MAX_TIMEOUT_COUNT times."""
+    return timeout_ms << min(timeout_count, MAX_TIMEOUT_COUNT)
+
 
 class CostModel:
     """Time that the slowest supported validator needs for each kind of work."""

@@ -6,14 +6,12 @@ from dataclasses import dataclass, field
 
 from hearthline.protocol.entries import SumEntry
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.grace import CostModel
+from hearthline.protocol.grace import CostModel, compute_backoff_ms
 from hearthline.protocol.merge import combine_checksums
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.submissions import RevealedUpdate
 from hearthline.protocol.task_registry import OpenSumTask, TaskRegistry
 from hearthline.protocol.tasks import SumTask
-
-MAX_BACKOFF_EXPONENT = 5
 
 
 @dataclass(slots=True, eq=False)
@@ -126,8 +124,7 @@ class MergeTree:
             registry.assign_task(node.task_id, [seat], task)
         total_size = self._costs.sum_size + sum(blob.size for blob in inputs)
         timeout_ms = parameters.task_timeout_ms + self._costs.estimate_transfer_ms(total_size)
-        backoff = 2 ** min(node.timeout_count, MAX_BACKOFF_EXPONENT)
-        node.deadline_ms = registry.clock_ms + timeout_ms * backoff
+        node.deadline_ms = registry.clock_ms + compute_backoff_ms(timeout_ms, node.timeout_count)
 
     def _check_sum(self, node: _Node, validator: int, entry: SumEntry) -> None:
         if entry.checksum != node.checksum:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hearthline.protocol.grace import MAX_TIMEOUT_COUNT, compute_backoff_ms
 from hearthline.protocol.task_registry import OpenReportTask, Rows, TaskRegistry
 from hearthline.protocol.tasks import Event
 
@@ -70,6 +71,7 @@ class Vote:
         self._seats: set[int] = set()
         self._votes: dict[int, Rows] = {}
         self._timeout_ms = timeout_ms
+        self._timeout_count = 0
         self._deadline_ms = registry.clock_ms + timeout_ms
         self._counted_state = (0, 0)
         self._task_id = registry.open_task(OpenReportTask((1, len(tolerance)), self._add_vote))
@@ -82,11 +84,12 @@ class Vote:
         state = (len(self._votes), len(registry.suspended))
         if self.verdict is None and (is_timed_out or state != self._counted_state):
             self._counted_state = state
-            self._count_votes(is_timed_out)
+            self._count_votes()
         if self.verdict is None and is_timed_out:
             self._add_seats(len(self._seats))
-            self._timeout_ms *= 2
-            self._deadline_ms = registry.clock_ms + self._timeout_ms
+            self._timeout_count += 1
+            timeout_ms = compute_backoff_ms(self._timeout_ms, self._timeout_count)
+            self._deadline_ms = registry.clock_ms + timeout_ms
         return self.verdict
 
     def republish_task(self) -> None:
@@ -115,7 +118,7 @@ class Vote:
     def _assign_seats(self, validators: list[int]) -> None:
         self._registry.assign_task(self._task_id, validators, *self._build_events(self._task_id))
 
-    def _count_votes(self, is_timed_out: bool) -> None:
+    def _count_votes(self) -> None:
         suspended = self._registry.suspended
         seat_count = len(self._seats - suspended)
         votes = [row for validator, row in self._votes.items() if validator not in suspended]
@@ -127,7 +130,10 @@ class Vote:
         cluster = rows[agreements[agreements.sum(axis=1).argmax()]]
         if 2 * len(cluster) > seat_count:
             self._set_verdict(cluster, is_conclusive=True)
-        elif len(votes) == seat_count or (is_timed_out and 4 * len(votes) >= 3 * seat_count):
+            return
+        can_conclude = 2 * (len(cluster) + seat_count - len(votes)) > seat_count
+        is_expired = self._timeout_count >= MAX_TIMEOUT_COUNT and 4 * len(votes) >= 3 * seat_count
+        if is_expired or not can_conclude:
             self._set_verdict(rows, is_conclusive=False)
 
     def _set_verdict(self, rows: Rows, *, is_conclusive: bool) -> None:

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from hearthline.bench.coalition.strategies import STRATEGIES, Action, Seat, SeatKind
+from hearthline.bench.coalition.strategies import HONEST, STRATEGIES, Action, Seat, SeatKind
 from hearthline.protocol.assignment import Assignment
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import HearthlineError
@@ -17,7 +17,7 @@ from hearthline.protocol.scoring import (
     Reference,
     ScoringRules,
 )
-from hearthline.protocol.tasks import ScoreTask, SumTask, Task
+from hearthline.protocol.tasks import EvaluationTask, ScoreTask, SumTask, Task
 
 
 @dataclass(frozen=True)
@@ -65,6 +65,8 @@ class RoundKnowledge:
 
     def choose_action(self, validator: int, task: Task) -> Action:
         """Return the action of the member with index `validator` on `task`."""
+        if isinstance(task, EvaluationTask):  # a lie would cost the member all its later seats
+            return HONEST
         kind: SeatKind = "sum" if isinstance(task, SumTask) else "loss"
         allies = []
         if isinstance(task, ScoreTask):

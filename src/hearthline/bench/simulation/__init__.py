@@ -1,0 +1,1 @@
+"""Discrete-event simulation of the real state machine, with modelled validators and storage."""

@@ -1,0 +1,62 @@
+"""Compares a simulated round's record with the right answers."""
+
+from hearthline.bench.simulation import world
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.merge import combine_checksums
+from hearthline.protocol.parameters import compute_score_quorum
+from hearthline.protocol.records import ModelRecipe, RoundRecord
+from hearthline.protocol.rewards import choose_step
+from hearthline.protocol.tasks import StepTask
+
+
+def count_wrong_scores(record: RoundRecord) -> int:
+    """Return how many recorded measurements are outside the tolerance of an honest report."""
+    body, rules = record.body, record.body.challenge.rules
+    wrong_count = 0
+    for update in body.updates:
+        if update.reveal and update.measurement:
+            expected = world.compute_true_measurement(body.opening, rules, update.reveal.digest)
+            columns = zip(update.measurement, expected, rules.tolerance, strict=True)
+            wrong_count += any(abs(a - b) > limit + limit // 32 for a, b, limit in columns)
+    return wrong_count
+
+
+def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> list[str]:
+    """Return every way in which `record` is wrong."""
+    header, body = record.header, record.body
+    parameters = body.opening.parameters
+    quorum = compute_score_quorum(parameters, len(body.opening.validators))
+    total_reward = header.worker_reward + header.validator_reward
+    checks = {
+        "a score is outside the tolerance": count_wrong_scores(record) > 0,
+        "a revealed update lacks a quorum": any(
+            update.reveal and len(set(update.scorers)) < quorum for update in body.updates
+        ),
+        "an unrevealed update was paid": any(
+            update.reward and not update.reveal for update in body.updates
+        ),
+        "a key has two results": len({u.commit.key for u in body.updates}) < len(body.updates),
+        "an honest validator was convicted": any(
+            result.conviction and result.key not in colluders for result in body.validators
+        ),
+        "there are more juries than colluders": header.jury_count > len(colluders),
+        "rewards exceed round_reward": total_reward > parameters.round_reward,
+        "the model is wrong": header.model.digest != _compute_expected_model(record).digest,
+    }
+    return [description for description, is_violated in checks.items() if is_violated]
+
+
+def _compute_expected_model(record: RoundRecord) -> BlobRef:
+    opening = record.body.opening
+    terms = [
+        (world.get_checksum(update.reveal.digest), update.weight)
+        for update in record.body.updates
+        if update.reveal and update.weight
+    ]
+    mean = BlobRef(f"{combine_checksums(terms):064x}", 0)
+    steps = (0, *opening.parameters.step_candidates)
+    step = choose_step((step, world.compute_true_loss(StepTask(0, mean, step))) for step in steps)
+    if not terms or not step:
+        return opening.model
+    return world.build_model(opening.round_number, ModelRecipe(opening.model, mean, step)).model

@@ -1,0 +1,137 @@
+"""A synthetic pool without a model: the entries that its nodes would log, and the right answers.
+
+The state machine checks no signature and reads no update bytes, so neither exists here. An
+update is its measurement and its checksum, and a sum's digest is its checksum.
+"""
+
+import random
+
+from hearthline.bench.coalition.knowledge import build_typical_measurement
+from hearthline.protocol import entries
+from hearthline.protocol.crypto import BodyT, PublicKey, Signed, expand_seed, hash_tagged
+from hearthline.protocol.duplicates import SKETCH_SIZE
+from hearthline.protocol.genesis import (
+    BlobRef,
+    DataSegment,
+    Genesis,
+    ModelSpec,
+    StorageNode,
+    TensorSpec,
+)
+from hearthline.protocol.merge import CHECKSUM_MODULUS, combine_checksums
+from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import ModelRecipe, RoundOpening
+from hearthline.protocol.scoring import LOSS_TOLERANCE, Measurement, ScoringRules, build_reference
+from hearthline.protocol.tasks import EvaluationTask, StepTask, SumTask
+from hearthline.protocol.tensors import build_update_header
+
+STORAGE_NODES = tuple(StorageNode(f"storage-{index}", "") for index in range(3))
+BEST_STEP = 1500
+_UNUSED_BLOB = BlobRef("0" * 64, 0)
+SPEC = ModelSpec(
+    name="simulated",
+    base_files={},
+    rank=1,
+    alpha=1,
+    target_modules=(),
+    layout=(TensorSpec("adapter", (2**20,)),),
+    scale_exponent=20,
+    sequence_length=128,
+    batch_sequence_count=64,
+    shard_sequence_count=64,
+    training_batch_size=8,
+    learning_rate=0.001,
+)
+UPDATE_SIZE = build_update_header(SPEC, SPEC.shard_sequence_count)[1]
+
+
+def build_keys(role: str, count: int) -> list[PublicKey]:
+    """Return `count` distinct keys, sorted."""
+    return sorted(hash_tagged("simulated-key", role, index) for index in range(count))
+
+
+def build_genesis(validator_count: int, parameters: Parameters, batch_count: int = 1000) -> Genesis:
+    """Return the genesis record of a pool with `validator_count` staked validators."""
+    return Genesis(
+        pool_key="0" * 64,
+        model=SPEC,
+        initial_model=_UNUSED_BLOB,
+        data=DataSegment(_UNUSED_BLOB, 1000, "0" * 64, "0" * 64, batch_count),
+        evaluation_set=_UNUSED_BLOB,
+        self_test=(),
+        reference=build_reference(
+            gain=40_000_000, divergence=20_000_000, max_update_norm=10**6, rounding_error=300
+        ),
+        parameters=parameters,
+        stakes=dict.fromkeys(build_keys("validator", validator_count), parameters.minimum_stake),
+    )
+
+
+def wrap_message(key: PublicKey, body: BodyT) -> Signed[BodyT]:
+    """Return `body` as a message from `key` whose signature a coordinator has accepted."""
+    return Signed(body, key, "0" * 128)
+
+
+def get_checksum(digest: str) -> int:
+    """Return the checksum of the simulated blob `digest`."""
+    return int(digest, 16) % CHECKSUM_MODULUS
+
+
+def build_submission(
+    pool_id: str, opening: RoundOpening, worker: PublicKey, arrival_ms: int = 0
+) -> tuple[entries.CommitEntry, entries.RevealEntry]:
+    """Return the matching commit and reveal of `worker`."""
+    number, digest = opening.round_number, hash_tagged("update", opening.shard_seed, worker)
+    reveal = Reveal(number, digest, UPDATE_SIZE, "0" * 64)
+    commitment = compute_commitment(pool_id, opening.model.digest, worker, reveal)
+    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0)
+    return entries.CommitEntry(wrap_message(worker, commit)), entries.RevealEntry(
+        wrap_message(worker, reveal),
+        arrival_ms,
+        (STORAGE_NODES[0].name,),
+        get_checksum(digest),
+        expand_seed(digest, SKETCH_SIZE),
+    )
+
+
+def compute_true_measurement(
+    opening: RoundOpening, rules: ScoringRules, digest: str
+) -> Measurement:
+    """Return the right measurement of update `digest`. About one update in six earns nothing."""
+    typical = build_typical_measurement(opening.reference, rules)
+    return typical._replace(score=typical.score * (int(digest[:2], 16) - 30) // 128)
+
+
+def add_rounding_error(row: Measurement, rules: ScoringRules, rng: random.Random) -> Measurement:
+    """Perturb `row` by the largest spread allowed between honest validators."""
+    return row._replace(score=row.score + int(rng.uniform(-1, 1) * rules.tolerance.score / 32))
+
+
+def compute_true_loss(task: StepTask | EvaluationTask) -> int:
+    """Return the right answer to `task`; the loss is lowest at BEST_STEP."""
+    step = task.step if isinstance(task, StepTask) else 0
+    return 2 * 10**9 + abs(step - BEST_STEP) * LOSS_TOLERANCE + step * LOSS_TOLERANCE // 100
+
+
+def build_report(
+    key: PublicKey, round_number: int, task_id: int, rows: list[tuple[int, ...]]
+) -> entries.ReportEntry:
+    """Return the entry of a report of `rows`."""
+    return entries.ReportEntry(wrap_message(key, Report(round_number, task_id, tuple(rows), 0)))
+
+
+def build_sum(key: PublicKey, round_number: int, task: SumTask, error: int = 0) -> entries.SumEntry:
+    """Return the entry of the answer to `task`, which is wrong unless `error` is 0."""
+    checksums = [get_checksum(blob.digest) for blob in task.inputs]
+    checksum = combine_checksums([*zip(checksums, task.weights, strict=True), (error, 1)])
+    blob = BlobRef(f"{checksum:064x}", UPDATE_SIZE * (1 if task.divisor else 2))
+    claim = SumClaim(round_number, task.task_id, blob.digest, blob.size, task.divisor)
+    sketch = expand_seed(blob.digest, SKETCH_SIZE) if task.divisor else b""
+    return entries.SumEntry(wrap_message(key, claim), blob, checksum, sketch)
+
+
+def build_model(round_number: int, recipe: ModelRecipe) -> entries.ModelEntry:
+    """Return the entry of the model that storage nodes build from `recipe`."""
+    digest = hash_tagged("model", recipe.model.digest, recipe.mean.digest, recipe.step)
+    return entries.ModelEntry(round_number, recipe, BlobRef(digest, 2 * UPDATE_SIZE))

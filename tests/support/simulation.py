@@ -1,0 +1,46 @@
+"""Simulated pools with short windows."""
+
+from hearthline.bench.simulation import world
+from hearthline.bench.simulation.pool import SimulatedPool
+from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring import ScoringConfig
+
+SECRET = bytes(32)
+
+
+def build_parameters(**overrides):
+    defaults = {
+        "commit_window_ms": 2000,
+        "reveal_window_ms": 12_000,
+        "evaluation_time_ms": 100,
+        "scoring": ScoringConfig(mode="bounded"),
+    }
+    return Parameters(**defaults | overrides)
+
+
+def create_pool(validator_count, seed=0, **overrides):
+    return SimulatedPool(validator_count, build_parameters(**overrides), seed)
+
+
+def open_machine(validator_count=4, batch_count=1000, **overrides):
+    """Return a state machine whose first round opened at time 0."""
+    genesis = world.build_genesis(validator_count, build_parameters(**overrides), batch_count)
+    machine = StateMachine(genesis, SECRET)
+    machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
+    return machine
+
+
+def apply_entry(machine, entry):
+    return machine.apply_batch(Batch(machine.time_ms, [entry])).outcomes[0]
+
+
+def advance_time(machine, end_ms, live_nodes=world.STORAGE_NODES):
+    """Tick until `end_ms` with heartbeats from `live_nodes`; return the finalized records."""
+    records = []
+    while machine.time_ms < end_ms:
+        now_ms = min(end_ms, machine.time_ms + 100)
+        heartbeats = [HeartbeatEntry(node.name, now_ms) for node in live_nodes]
+        records.append(machine.apply_batch(Batch(now_ms, heartbeats)).record)
+    return [record for record in records if record]
