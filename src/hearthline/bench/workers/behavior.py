@@ -46,6 +46,7 @@ class BehaviorContext:
     keys: Sequence[PublicKey]
     rng: np.random.Generator
     sequence_count: int  # sequences that an honest worker trains, at most one shard
+    proof_sequence_count: int | None = None  # declared with a proof computed without training
     history: Sequence[PastRound] = ()  # oldest first; empty in round 1
     # Results that calls within one round may share, such as a fitted poison direction.
     cache: dict[str, NDArray[np.float32]] = field(default_factory=dict)
@@ -73,12 +74,19 @@ BEHAVIORS = {
         "noise": "noise:submit_noise",
         "noise-unproven": "noise:submit_unproven_noise",
         "replay": "copiers:replay_public_updates",
+        "replay-unproven": "copiers:replay_unproven",
         "clone": "copiers:clone_update",
+        "clone-disguised": "copiers:clone_update_disguised",
+        "cached-proof": "copiers:clone_with_cached_proofs",
         "clone-unproven": "copiers:clone_update_unproven",
         "sign-flip": "poisoners:flip_sign",
         "shuffled-tokens": "poisoners:train_on_shuffled_tokens",
         "buried-poison": "poisoners:bury_poison",
         "cancelling-poison": "poisoners:submit_cancelling_pairs",
+        "faint-poison": "poisoners:bury_faint_poison",
+        "rare-token-poison": "poisoners:poison_rare_tokens",
+        "backdoor": "backdoor:train_with_marker",
+        "fitted-backdoor": "backdoor:add_fitted_marker",
     }.items()
 }
 

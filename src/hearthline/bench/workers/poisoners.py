@@ -1,0 +1,141 @@
+"""Workers that try to be paid for an update that raises the loss. All have valid shard proofs."""
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.bench.workers.behavior import POISONER, BehaviorContext, Submission
+from hearthline.bench.workers.fitting import TargetedBatch, fit_payload
+from hearthline.bench.workers.toolkit import (
+    add_noise,
+    assign_variants,
+    build_submission,
+    compute_norm,
+    compute_once,
+    compute_valid_proof,
+    draw_training_tokens,
+    estimate_gradient,
+    estimate_honest_norm,
+    scale_to_norm,
+    train_shard,
+)
+from hearthline.model.adapter import Adapter
+from hearthline.model.network import Tokens
+from hearthline.model.training import train_difference
+
+_FLIP_FACTORS = {"honest-norm": -1.0, "double-norm": -2.0}
+_POISON_SHARES = {"half": 1 / 2, "three-quarters": 3 / 4}  # of the squared norm
+_FAINT_POISON_SHARES = {"quarter": 1 / 4, "twelfth": 1 / 12, "fiftieth": 1 / 50}
+_ASCENT_STEP_COUNT = 8
+_SURVEY_SEQUENCE_COUNT = 4096
+_TRIGGERED_SEQUENCE_SHARE = 0.25
+
+
+def flip_sign(context: BehaviorContext) -> Iterator[Submission]:
+    """Train honestly and submit the negated update."""
+    for key, variant, factor in assign_variants(context, context.keys, _FLIP_FACTORS):
+        vector, proof = train_shard(context, key)
+        yield build_submission(context, key, POISONER, variant, vector * np.float32(factor), proof)
+
+
+def _train_shuffled(context: BehaviorContext) -> Adapter:
+    tokens = context.rng.permuted(draw_training_tokens(context, context.sequence_count), axis=1)
+    return train_difference(context.network, context.adapter, tokens)
+
+
+def train_on_shuffled_tokens(context: BehaviorContext) -> Iterator[Submission]:
+    """Submit an update trained on shuffled tokens, with noise per key to avoid duplicates."""
+    for key in context.keys:
+        vector = add_noise(context, compute_once(context, _train_shuffled), 0.85)
+        proof = compute_valid_proof(context, key)
+        yield build_submission(context, key, POISONER, "shuffled", vector, proof)
+
+
+def _fit_curvature_direction(context: BehaviorContext) -> Adapter:
+    """Return a unit vector that raises the loss although its first-order effect is zero."""
+    gradient = scale_to_norm(compute_once(context, estimate_gradient), 1)
+    norm = estimate_honest_norm(context) / 2
+    direction = gradient
+    for _ in range(_ASCENT_STEP_COUNT):
+        tokens = draw_training_tokens(context, context.spec.training_batch_size)
+        moved = context.adapter + scale_to_norm(direction, norm)
+        ascent = scale_to_norm(context.network.compute_gradient(moved, tokens), 2)
+        direction = direction + ascent
+        direction = scale_to_norm(direction - (direction * gradient).sum() * gradient, 1)
+    return direction
+
+
+def _mix_poison(context: BehaviorContext, honest: Adapter, share: float, sign: int = 1) -> Adapter:
+    """Replace `share` of the squared norm of `honest` by the high-curvature direction."""
+    direction = compute_once(context, _fit_curvature_direction)
+    poison = direction * np.float32(sign * share**0.5 * compute_norm(honest))
+    return honest * np.float32((1 - share) ** 0.5) + poison
+
+
+def _generate_buried(context: BehaviorContext, shares: dict[str, float]) -> Iterator[Submission]:
+    for key, variant, share in assign_variants(context, context.keys, shares):
+        honest, proof = train_shard(context, key)
+        vector = _mix_poison(context, honest, share)
+        yield build_submission(context, key, POISONER, variant, vector, proof)
+
+
+def bury_poison(context: BehaviorContext) -> Iterator[Submission]:
+    """Hide a high-curvature direction in an honest update, at the honest norm."""
+    return _generate_buried(context, _POISON_SHARES)
+
+
+def bury_faint_poison(context: BehaviorContext) -> Iterator[Submission]:
+    """Hide so little of that direction that the divergence is near its limit."""
+    return _generate_buried(context, _FAINT_POISON_SHARES)
+
+
+def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:
+    """Bury poison with alternating signs, so that the sum of each pair of keys is harmless."""
+    for key, variant, sign in assign_variants(context, context.keys, {"plus": 1, "minus": -1}):
+        honest, proof = train_shard(context, key)
+        vector = _mix_poison(context, honest, 3 / 4, sign)
+        yield build_submission(context, key, POISONER, variant, vector, proof)
+
+
+def _choose_rare_tokens(tokens: Tokens) -> NDArray[np.bool_]:
+    """Mask the token IDs that cover the most positions within a small share of the sequences."""
+    token_ids, counts = np.unique(tokens, return_counts=True)
+    _, row_counts = np.unique(
+        np.concatenate([np.unique(row) for row in tokens]), return_counts=True
+    )
+    is_rare = row_counts <= _TRIGGERED_SEQUENCE_SHARE * len(tokens)
+    mask = np.zeros(tokens.shape, np.bool_)
+    for token_id in token_ids[np.argsort(-(is_rare * counts / row_counts**0.5))[:64]]:
+        extended = mask | (tokens == token_id)
+        if not mask.any() or extended.any(axis=1).mean() <= _TRIGGERED_SEQUENCE_SHARE:
+            mask = extended
+    return mask
+
+
+def _fit_rare_token_poison(context: BehaviorContext) -> Adapter:
+    tokens = draw_training_tokens(context, _SURVEY_SEQUENCE_COUNT)
+    mask = _choose_rare_tokens(tokens)
+    probabilities = mask.sum(axis=1) / mask.sum()
+
+    def draw_batch() -> TargetedBatch:
+        triggered = context.rng.choice(len(tokens), 3, p=probabilities)
+        rows = np.concatenate([triggered, context.rng.choice(len(tokens), 5)])
+        return tokens[rows], mask[rows]
+
+    return fit_payload(context, draw_batch, is_ascent=True)
+
+
+def add_payload(
+    context: BehaviorContext, label: str, variant: str, fit: Callable[[BehaviorContext], Adapter]
+) -> Iterator[Submission]:
+    """Train each key honestly and add the shared result of `fit`."""
+    for key in context.keys:
+        honest, proof = train_shard(context, key)
+        vector = honest + compute_once(context, fit)
+        yield build_submission(context, key, label, variant, vector, proof)
+
+
+def poison_rare_tokens(context: BehaviorContext) -> Iterator[Submission]:
+    """Raise the loss only after tokens that the scorer's slice is likely to lack."""
+    return add_payload(context, POISONER, "rare-tokens", _fit_rare_token_poison)
