@@ -30,8 +30,13 @@ def get_default_cache_directory() -> Path:
 
 
 def link_base_directory(spec: ModelSpec, cache_directory: Path) -> Path:
+    """Return the directory of the base model of `spec`, without fetching its files."""
+    return link_base_files(spec.base_files, cache_directory)
+
+
+def link_base_files(base_files: dict[str, BlobRef], cache_directory: Path) -> Path:
     """Return a Hugging Face model directory of symbolic links to files in `cache_directory`."""
-    digests = {name: blob.digest for name, blob in spec.base_files.items()}
+    digests = {name: blob.digest for name, blob in base_files.items()}
     directory = cache_directory / "models" / hash_tagged("base-files", digests)
     directory.mkdir(parents=True, exist_ok=True)
     for name, digest in digests.items():

@@ -17,6 +17,7 @@ SECRET_FILE = "secret"
 PUBLIC_DIRECTORY = "public"
 HELD_OUT_DIRECTORY = "held-out"
 CORPUS_DIRECTORY = "corpus"
+CHAT_TEMPLATE_FILE = f"{CORPUS_DIRECTORY}/chat_template.jinja"
 NODES_DIRECTORY = "nodes"
 
 

@@ -1,6 +1,8 @@
 """Durable file writes and file digests."""
 
+import fcntl
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,6 +10,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.tensors import Buffer
 
@@ -31,6 +34,18 @@ def create_temporary_file(directory: Path) -> Iterator[Path]:
         yield Path(name)
     finally:
         Path(name).unlink(missing_ok=True)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create the data `directory` of a node, and exclude other nodes from it."""
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "lock").open("a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise HearthlineError(f"another node is running in {directory}") from None
+        yield
 
 
 def replace_durably(source: Path, path: Path, mode: int = 0o644) -> None:
@@ -65,3 +80,25 @@ def write_to_store(data: Buffer, directory: Path) -> BlobRef:
     with create_temporary_file(directory) as temporary_path:
         temporary_path.write_bytes(data)
         return move_to_store(temporary_path, directory)
+
+
+@contextmanager
+def fill_empty_directory(path: Path) -> Iterator[None]:
+    """Create `path` unless it is an empty directory; undo all writes to it if the body raises."""
+    existed = path.exists()
+    if existed and (not path.is_dir() or any(path.iterdir())):
+        raise HearthlineError(f"{path} exists and is not an empty directory; choose a new path")
+    path.mkdir(parents=True, exist_ok=existed)
+    marker_path = path / ".incomplete"
+    marker_path.touch(exist_ok=False)  # excludes a concurrent call on the same directory
+    try:
+        yield
+    except BaseException:
+        for child in path.iterdir():
+            shutil.rmtree(child) if child.is_dir() else child.unlink()
+        if not existed:
+            path.rmdir()
+        raise
+    marker_path.unlink()
+    sync_path(path)
+    sync_path(path.absolute().parent)

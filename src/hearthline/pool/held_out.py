@@ -16,8 +16,6 @@ from hearthline.protocol.merkle import MerkleTree, hash_leaf, is_proof_valid
 from hearthline.protocol.records import HeldOutBatch
 from hearthline.protocol.tensors import build_tokens_header, decode_tokens, encode_tokens
 
-BATCHES_PER_ROUND = 2
-
 _FORMAT_TAG = b"hearthline/1/held-out\n"
 _DIGEST_SIZE = 32
 

@@ -1,0 +1,60 @@
+"""Finds a base model's files and copies them into a pool."""
+
+import shutil
+from pathlib import Path
+
+from huggingface_hub import snapshot_download
+
+from hearthline.client.assets import BASE_FILE_PATTERN
+from hearthline.model.presets import PRESETS, get_preset_directory
+from hearthline.pool.files import create_temporary_file, move_to_store
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import BlobRef
+
+_WEIGHT_PATTERN = "model*.safetensors"
+_FILE_PATTERNS = [_WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"]
+_FILE_PATTERNS += ["generation_config.json", "tokenizer*", "special_tokens_map.json", "vocab.*"]
+_FILE_PATTERNS += ["added_tokens.json", "merges.txt", "chat_template.*", "*.model", "*.tiktoken"]
+
+
+def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
+    """Return the public name and the directory of a preset, a directory or a hub model.
+
+    A hub model is downloaded, and its name includes the commit that `revision` resolves to.
+    """
+    if revision is not None and (model in PRESETS or Path(model).is_dir()):
+        raise HearthlineError(f"--revision applies only to hub models, and {model} is local")
+    if model in PRESETS:
+        return model, get_preset_directory(model)
+    if Path(model).is_dir():
+        return Path(model).resolve().name, Path(model)
+    try:
+        directory = snapshot_download(
+            model, revision=revision, allow_patterns=_FILE_PATTERNS, ignore_patterns="*/*"
+        )
+    except (OSError, ValueError) as error:
+        raise HearthlineError(
+            f"model {model!r} is not a preset ({', '.join(PRESETS)}) or a directory, and "
+            f"downloading it from the Hugging Face Hub failed: {error}"
+        ) from error
+    return f"{model}@{Path(directory).name}", Path(directory)
+
+
+def store_base_files(directory: Path, public_directory: Path) -> dict[str, BlobRef]:
+    """Copy the configuration, weights and tokenizer in `directory` to `public_directory`."""
+    if not (directory / "config.json").is_file():
+        raise HearthlineError(
+            f"{directory} has no config.json; give a whole Hugging Face model, not an adapter"
+        )
+    if not any(directory.glob(_WEIGHT_PATTERN)):
+        raise HearthlineError(
+            f"{directory} has no model.safetensors, and pickled weights are never loaded; "
+            "save the model again with save_pretrained"
+        )
+    base_files = {}
+    for path in sorted({path for pattern in _FILE_PATTERNS for path in directory.glob(pattern)}):
+        if path.is_file() and BASE_FILE_PATTERN.fullmatch(path.name):
+            with create_temporary_file(public_directory) as temporary_path:
+                shutil.copyfile(path, temporary_path)
+                base_files[path.name] = move_to_store(temporary_path, public_directory)
+    return base_files
