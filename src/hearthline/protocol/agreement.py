@@ -153,12 +153,13 @@ class ScoreAgreement:
         return clock_ms >= end_ms + self._parameters.grace_ms * len(silent)
 
     def _are_spares_due(self, leaf: Leaf, silent: set[int]) -> bool:
-        clock_ms, end_ms = self._registry.clock_ms, self._progress.end_ms
-        if clock_ms < leaf.spare_deadline_ms:
+        """Return whether the members that reported or are still in grace fall short of a quorum."""
+        if self._registry.clock_ms < leaf.spare_deadline_ms:
             return False
-        if len(leaf.reports) + len(silent) < self._get_quorum():
-            return True
-        return end_ms is not None and clock_ms >= end_ms + self._parameters.grace_ms
+        missing_count = self._get_quorum() - len(leaf.reports.keys() & leaf.committee)
+        return missing_count > 0 and missing_count > sum(
+            not self._is_grace_over({validator}) for validator in silent
+        )
 
     def _add_spares(self, leaf: Leaf) -> None:
         """Seat spares for the positions that lack a quorum, a few positions per spare."""
