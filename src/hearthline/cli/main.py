@@ -4,6 +4,7 @@ import sys
 
 import typer
 
+from hearthline.cli import accounts, nodes, plan, status, up
 from hearthline.cli.output import ExitCode, get_exit_code
 from hearthline.protocol.errors import HearthlineError
 
@@ -35,6 +36,17 @@ def parse_global_options(
 
 
 # Commands, in the order of --help.
+app.command("worker")(nodes.start_worker)
+app.command("rewards")(accounts.show_rewards)
+app.command("payout-address")(accounts.set_payout_address)
+app.command("validator")(nodes.start_validator)
+app.command("statement")(accounts.show_statement)
+app.command("leave")(accounts.leave_pool)
+app.command("status")(status.show_status)
+app.command("up")(up.start_pool)
+app.command("coordinator")(nodes.start_coordinator)
+app.command("storage")(nodes.start_storage)
+app.command("plan")(plan.plan_deployment)
 
 
 def main() -> None:

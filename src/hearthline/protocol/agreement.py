@@ -76,7 +76,9 @@ class ScoreAgreement:
         for index, silent in list(self._silent.items()):
             leaf = self.leaves[index]
             self.disputes.open_juries(leaf)
-            if self._is_grace_over(silent) and not leaf.conflicts and self._has_quorum(leaf):
+            if leaf.spares and not self._has_quorum(leaf):
+                leaf.no_quorum_ms = self._registry.clock_ms
+            if self._is_lockable(leaf, silent):
                 self._lock_leaf(leaf)
                 locked.append(leaf)
             elif self._are_spares_due(leaf, silent) and not self._has_quorum(leaf):
@@ -108,6 +110,11 @@ class ScoreAgreement:
 
     def _has_quorum(self, leaf: Leaf) -> bool:
         return not leaf.update_indexes or leaf.coverage.min() >= self._get_quorum()
+
+    def _is_lockable(self, leaf: Leaf, silent: set[int]) -> bool:
+        if leaf.spares and self._registry.clock_ms < leaf.no_quorum_ms + self._parameters.grace_ms:
+            return False  # the slower spares get a grace period too
+        return not leaf.conflicts and self._is_grace_over(silent) and self._has_quorum(leaf)
 
     def _open_task(
         self, leaf: Leaf, positions: list[int] | slice, update_indexes: list[int]

@@ -41,6 +41,7 @@ class Leaf:
         self.task_ids: list[int] = []
         self.spares: dict[int, set[int]] = {}  # positions that each spare has been assigned
         self.spare_deadline_ms = 0
+        self.no_quorum_ms = 0  # the last time at which its spares had not yet completed a quorum
         self._tolerance = tolerance
 
     def add_report(self, validator: int, positions: list[int] | slice, rows: Rows) -> None:

@@ -1,0 +1,44 @@
+"""What a validator keeps on disk during a round."""
+
+from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.scoring import Measurement
+from hearthline.validator import downloads
+from hearthline.validator.measurer import MeasurementFile
+
+
+def test_measurements_survive_a_restart_but_not_damage_or_another_round(tmp_path):
+    path = tmp_path / "measurements.jsonl"
+    file = MeasurementFile(path, "a" * 64)
+    for index in range(3):
+        file.append_measurements({index: Measurement(1000 + index)})
+    path.write_bytes(path.read_bytes().replace(b"[1001,", b"[9001,")[:-10])
+
+    assert file.load_measurements() == {0: Measurement(1000)}
+    file.append_measurements({5: Measurement(5)})
+    assert file.load_measurements().keys() == {0, 5}
+    assert MeasurementFile(path, "b" * 64).load_measurements() == {}
+
+
+class SingleUseStorage:
+    """Refuses the first request, then serves each blob once."""
+
+    def __init__(self, contents):
+        self.blobs = {compute_digest(data): data for data in contents}
+        self.has_refused = False
+
+    async def fetch_blob(self, blob, is_popular):
+        if not self.has_refused:
+            self.has_refused = True
+            raise RefusedError(ErrorCode.UNAVAILABLE, "no holder answered")
+        return self.blobs.pop(blob.digest)
+
+
+async def test_updates_past_the_memory_limit_are_kept_on_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(downloads, "MEMORY_LIMIT", 15_000)
+    contents = [bytes([index]) * 10_000 for index in range(4)]
+    cache = downloads.Downloads(SingleUseStorage(contents), tmp_path)
+    blobs = [BlobRef(compute_digest(data), len(data)) for data in contents]
+    assert [bytes(await cache.fetch_update(blob)) for blob in blobs * 2] == contents * 2
+    cache.close()
