@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from hearthline.cli import accounts, nodes, plan, status, up
+from hearthline.cli import accounts, bench, nodes, plan, status, up
 from hearthline.cli.output import ExitCode, get_exit_code
 from hearthline.protocol.errors import HearthlineError
 
@@ -47,6 +47,7 @@ app.command("up")(up.start_pool)
 app.command("coordinator")(nodes.start_coordinator)
 app.command("storage")(nodes.start_storage)
 app.command("plan")(plan.plan_deployment)
+app.add_typer(bench.app, name="bench")
 
 
 def main() -> None:

@@ -23,6 +23,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from hearthline.local.signals import run_until_signal
 from hearthline.protocol.errors import HearthlineError
+from hearthline.service.logs import configure_logging
 
 # Thread pools do not survive a fork, so the server must not create any.
 _SINGLE_THREAD_ENVIRONMENT = {
@@ -154,6 +155,7 @@ def _run_node(spec: NodeSpec) -> NoReturn:
         with spec.log_path.open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
+        configure_logging(spec.name)
         result = pkgutil.resolve_name(spec.target)(**pickle.loads(spec.pickled_arguments))
         if inspect.iscoroutine(result):
             run_until_signal(result)

@@ -19,21 +19,18 @@ class LocalPool(ProcessGroup):
     @property
     def urls(self) -> list[str]:
         """The URLs of the coordinators."""
-        return [coordinator.url for coordinator in self.pool.config.coordinators]
+        return list(self.pool.config.coordinator_urls)
 
-    def list_node_names(self, prefix: str) -> list[str]:
-        """Return the names `prefix`-N of the node directories that hold a key, ordered by N."""
-        paths = self.pool.get_node_directory(prefix).parent.glob(f"{prefix}-*/key")
-        return sorted((path.parent.name for path in paths), key=lambda name: (len(name), name))
-
-    def start_all(self) -> None:
-        """Start the servers, and each validator and worker that has a key in the pool directory."""
+    def start_all(self, worker_count: int = 0) -> None:
+        """Start the servers, the pool's validators and references, and `worker_count` workers."""
         self.preload_torch()
         self.start_servers()
-        for name in self.list_node_names("validator"):
+        for name in self.pool.list_node_names("validator"):
             self.start_validator(name)
-        for name in self.list_node_names("reference") + self.list_node_names("worker"):
+        for name in self.pool.list_node_names("reference"):
             self.start_worker(name)
+        for index in range(worker_count):
+            self.start_worker(f"worker-{index}")
 
     def start_servers(self) -> None:
         """Start every coordinator and storage node of the configuration."""

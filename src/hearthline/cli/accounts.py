@@ -1,0 +1,166 @@
+"""Commands about one key: rewards, payout-address, statement and leave."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hearthline.cli.output import JsonOption, UrlArgument, print_fields, print_json, print_table
+from hearthline.cli.participants import (
+    DEFAULT_TIMEOUT_S,
+    DirectoryOption,
+    KeyOption,
+    TimeoutOption,
+    get_default_directory,
+    query_pool,
+    resolve_public_key,
+)
+
+if TYPE_CHECKING:
+    from hearthline.protocol.ledger import Account
+    from hearthline.protocol.records import Stake
+
+RoundsOption = Annotated[
+    int, typer.Option("--rounds", min=1, max=1000, help="How many of the latest rounds to cover.")
+]
+
+
+def _describe_stake(stake: "Stake") -> str:
+    if stake.release_round is None:
+        return f"{stake.amount:,}, eligible from round {stake.first_round}"
+    state = "ejected" if stake.is_ejected else "retired"
+    return f"{stake.amount:,}, {state}, free from round {stake.release_round}"
+
+
+def _print_account(account: "Account") -> None:
+    print_fields(
+        {
+            "Key": account.key,
+            "Balance": f"{account.balance:,} after round {account.last_round}",
+            "Payout address": account.payout_address.address if account.payout_address else "none",
+            "Stake": account.stake and _describe_stake(account.stake),
+        }
+    )
+
+
+def show_rewards(
+    url: UrlArgument,
+    key: KeyOption = None,
+    directory: DirectoryOption = None,
+    round_count: RoundsOption = 10,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+    as_json: JsonOption = False,
+) -> None:
+    """Show a worker's balance and explain each zero."""
+    from hearthline.client.accounts import fetch_statement
+    from hearthline.protocol.scoring import LOSS_SCALE, explain_zero
+
+    public_key = resolve_public_key(key, directory, "worker")
+    statement = query_pool(
+        url,
+        timeout_s,
+        lambda client: fetch_statement(client, public_key, round_count, client.get_update_result),
+    )
+    if as_json:
+        print_json(statement)
+        return
+    _print_account(statement.account)
+    rows = [
+        (
+            number,
+            result.commit.body.sequence_count,
+            result.measurement and f"{result.measurement.score / LOSS_SCALE:.6f}",
+            result.reward,
+            result.zero_reason or "accepted",
+        )
+        if result
+        else (number, None, None, 0, "no commitment")
+        for number, result in statement.rounds.items()
+    ]
+    print_table(["Round", "Sequences", "Score (nats)", "Reward", "Outcome"], rows)
+    reasons = {result.zero_reason for result in statement.rounds.values() if result}
+    for reason in sorted(filter(None, reasons)):
+        typer.echo(f"{reason}: {explain_zero(reason)}")
+
+
+def show_statement(
+    url: UrlArgument,
+    key: KeyOption = None,
+    directory: DirectoryOption = None,
+    round_count: RoundsOption = 10,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+    as_json: JsonOption = False,
+) -> None:
+    """Show a validator's pay, misses and disputes."""
+    from hearthline.client.accounts import fetch_statement
+
+    public_key = resolve_public_key(key, directory, "validator")
+    statement = query_pool(
+        url,
+        timeout_s,
+        lambda client: fetch_statement(
+            client, public_key, round_count, client.get_validator_result
+        ),
+    )
+    if as_json:
+        print_json(statement)
+        return
+    _print_account(statement.account)
+    rows = [
+        (
+            number,
+            result.valid_report_count,
+            result.missed_seat_count,
+            result.dispute_count,
+            result.reward,
+            result.slashed,
+            result.conviction,
+        )
+        if result
+        else (number, None, None, None, 0, 0, "not drawn")
+        for number, result in statement.rounds.items()
+    ]
+    print_table(["Round", "Reports", "Missed", "Disputes", "Reward", "Slashed", "Note"], rows)
+
+
+def set_payout_address(
+    url: UrlArgument,
+    address: Annotated[str, typer.Argument(metavar="ADDRESS", help="Where rewards are settled.")],
+    directory: DirectoryOption = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+    as_json: JsonOption = False,
+) -> None:
+    """Set the payout address of a key.
+
+    The default key is the worker's. A validator passes its --directory.
+    """
+    from hearthline.client.accounts import change_payout_address
+    from hearthline.pool.keys import load_key
+
+    signing_key = load_key((directory or get_default_directory("worker")) / "key")
+    account = query_pool(
+        url, timeout_s, lambda client: change_payout_address(client, signing_key, address.strip())
+    )
+    (print_json if as_json else _print_account)(account)
+
+
+def leave_pool(
+    url: UrlArgument,
+    directory: DirectoryOption = None,
+    wait: Annotated[bool, typer.Option(help="Wait until the open round is final.")] = True,
+    timeout_s: TimeoutOption = 60.0,
+    as_json: JsonOption = False,
+) -> None:
+    """Drain a validator and release its stake.
+
+    Keep the validator running until this command returns.
+    """
+    from hearthline.client.accounts import retire_validator
+    from hearthline.pool.keys import load_key
+
+    signing_key = load_key((directory or get_default_directory("validator")) / "key")
+    if wait:
+        typer.echo("Keep the validator running until the open round is final.", err=True)
+    account = query_pool(url, timeout_s, lambda client: retire_validator(client, signing_key, wait))
+    (print_json if as_json else _print_account)(account)
+    if wait:
+        typer.echo("The validator has no more tasks and can be stopped.", err=True)

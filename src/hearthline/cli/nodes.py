@@ -1,0 +1,123 @@
+"""Commands that run one node: coordinator, storage, validator and worker."""
+
+import logging
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hearthline.cli.output import UrlArgument, escape_text, split_urls
+from hearthline.cli.participants import DirectoryOption, get_default_directory, parse_digest
+
+PoolArgument = Annotated[Path, typer.Argument(metavar="POOL", help="The pool directory.")]
+NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The node's name in pool.toml.")]
+DataDirectoryOption = Annotated[
+    Path | None, typer.Option(help="Directory of the node's data.  [default: POOL/nodes/NAME]")
+]
+CacheDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(help="Cache of the base model and data.  [default: ~/.cache/hearthline]"),
+]
+ListenOption = Annotated[
+    str | None, typer.Option(metavar="HOST:PORT", help="Serve /healthz and /metrics here.")
+]
+JsonLogsOption = Annotated[bool, typer.Option("--json", help="Log JSON lines instead of text.")]
+
+
+class _TextFormatter(logging.Formatter):
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        level = "" if record.levelno == logging.INFO else f"{record.levelname.lower()}: "
+        return f"{self.formatTime(record, '%H:%M:%S')} {level}{escape_text(record.getMessage())}"
+
+
+def _configure_logging(role: str, as_json: bool = True) -> None:
+    from hearthline.service import configure_logging
+
+    configure_logging(role)
+    if not as_json:
+        logging.getLogger().handlers[0].setFormatter(_TextFormatter())
+
+
+def start_coordinator(
+    pool_path: PoolArgument, name: NameArgument, data_directory: DataDirectoryOption = None
+) -> None:
+    """Run one coordinator."""
+    from hearthline.coordinator.node import run_coordinator
+    from hearthline.local.signals import run_until_signal
+    from hearthline.pool.directory import PoolDirectory
+
+    _configure_logging("coordinator")
+    run_until_signal(run_coordinator(PoolDirectory(pool_path), name, data_directory))
+
+
+def start_storage(
+    pool_path: PoolArgument, name: NameArgument, data_directory: DataDirectoryOption = None
+) -> None:
+    """Run one storage node."""
+    from hearthline.local.signals import run_until_signal
+    from hearthline.pool.directory import PoolDirectory
+    from hearthline.storage.node import run_storage
+
+    _configure_logging("storage")
+    run_until_signal(run_storage(PoolDirectory(pool_path), name, data_directory))
+
+
+def start_validator(
+    url: UrlArgument,
+    directory: DirectoryOption = None,
+    cache_directory: CacheDirectoryOption = None,
+    threads: Annotated[int, typer.Option(min=1, help="CPU threads for model passes.")] = 1,
+    listen: ListenOption = None,
+    as_json: JsonLogsOption = False,
+) -> None:
+    """Check this machine, then validate for a pool."""
+    urls = split_urls(url)
+
+    from hearthline.local.signals import run_until_signal
+    from hearthline.validator.node import run_validator
+
+    _configure_logging("validator", as_json)
+    run_until_signal(
+        run_validator(
+            urls,
+            directory or get_default_directory("validator"),
+            cache_directory=cache_directory,
+            thread_count=threads,
+            listen=listen,
+        )
+    )
+
+
+def start_worker(
+    url: UrlArgument,
+    directory: DirectoryOption = None,
+    cache_directory: CacheDirectoryOption = None,
+    device: Annotated[str, typer.Option(help="A torch device, such as cuda:0.")] = "cpu",
+    threads: Annotated[
+        int | None, typer.Option(min=1, help="CPU threads for training.  [default: one per core]")
+    ] = None,
+    pool_id: Annotated[str | None, typer.Option(help="Refuse a pool with another ID.")] = None,
+    rounds: Annotated[int | None, typer.Option(min=1, help="Exit after this many rounds.")] = None,
+    listen: ListenOption = None,
+    as_json: JsonLogsOption = False,
+) -> None:
+    """Train for a pool and earn rewards."""
+    urls = split_urls(url)
+    pool_id = None if pool_id is None else parse_digest(pool_id, "--pool-id")
+
+    from hearthline.local.signals import run_until_signal
+    from hearthline.worker.node import run_worker
+
+    _configure_logging("worker", as_json)
+    run_until_signal(
+        run_worker(
+            urls,
+            directory or get_default_directory("worker"),
+            cache_directory=cache_directory,
+            pool_id=pool_id,
+            device=device,
+            thread_count=threads,
+            listen=listen,
+            round_count=rounds,
+        )
+    )

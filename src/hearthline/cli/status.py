@@ -1,0 +1,90 @@
+"""`hearthline status`: the latest round, and the cause of any delay."""
+
+from typing import TYPE_CHECKING
+
+from hearthline.cli.output import JsonOption, UrlArgument, print_fields, print_json
+from hearthline.cli.participants import DEFAULT_TIMEOUT_S, TimeoutOption, query_pool
+
+if TYPE_CHECKING:
+    from hearthline.client.coordinator import CoordinatorClient
+    from hearthline.protocol.records import PoolInfo, RoundHeader, Status
+
+
+def describe_round(status: "Status") -> str:
+    """Return one line with the round's phase, its deadline and its submission counts."""
+    if status.round_number == 0:
+        return "no round has opened"
+    if status.phase == "final":
+        return f"round {status.round_number} is final"
+    window = "commit" if status.phase == "commit" else "reveal"
+    deadline_ms = status.commit_deadline_ms if window == "commit" else status.reveal_deadline_ms
+    remaining_s = (deadline_ms - status.now_ms) / 1000
+    timing = (
+        f"{abs(remaining_s):.0f} s {'to' if remaining_s >= 0 else 'past'} the {window} deadline"
+    )
+    counts = f"{status.commit_count:,} commits, {status.reveal_count:,} reveals"
+    return f"round {status.round_number}, {status.phase} phase, {timing}; {counts}"
+
+
+def _describe_header(header: "RoundHeader") -> str:
+    from hearthline.protocol.scoring import LOSS_SCALE
+
+    text = (
+        f"round {header.round_number} accepted {header.accepted_count:,} of "
+        f"{header.commit_count:,} updates"
+    )
+    if losses := dict(header.step_losses):
+        before, after = losses[0] / LOSS_SCALE, losses[header.step] / LOSS_SCALE
+        text += f"; held-out loss {before:.4f} -> {after:.4f}"
+    return text
+
+
+async def _fetch_state(
+    client: "CoordinatorClient",
+) -> "tuple[PoolInfo, Status, RoundHeader | None, dict[str, str]]":
+    from hearthline.client.failover import create_session
+    from hearthline.local.health import check_health
+
+    pool = await client.get_pool()
+    async with create_session() as session:
+        health = await check_health(session, pool.coordinator_urls)
+    status = await client.get_status()
+    headers = await client.get_headers(status.round_number - 1, 2)
+    return pool, status, headers[-1] if headers else None, health
+
+
+def show_status(
+    url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
+) -> None:
+    """Show the latest round and why it is delayed."""
+    pool, status, header, health = query_pool(url, timeout_s, _fetch_state)
+    if as_json:
+        print_json(
+            {
+                "pool_id": pool.pool_id,
+                "status": status,
+                "last_final": header,
+                "coordinators": health,
+            }
+        )
+        return
+    node_count, down_nodes = len(pool.storage_nodes), status.down_storage_nodes
+    extension = f"outages extended the deadlines by {status.extension_ms / 1000:.1f} s"
+    print_fields(
+        {
+            "Pool": pool.pool_id,
+            "Model": pool.genesis.model.name,
+            "State": describe_round(status),
+            "Waiting for": status.waiting_for,
+            "Extension": extension if status.extension_ms else None,
+            "Paused": status.is_paused or None,
+            "Last final": header and _describe_header(header),
+            "Held-out data": f"{status.remaining_round_count:,} rounds left",
+            "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",
+            "Storage down": ", ".join(down_nodes) or None,
+            **{
+                f"Coordinator {index}": f"{node_url} {state}"
+                for index, (node_url, state) in enumerate(health.items())
+            },
+        }
+    )

@@ -1,0 +1,78 @@
+"""Statements, payout addresses and retirement of one key."""
+
+from collections.abc import Awaitable, Callable
+from typing import Generic, TypeVar
+
+import msgspec
+from nacl.signing import SigningKey
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.ledger import Account
+from hearthline.protocol.messages import LeaveRequest, PayoutAddress
+from hearthline.protocol.records import Phase
+
+ResultT = TypeVar("ResultT")
+
+
+class Statement(msgspec.Struct, Generic[ResultT], frozen=True):
+    """A key's account, and its result by round number; None where the key took no part."""
+
+    account: Account
+    rounds: dict[int, ResultT | None]
+
+
+async def fetch_optional(request: Awaitable[ResultT]) -> ResultT | None:
+    """Return the result of `request`, or None if it is refused with `not_found`."""
+    try:
+        return await request
+    except RefusedError as error:
+        if error.code is not ErrorCode.NOT_FOUND:
+            raise
+        return None
+
+
+async def fetch_statement(
+    client: CoordinatorClient,
+    key: PublicKey,
+    round_count: int,
+    get_result: Callable[[int, PublicKey], Awaitable[ResultT]],
+) -> Statement[ResultT]:
+    """Return the account of `key`, with `get_result` of the last `round_count` final rounds."""
+    account = await client.get_account(key)
+    numbers = range(max(1, account.last_round - round_count + 1), account.last_round + 1)
+    return Statement(
+        account, {number: await fetch_optional(get_result(number, key)) for number in numbers}
+    )
+
+
+async def change_payout_address(
+    client: CoordinatorClient, signing_key: SigningKey, address: str
+) -> Account:
+    """Set the payout address of `signing_key` and return its account."""
+    pool, key = await client.get_pool(), get_public_key(signing_key)
+    current = (await client.get_account(key)).payout_address
+    fields = {"address": address, "sequence_number": current.sequence_number + 1 if current else 1}
+    try:
+        body = msgspec.convert(fields, PayoutAddress)
+    except msgspec.ValidationError as error:
+        raise HearthlineError(f"invalid payout address: {error}") from error
+    await client.submit_payout_address(sign_message(signing_key, pool.pool_id, body))
+    return await client.get_account(key)
+
+
+async def retire_validator(
+    client: CoordinatorClient, signing_key: SigningKey, wait: bool = True
+) -> Account:
+    """Retire the validator and return its account; with `wait`, after its last round is over."""
+    pool, key = await client.get_pool(), get_public_key(signing_key)
+    request = LeaveRequest((await client.get_status()).round_number)
+    await client.submit_leave(sign_message(signing_key, pool.pool_id, request))
+    status = await client.get_status()
+    last_number = status.round_number
+    is_open = wait and status.phase is not Phase.FINAL
+    if is_open and key in (await client.get_opening(last_number)).validators:
+        while status.round_number == last_number and status.phase is not Phase.FINAL:
+            status = await client.get_status(status.version)
+    return await client.get_account(key)

@@ -1,0 +1,30 @@
+"""Health checks of coordinators and storage nodes."""
+
+import asyncio
+from collections.abc import Iterable
+
+import aiohttp
+
+from hearthline.client.failover import read_response
+from hearthline.protocol.errors import RefusedError
+
+HEALTHY = "healthy"
+_TIMEOUT_S = 2.0
+
+
+async def check_health(session: aiohttp.ClientSession, urls: Iterable[str]) -> dict[str, str]:
+    """Return, for each of `urls`, HEALTHY or the reason why its node is not."""
+
+    async def check_node(url: str) -> tuple[str, str]:
+        try:
+            async with asyncio.timeout(_TIMEOUT_S), session.get(f"{url}/healthz") as response:
+                await read_response(response)
+        except RefusedError as error:
+            return url, error.refusal.message
+        except TimeoutError:
+            return url, f"no response within {_TIMEOUT_S:g} s"
+        except aiohttp.ClientError as error:
+            return url, f"unreachable ({type(error).__name__})"
+        return url, HEALTHY
+
+    return dict(await asyncio.gather(*map(check_node, urls)))

@@ -1,0 +1,66 @@
+"""Keeps a local pool's nodes running and reports their health."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
+from hearthline.local.health import check_health
+from hearthline.local.pool import LocalPool
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.records import Status
+
+RUNNING = "running"
+_POLL_INTERVAL_S = 1.0
+_STABLE_UPTIME_S = 60.0
+_MAX_CONSECUTIVE_FAILURES = 3
+
+
+class PoolHealth(msgspec.Struct, frozen=True):
+    """The state of each node by name, and the pool's status if a coordinator answered."""
+
+    nodes: dict[str, str]
+    status: Status | None
+
+
+class Supervisor:
+    """Restarts the nodes of `local_pool` that exit."""
+
+    def __init__(self, local_pool: LocalPool) -> None:
+        self._local_pool = local_pool
+        self._start_times_s = dict.fromkeys(local_pool.names, time.monotonic())
+        self._failure_counts: Counter[str] = Counter()
+
+    async def watch_pool(self) -> AsyncIterator[PoolHealth]:
+        """Yield the pool's health every second. Raise HearthlineError if a node keeps failing."""
+        config = self._local_pool.pool.config
+        names = {node.url: node.name for node in config.coordinators}
+        names |= {node.url: node.name for node in config.storage}
+        async with create_session(config.tls.ca_file if config.tls else None) as session:
+            client = CoordinatorClient(config.coordinator_urls, session=session, timeout_s=1.0)
+            while True:
+                nodes, status = dict.fromkeys(self._local_pool.names, RUNNING), None
+                for url, state in (await check_health(session, names)).items():
+                    nodes[names[url]] = state
+                with contextlib.suppress(RefusedError):
+                    status = await client.get_status()
+                yield PoolHealth(nodes | self._restart_exited_nodes(), status)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _restart_exited_nodes(self) -> dict[str, str]:
+        states = {}
+        for name, exit_code in self._local_pool.get_exit_codes().items():
+            if time.monotonic() - self._start_times_s[name] > _STABLE_UPTIME_S:
+                self._failure_counts[name] = 0
+            self._failure_counts[name] += exit_code > 0
+            if self._failure_counts[name] == _MAX_CONSECUTIVE_FAILURES:
+                self._local_pool.check_exit_codes()
+            self._local_pool.restart(name)
+            self._start_times_s[name] = time.monotonic()
+            states[name] = f"restarted after exit code {exit_code}"
+        return states

@@ -1,0 +1,83 @@
+"""A worker's verified connection to a pool's coordinators and storage nodes."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import TypeVar
+
+from hearthline.client.accounts import fetch_optional
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
+from hearthline.client.storage import StorageClient
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import Genesis, compute_pool_id
+from hearthline.protocol.records import Phase, Status
+
+ResultT = TypeVar("ResultT")
+
+RETRY_DELAY_S = 1.0
+# A timeout only logs a warning. The second one exceeds the longest long poll.
+_FIRST_REQUEST_TIMEOUT_S = 10.0
+_REQUEST_TIMEOUT_S = 45.0
+
+_logger = logging.getLogger(__name__)
+
+
+async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    """Return the result of `send`. While the pool is unavailable, log a warning and retry."""
+    while True:
+        try:
+            return await send()
+        except RefusedError as error:
+            if not error.code.is_retryable:
+                raise
+            _logger.warning("retrying: %s", error)
+            await asyncio.sleep(RETRY_DELAY_S)
+
+
+@dataclass(frozen=True)
+class PoolConnection:
+    """The clients of the pool whose genesis record hashes to `pool_id`."""
+
+    pool_id: Digest
+    genesis: Genesis
+    coordinator: CoordinatorClient
+    storage: StorageClient
+
+    async def get_status(self, after_version: int | None = None) -> Status:
+        """Return the pool's status, and adopt its list of storage nodes."""
+        status = await retry_request(lambda: self.coordinator.get_status(after_version))
+        await retry_request(lambda: self.storage.follow_status(status, self.coordinator))
+        return status
+
+    async def wait_for_commit_close(self, round_number: int) -> None:
+        """Wait until round `round_number`, which has opened, accepts no more commits."""
+        status = await self.get_status()
+        while (status.round_number, status.phase) == (round_number, Phase.COMMIT):
+            status = await self.get_status(status.version)
+
+    async def wait_for_round_end(self, round_number: int) -> None:
+        """Wait until round `round_number` is final or abandoned."""
+        get_header = self.coordinator.get_header
+        await fetch_optional(retry_request(lambda: get_header(round_number, wait=True)))
+
+
+@asynccontextmanager
+async def connect_pool(
+    urls: str | Iterable[str], expected_pool_id: Digest | None = None
+) -> AsyncIterator[PoolConnection]:
+    """Connect to the pool at `urls`, waiting for as long as no coordinator answers."""
+    async with create_session() as session:
+        bootstrap = CoordinatorClient(urls, session=session, timeout_s=_FIRST_REQUEST_TIMEOUT_S)
+        pool = await retry_request(bootstrap.get_pool)
+        coordinator = CoordinatorClient(
+            bootstrap.urls, session=session, timeout_s=_REQUEST_TIMEOUT_S
+        )
+        pool_id, expected_id = compute_pool_id(pool.genesis), expected_pool_id or pool.pool_id
+        if pool_id != expected_id:
+            raise HearthlineError(f"the pool's genesis has ID {pool_id}, expected {expected_id}")
+        storage = StorageClient(pool.storage_nodes, session=session)
+        yield PoolConnection(pool_id, pool.genesis, coordinator, storage)

@@ -1,0 +1,144 @@
+"""Commit, reveal and outcome of one saved submission. Every step may be repeated after a crash."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+from nacl.signing import SigningKey
+
+from hearthline.client.accounts import fetch_optional
+from hearthline.client.hedging import cancel_task
+from hearthline.protocol.admission import solve_ticket
+from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.messages import Receipt
+from hearthline.protocol.records import UpdateResult
+from hearthline.protocol.scoring import LOSS_SCALE, explain_zero
+from hearthline.worker.connection import PoolConnection, retry_request
+from hearthline.worker.explanations import describe_limit, describe_uplink
+from hearthline.worker.state import PendingSubmission, RoundOutcome
+
+# Bytes that were corrupted in transit are refused with these codes, and sent again.
+_CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
+_MAX_UPLOAD_ATTEMPTS = 3
+
+_logger = logging.getLogger(__name__)
+
+
+class Delivery:
+    """Takes `pending` through its round."""
+
+    def __init__(
+        self, connection: PoolConnection, signing_key: SigningKey, pending: PendingSubmission
+    ) -> None:
+        self._connection = connection
+        self._coordinator = connection.coordinator
+        self._signing_key = signing_key
+        self._pending = pending
+        self._commit = pending.messages.commit
+        self._round_number = pending.round_number
+        self._receipts: list[Signed[Receipt]] = []
+
+    async def run_until_final(self) -> RoundOutcome:
+        """Commit, reveal, and return the outcome once the round is over."""
+        refusal = None
+        try:
+            self._store_receipt(await retry_request(self._send_commit))
+            await self._connection.wait_for_commit_close(self._round_number)
+            await self._reveal_until_round_end()
+        except RefusedError as error:
+            refusal = error.refusal
+            _logger.warning("round %d: refused with %s", self._round_number, error)
+        await self._connection.wait_for_round_end(self._round_number)
+        result = await retry_request(self._fetch_result)
+        zero_reason, explanation = await retry_request(
+            lambda: self._explain_result(result, refusal)
+        )
+        return RoundOutcome(
+            round_number=self._round_number,
+            sequence_count=self._commit.body.sequence_count,
+            reward=result.reward if result else 0,
+            zero_reason=zero_reason,
+            explanation=explanation,
+            measurement=result.measurement if result else None,
+            receipts=tuple(self._receipts),
+        )
+
+    async def _send_commit(self) -> Signed[Receipt]:
+        while True:
+            try:
+                return await self._coordinator.submit_commit(self._commit)
+            except RefusedError as error:
+                if error.code is not ErrorCode.TICKET_TOO_WEAK:
+                    raise
+            seed = (await self._coordinator.get_opening(self._round_number)).shard_seed
+            bits = (await self._connection.get_status()).ticket_bits
+            nonce = await asyncio.to_thread(solve_ticket, seed, self._commit.key, bits)
+            body = replace(self._commit.body, ticket_nonce=nonce)
+            self._commit = sign_message(self._signing_key, self._connection.pool_id, body)
+
+    async def _reveal_until_round_end(self) -> None:
+        """Upload the update, but never for so long that the next round would be missed."""
+        upload = asyncio.create_task(self._upload_reveal())
+        round_end = asyncio.create_task(self._connection.wait_for_round_end(self._round_number))
+        try:
+            await asyncio.wait([upload, round_end], return_when=asyncio.FIRST_COMPLETED)
+            if upload.done():
+                self._store_receipt(upload.result())
+        finally:
+            cancel_task(upload)
+            cancel_task(round_end)
+
+    async def _upload_reveal(self) -> Signed[Receipt]:
+        storage, reveal = self._connection.storage, self._pending.messages.reveal
+        attempt_count = 0
+        while True:
+            try:
+                return await retry_request(
+                    lambda: storage.upload_reveal(reveal, self._pending.data)
+                )
+            except RefusedError as error:
+                attempt_count += 1
+                if error.code not in _CORRUPTION_CODES or attempt_count == _MAX_UPLOAD_ATTEMPTS:
+                    raise
+
+    def _store_receipt(self, receipt: Signed[Receipt]) -> None:
+        pool, kind = self._connection, receipt.body.kind
+        if (
+            receipt.key == pool.genesis.pool_key
+            and receipt.body.commitment == self._commit.body.commitment
+            and is_signature_valid(pool.pool_id, receipt)
+        ):
+            self._receipts.append(receipt)
+            _logger.info("round %d: %s acknowledged", self._round_number, kind)
+        else:
+            _logger.warning("round %d: the %s receipt is invalid", self._round_number, kind)
+
+    async def _fetch_result(self) -> UpdateResult | None:
+        request = self._coordinator.get_update_result(self._round_number, self._commit.key)
+        result = await fetch_optional(request)
+        if result and result.commit.body.commitment != self._commit.body.commitment:
+            return None  # another process committed under this key
+        return result
+
+    async def _explain_result(
+        self, result: UpdateResult | None, refusal: Refusal | None
+    ) -> tuple[str | None, str]:
+        """Return the `zero_reason` and `explanation` of the outcome."""
+        if result and result.measurement and result.zero_reason is None:
+            drop = f"Held-out loss fell by {result.measurement.score / LOSS_SCALE:.6f} nats"
+            if result.reward:
+                return None, f"{drop} at the scoring step."
+            return "no_payout", f"{drop}, but the round paid no worker or the share rounds to 0."
+        if refusal and refusal.code is not ErrorCode.REVEAL_LATE:
+            return refusal.code, f"The pool refused the submission: {refusal.message}."
+        if result is None or result.zero_reason is None:
+            return "round_abandoned", "The operator restored a backup and abandoned the round."
+        if result.measurement is None:
+            opening = await self._coordinator.get_opening(self._round_number)
+            detail = describe_uplink(len(self._pending.data), opening.parameters.reveal_window_ms)
+        else:
+            rules = (await self._coordinator.get_challenge(self._round_number)).rules
+            sequence_count = self._commit.body.sequence_count
+            detail = describe_limit(result.zero_reason, result.measurement, rules, sequence_count)
+        return result.zero_reason, f"{explain_zero(result.zero_reason)} {detail}".strip()

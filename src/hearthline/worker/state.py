@@ -1,0 +1,75 @@
+"""A worker's directory: its key, the submission in flight and the outcome of each round."""
+
+import logging
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from hearthline.pool.files import write_atomically
+from hearthline.pool.keys import load_or_create_key
+from hearthline.protocol.crypto import Digest, Signed
+from hearthline.protocol.messages import Receipt
+from hearthline.protocol.scoring import Measurement
+from hearthline.worker.submission import SignedSubmission
+
+_logger = logging.getLogger(__name__)
+
+
+class PendingSubmission(msgspec.Struct, frozen=True):
+    """An update that is saved before its commit is sent, so that a restart can still reveal it."""
+
+    pool_id: Digest
+    messages: SignedSubmission
+    data: bytes
+    format_version: Literal[1] = 1
+
+    @property
+    def round_number(self) -> int:
+        """The round that the update was trained for."""
+        return self.messages.commit.body.round_number
+
+
+class RoundOutcome(msgspec.Struct, frozen=True, kw_only=True):
+    """What one submission earned and, if that is nothing, why."""
+
+    format_version: Literal[1] = 1
+    round_number: int
+    sequence_count: int
+    reward: int
+    zero_reason: str | None  # a ZeroReason, the ErrorCode of a refusal, or "round_abandoned"
+    explanation: str
+    measurement: Measurement | None
+    receipts: tuple[Signed[Receipt], ...]  # the pool's signed acknowledgements
+
+
+class WorkerDirectory:
+    """The files of one worker key. The key is created on first use."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.signing_key = load_or_create_key(path / "key")
+        self._pending_path = path / "pending.msgpack"
+        self._outcomes_path = path / "outcomes.jsonl"
+
+    def save_pending(self, pending: PendingSubmission) -> None:
+        """Durably replace the pending submission."""
+        write_atomically(self._pending_path, msgspec.msgpack.encode(pending), mode=0o600)
+
+    def load_pending(self, pool_id: Digest) -> PendingSubmission | None:
+        """Return the submission to pool `pool_id` that has no outcome yet, if there is one."""
+        if not self._pending_path.exists():
+            return None
+        try:
+            data = self._pending_path.read_bytes()
+            pending = msgspec.msgpack.decode(data, type=PendingSubmission)
+        except (msgspec.DecodeError, UnicodeError) as error:
+            _logger.warning("ignoring the corrupt file %s: %s", self._pending_path, error)
+            return None
+        return pending if pending.pool_id == pool_id else None
+
+    def record_outcome(self, outcome: RoundOutcome) -> None:
+        """Append `outcome` to outcomes.jsonl and delete the pending submission."""
+        with self._outcomes_path.open("ab") as file:
+            file.write(msgspec.json.encode(outcome) + b"\n")
+        self._pending_path.unlink(missing_ok=True)
