@@ -55,7 +55,7 @@ class NodeHealth:
         )
 
 
-@dataclass
+@dataclass(eq=False)
 class Attempt:
     """One running request to the node `name`."""
 

@@ -15,6 +15,7 @@ import msgspec
 from blake3 import blake3
 
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
 from hearthline.client.hedging import (
     Attempt,
     HedgedOperation,
@@ -87,12 +88,13 @@ class StorageClient:
     async def follow_status(self, status: Status, coordinator_client: CoordinatorClient) -> None:
         """Adopt the list of nodes and the down nodes of `status`."""
         if status.storage_version != self._storage_version:
-            self.set_nodes((await coordinator_client.get_pool()).storage_nodes)
+            if nodes := (await coordinator_client.get_pool()).storage_nodes:
+                self.set_nodes(nodes)
             self._storage_version = status.storage_version
         self.health.down_names = frozenset(status.down_storage_nodes)
 
     async def upload_reveal(self, message: Signed[Reveal], data: Buffer) -> Signed[Receipt]:
-        """Upload an update and return its receipt. Retries until a final refusal or cancellation."""
+        """Upload an update and return its receipt. Retries until refused or cancelled."""
 
         async def run_attempt(attempt: Attempt) -> Signed[Receipt]:
             monitor = asyncio.create_task(self._monitor_upload(attempt, message))
@@ -120,13 +122,13 @@ class StorageClient:
 
     async def upload_public_file(self, path: Path) -> BlobRef:
         """Store the file at `path` permanently. This needs the operator token."""
-        return await self._upload_file(path, "/v1/internal/files/{digest}")
+        return await self._upload_file(path, "/internal/v1/files/{digest}")
 
     async def restore_blob(
         self, path: Path, round_number: int = 0, worker: str | None = None
     ) -> BlobRef:
         """Upload a lost blob again: the update of `worker`, a round's model, or a public file."""
-        query = f"?round={round_number}" + (f"&worker={worker}" if worker else "")
+        query = f"?round_number={round_number}" + (f"&worker={worker}" if worker else "")
         return await self._upload_file(path, "/v1/blobs/{digest}" + query)
 
     async def fetch_blob(self, blob: BlobRef, *, is_popular: bool = False) -> Buffer:
@@ -163,23 +165,28 @@ class StorageClient:
         blob: BlobRef,
         names: Sequence[str],
         consume_chunks: Callable[[AsyncIterator[bytes]], Awaitable[ResultT]],
-        query: dict[str, str] | None = None,
+        *,
+        relay_names: Sequence[str] = (),
+        is_for_relay: bool = False,
     ) -> ResultT:
         """Pass `blob` from the nodes `names`, in order and hedged, to `consume_chunks`.
 
-        The iterator raises instead of ending when the bytes do not match `blob`.
+        The iterator raises instead of ending when the bytes do not match `blob`. The nodes in
+        `relay_names` may pull the blob first. With `is_for_relay`, only popular blobs are served.
         """
-        is_relayed = query is not None and "size" in query
 
         async def run_attempt(attempt: Attempt) -> ResultT:
+            query = {"for_relay": "true"} if is_for_relay else {}
+            if attempt.name in relay_names:
+                query |= {"size": str(blob.size), "holders": ",".join(blob.holders)}
             async with contextlib.aclosing(self._stream_blob(attempt, blob, query)) as chunks:
                 result = await consume_chunks(chunks)
-            if not is_relayed:
+            if not relay_names:
                 self._mean_read_gap_s += (attempt.longest_gap_s - self._mean_read_gap_s) / 8
             return result
 
         stall_timeout_s = max(_MIN_READ_STALL_S, 3 * self._mean_read_gap_s)
-        if is_relayed:
+        if relay_names:
             stall_timeout_s += 0.5 + blob.size / _RELAY_BYTES_PER_S
         policy = HedgePolicy(
             min(stall_timeout_s, _MAX_READ_STALL_S), max_hedged_operations=_MAX_HEDGED_READS
@@ -213,7 +220,7 @@ class StorageClient:
         if name not in self.urls:
             raise RefusedError(ErrorCode.NOT_FOUND, f"storage node {name} has left the pool")
         if self._session is None:
-            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+            self._session = create_session()
         options.setdefault("timeout", aiohttp.ClientTimeout())
         async with self._session.request(
             method, self.urls[name] + path, headers=self._headers | (headers or {}), **options
@@ -233,16 +240,13 @@ class StorageClient:
         deadline_s = time.monotonic() + _READ_RETRY_S
         backoff_s = 0.1
         while True:
-            names, query = self.list_likely_holders(blob), None
-            other_names = [name for name in self.urls if name not in names]
-            if is_popular:
-                relays = self.health.sort_nodes(random.sample(list(self.urls), len(self.urls)))
-                names, query = self.health.sort_nodes(relays[:2] + names), build_relay_query(blob)
+            relays = self._choose_relays() if is_popular else []
+            names = relays + self.list_likely_holders(blob)
+            other_names = (name for name in list(self.urls) if name not in names)
             errors: dict[ErrorCode, RefusedError] = {}
-            for group, group_query in ((names, query), (other_names, None)):
+            for group in map(self.health.sort_nodes, (names, other_names)):
                 try:
-                    group = self.health.sort_nodes(group)
-                    return await self.read_blob(blob, group, consume_chunks, group_query)
+                    return await self.read_blob(blob, group, consume_chunks, relay_names=relays)
                 except RefusedError as error:
                     errors[error.code] = error
             if ErrorCode.UNAVAILABLE not in errors:
@@ -252,8 +256,11 @@ class StorageClient:
             await asyncio.sleep(backoff_s)
             backoff_s *= 2
 
+    def _choose_relays(self) -> list[str]:
+        return self.health.sort_nodes(random.sample(list(self.urls), len(self.urls)))[:2]
+
     async def _stream_blob(
-        self, attempt: Attempt, blob: BlobRef, query: dict[str, str] | None
+        self, attempt: Attempt, blob: BlobRef, query: dict[str, str]
     ) -> AsyncGenerator[bytes, None]:
         hasher, size = blake3(), 0
         path = f"/v1/blobs/{blob.digest}"
@@ -350,11 +357,6 @@ class StorageClient:
         policy = HedgePolicy(timeout_s, abandon_timeout_s=10 * timeout_s)
         operation = HedgedOperation(names, run_attempt, policy, self.health)
         return (await operation.collect_results(f"a record of {path}"))[0]
-
-
-def build_relay_query(blob: BlobRef) -> dict[str, str]:
-    """Return the query that lets a node without `blob` pull it from its holders."""
-    return {"size": str(blob.size), "holders": ",".join(blob.holders)}
 
 
 def compute_file_digest(path: Path) -> Digest:

@@ -157,7 +157,7 @@ def _build_table(words: _Words, first_position: int) -> _Table:
     """Return one entry per band and sketch, sorted."""
     word_indexes, masks = _draw_bands()
     count = words.shape[1]
-    table = np.arange(_BAND_COUNT, dtype=np.uint64)[:, None] << np.uint64(56)
+    table: _Table = np.arange(_BAND_COUNT, dtype=np.uint64)[:, None] << np.uint64(56)
     table = table | np.arange(first_position, first_position + count, dtype=np.uint64)
     step = max(1, 2**14 // count)  # bands per pass, so that temporaries stay in the CPU cache
     for band in range(0, _BAND_COUNT, step):

@@ -69,6 +69,7 @@ class HeartbeatEntry(_Entry, frozen=True):
 
     node: str
     drained_ms: Count
+    interruption_ms: Count = 0  # how long it has just failed its uploads: a pause or a restart
 
 
 class PayoutAddressEntry(_Entry, frozen=True):

@@ -210,6 +210,9 @@ class StateMachine:
             ):
                 return self.check_message(entry.message) or self._process_round_entry(entry)
             case entries.HeartbeatEntry():
+                if entry.interruption_ms and self._round and self._round.phase is Phase.REVEAL:
+                    retry_end_ms = self.time_ms + entry.interruption_ms
+                    self._round.windows.process_storage_interruption(entry.node, retry_end_ms)
                 drained_ms = min(entry.drained_ms, self.time_ms)
                 self.pool.storage_health.process_heartbeat(entry.node, drained_ms)
             case entries.ModelEntry():

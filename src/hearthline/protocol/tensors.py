@@ -93,6 +93,11 @@ def decode_sum(spec: ModelSpec, data: Buffer) -> NDArray[np.signedinteger[Any]]:
     return np.frombuffer(_get_payload("sum", [("sum", dtype, (spec.value_count,))], data), dtype)
 
 
+def build_mean_header(spec: ModelSpec) -> tuple[bytes, int]:
+    """Return the header and file size of a mean."""
+    return _build_header("mean", [("mean", "<i2", (spec.value_count,))])
+
+
 def encode_mean(values: NDArray[np.int16]) -> bytes:
     """Encode a round's weighted mean update."""
     return _encode_arrays("mean", [("mean", "<i2", values.shape)], values)
@@ -105,6 +110,11 @@ def decode_mean(spec: ModelSpec, data: Buffer) -> NDArray[np.int16]:
 
 def _get_model_schema(spec: ModelSpec) -> _Schema:
     return [(tensor.name, "<f4", tensor.shape) for tensor in spec.layout]
+
+
+def build_model_header(spec: ModelSpec) -> tuple[bytes, int]:
+    """Return the header and file size of a model."""
+    return _build_header("model", _get_model_schema(spec))
 
 
 def encode_model(spec: ModelSpec, adapter: NDArray[np.float32]) -> bytes:

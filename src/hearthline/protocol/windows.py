@@ -15,6 +15,7 @@ class Windows:
         self._storage = storage
         self._drain_extension_ms = 0
         self._failed_nodes: set[str] = set()
+        self._interrupted_nodes: set[str] = set()
 
     def process_log_outage(self, start_ms: int, duration_ms: int) -> None:
         """Extend the window that was open at `start_ms` by `duration_ms`."""
@@ -45,6 +46,14 @@ class Windows:
             self._failed_nodes |= failed_nodes
             retry_end_ms = now_ms + self._parameters.storage_timeout_ms
             self._extend_reveal_window(max(0, retry_end_ms - self.reveal_deadline_ms))
+
+    def process_storage_interruption(self, name: str, retry_end_ms: int) -> None:
+        """Allow retries after a fault too short to mark node `name` down, once per round."""
+        undrained_nodes = set(self._storage.get_undrained_nodes(self.reveal_deadline_ms))
+        duration_ms = retry_end_ms - self.reveal_deadline_ms
+        if duration_ms > 0 and name in undrained_nodes - self._interrupted_nodes:
+            self._interrupted_nodes.add(name)
+            self._extend_reveal_window(duration_ms)
 
     def is_seal_due(self, now_ms: int) -> bool:
         """Return whether every timely reveal is logged, or the drain has timed out."""

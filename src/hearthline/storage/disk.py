@@ -1,0 +1,180 @@
+"""Blocking file operations in threads, disk health, and files that are still being written."""
+
+import asyncio
+import contextlib
+import errno
+import itertools
+import logging
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Self, TypeVar
+
+from blake3 import blake3
+
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+
+ResultT = TypeVar("ResultT")
+
+WRITE_BUFFER_SIZE = 512 * 1024
+
+_MAX_BUFFERED_CHUNKS = 512
+_WRITE_THREAD_COUNT = 4
+_SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
+_PROBE_INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class Disk:
+    """The file system that holds `partial_directory`. Its errors become retryable refusals."""
+
+    def __init__(self, partial_directory: Path, reserved_size: int) -> None:
+        shutil.rmtree(partial_directory, ignore_errors=True)
+        partial_directory.mkdir(parents=True, exist_ok=True)
+        self.error: OSError | None = None  # why the disk refuses writes
+        self.free_size = shutil.disk_usage(partial_directory).free
+        self._partial_directory = partial_directory
+        self._reserved_size = reserved_size
+        self._file_numbers = itertools.count()
+        self._write_executor = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "write")
+        self._sync_executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
+
+    def close(self) -> None:
+        """Let the threads exit once their operations have finished."""
+        self._write_executor.shutdown(wait=False)
+        self._sync_executor.shutdown(wait=False)
+
+    def check_writable(self, size: int = 0) -> None:
+        """Refuse unless the disk accepts writes and has room for `size` bytes."""
+        if self.error is not None:
+            raise _convert_error(self.error)
+        if size > self.free_size:
+            message = f"{size} bytes are needed, and {self.free_size} are free"
+            raise _convert_error(OSError(errno.ENOSPC, message))
+
+    def create_partial_file(self, size: int) -> "PartialFile":
+        """Return a new file for `size` bytes."""
+        self.check_writable(size)
+        return PartialFile(self, self._partial_directory / str(next(self._file_numbers)))
+
+    async def run_operation(
+        self, operation: Callable[[], ResultT], *, is_slow: bool = False
+    ) -> ResultT:
+        """Run `operation` in a thread. Set `is_slow` if it waits for the device."""
+        executor = self._sync_executor if is_slow else self._write_executor
+        try:
+            return await asyncio.get_running_loop().run_in_executor(executor, operation)
+        except OSError as error:
+            raise _convert_error(error) from error
+
+    def delete_file(self, path: Path) -> None:
+        """Delete `path` in the background. After `close`, the next start deletes it."""
+        with contextlib.suppress(RuntimeError):
+            self._write_executor.submit(path.unlink, missing_ok=True)
+
+    async def monitor_health(self) -> None:
+        """Keep `error` and `free_size` current, until cancelled."""
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                await loop.run_in_executor(self._write_executor, self._probe_disk)
+                self.error = None
+            except OSError as error:
+                if self.error is None:
+                    logger.error("the disk refuses writes: %s", error)
+                self.error = error
+            await asyncio.sleep(_PROBE_INTERVAL_S)
+
+    def _probe_disk(self) -> None:
+        self._partial_directory.mkdir(parents=True, exist_ok=True)
+        self.free_size = shutil.disk_usage(self._partial_directory).free
+        if self.free_size < self._reserved_size:
+            message = f"{self.free_size} bytes are free, below the reserve of {self._reserved_size}"
+            raise OSError(errno.ENOSPC, message)
+        path = self._partial_directory / "probe"
+        path.write_bytes(b"probe")
+        path.unlink()
+
+
+class PartialFile:
+    """An append-only temporary file with its digest. At most two buffers are in memory."""
+
+    def __init__(self, disk: Disk, path: Path) -> None:
+        self.path = path
+        self.size = 0
+        self._disk = disk
+        self._hasher = blake3()
+        self._chunks: list[bytes] = []
+        self._buffered_size = 0
+        self._write: asyncio.Task[None] | None = None
+        self._is_discarded = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.discard()
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether the disk refused a write to this file."""
+        return self._write is not None and self._write.done() and bool(self._write.exception())
+
+    def get_blob(self) -> BlobRef:
+        """Return the digest and size of the bytes appended so far."""
+        return BlobRef(self._hasher.hexdigest(), self.size)
+
+    def append(self, chunk: bytes) -> None:
+        """Buffer `chunk`. Await `drain` before appending much more."""
+        self._hasher.update(chunk)
+        self._chunks.append(chunk)
+        self._buffered_size += len(chunk)
+        self.size += len(chunk)
+
+    async def drain(self) -> None:
+        """Start writing the buffer if it is full."""
+        if self._buffered_size >= WRITE_BUFFER_SIZE or len(self._chunks) >= _MAX_BUFFERED_CHUNKS:
+            await self._start_write()
+
+    async def flush(self) -> None:
+        """Write all appended bytes to the file, without fsync."""
+        await self._start_write()
+        await self._wait_for_write()
+
+    def discard(self) -> None:
+        """Delete the file once its pending write has finished."""
+
+        def delete_file(write: asyncio.Task[None]) -> None:
+            if not write.cancelled():
+                write.exception()  # a discarded file's error concerns nobody
+            self._disk.delete_file(self.path)
+
+        self._is_discarded = True
+        if self._write is not None:
+            self._write.add_done_callback(delete_file)
+
+    async def _wait_for_write(self) -> None:
+        while self._write is not None and not self._write.done():
+            await asyncio.wait([self._write])
+        if self._write is not None:
+            self._write.result()
+
+    async def _start_write(self) -> None:
+        await self._wait_for_write()
+        chunks, self._chunks, self._buffered_size = self._chunks, [], 0
+
+        def write_chunks() -> None:
+            with self.path.open("ab") as file:
+                file.writelines(chunks)
+
+        if not self._is_discarded:
+            self._write = asyncio.create_task(self._disk.run_operation(write_chunks))
+
+
+def _convert_error(error: OSError) -> RefusedError:
+    if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+        return RefusedError(ErrorCode.STORAGE_FULL, f"the node's disk is full: {error.strerror}")
+    return RefusedError(ErrorCode.UNAVAILABLE, f"the node's disk failed: {error.strerror}")

@@ -1,0 +1,104 @@
+"""Arrival times of reveals, and the heartbeats that tell the log which of them are drained."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable
+
+from hearthline.protocol.entries import HeartbeatEntry
+from hearthline.protocol.records import Phase
+from hearthline.storage.context import NodeContext
+
+HEARTBEAT_INTERVAL_S = 0.5
+
+_HEARTBEAT_TIMEOUT_S = 3.0
+_CONNECTED_S = 1.2  # since the last logged heartbeat
+_TICK_S = 0.1
+_DRAIN_POLL_S = 0.002
+_MIN_INTERRUPTION_S = 0.5
+
+
+class ArrivalClock:
+    """Pool time, less the time for which the node itself kept one upload waiting."""
+
+    def __init__(self, get_pool_time_ms: Callable[[], int]) -> None:
+        self._get_pool_time_ms = get_pool_time_ms
+        self._delay_ms = 0
+        self._stopped_ms: int | None = get_pool_time_ms()
+
+    def read_ms(self) -> int:
+        """Return the time. It steps back only with the pool time, after a restart of the pool."""
+        if self._stopped_ms is None:
+            return max(0, self._get_pool_time_ms() - self._delay_ms)
+        self._stopped_ms = min(self._stopped_ms, self._get_pool_time_ms())
+        return self._stopped_ms
+
+    def start(self) -> None:
+        """Run the clock, because the node is ready for more bytes."""
+        self._delay_ms = max(0, self._get_pool_time_ms() - self.read_ms())
+        self._stopped_ms = None
+
+    def stop(self) -> None:
+        """Stop the clock at its current time."""
+        self._stopped_ms = self.read_ms()
+
+
+class HeartbeatSender:
+    """Logs a heartbeat periodically, and at once when the reveal window has drained."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.unlogged_arrivals: set[ArrivalClock] = set()
+        self._context = context
+        self._sent_s = self._logged_s = -math.inf
+        self._sent_drained_ms = 0
+        self._interruption_s = math.inf  # a start follows an absence of unknown duration
+        self._interruption_count = 0
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether a recent heartbeat was logged."""
+        return time.monotonic() - self._logged_s < _CONNECTED_S
+
+    def report_interruption(self, duration_s: float = math.inf) -> None:
+        """Tell the log that this node failed its uploads for `duration_s`."""
+        self._interruption_s = max(self._interruption_s, duration_s)
+        self._interruption_count += 1
+
+    async def send_heartbeats(self) -> None:
+        """Run until cancelled."""
+        while True:
+            wait_s = self._send_due_heartbeat()
+            start_s = time.monotonic()
+            await asyncio.sleep(wait_s)
+            if (elapsed_s := time.monotonic() - start_s) > _MIN_INTERRUPTION_S:
+                self.report_interruption(elapsed_s)
+
+    def _send_due_heartbeat(self) -> float:
+        """Start a heartbeat if one is due, and return the seconds until the next check."""
+        context, status = self._context, self._context.status
+        if context.store.disk.error is not None:
+            self.report_interruption()
+            return _TICK_S
+        now_ms, deadline_ms = context.coordinator.now_ms(), status.reveal_deadline_ms
+        drained_ms = min([now_ms, *(clock.read_ms() for clock in self.unlogged_arrivals)])
+        is_awaited = status.phase is Phase.REVEAL and self._sent_drained_ms <= deadline_ms
+        interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 3000)
+        is_periodic = time.monotonic() - self._sent_s >= interval_s
+        if is_periodic or (is_awaited and drained_ms > deadline_ms):
+            self._sent_s, self._sent_drained_ms = time.monotonic(), drained_ms
+            timeout_ms = context.parameters.storage_timeout_ms
+            interruption_ms = int(min(1000 * self._interruption_s, timeout_ms))
+            entry = HeartbeatEntry(context.name, drained_ms, interruption_ms)
+            context.start_task(self._send_heartbeat(entry, self._interruption_count))
+        elif is_awaited:
+            return min(_TICK_S, max(_DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
+        return _DRAIN_POLL_S if is_awaited else _TICK_S
+
+    async def _send_heartbeat(self, entry: HeartbeatEntry, interruption_count: int) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_HEARTBEAT_TIMEOUT_S):
+                await self._context.coordinator.append_entries([entry])
+            self._logged_s = time.monotonic()
+            if interruption_count == self._interruption_count:
+                self._interruption_s = 0

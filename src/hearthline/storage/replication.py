@@ -1,0 +1,157 @@
+"""Copies between nodes. The receiver always pulls, so the sender's side is one sendfile call."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Coroutine, Hashable, Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.placement import find_relay_parent
+from hearthline.storage.context import NodeContext
+from hearthline.storage.store import BlobKind, Location
+
+_STALL_TIMEOUT_S = 0.3
+_MIN_BYTES_PER_S = 10_000_000  # a slower copy is hedged
+_ABANDON_TIMEOUT_S = 8.0
+_SUBSTITUTE_COUNT = 3
+_MAX_HEDGED_COPIES = 16
+_SLOW_COPY_FACTOR = 3
+
+
+class ReplicaRequest(msgspec.Struct, frozen=True):
+    """Asks a node to hold a verified, fsynced copy of `blob`, pulled from its holders if needed."""
+
+    blob: BlobRef
+    location: Location
+
+
+class Replicator:
+    """Makes local blobs durable on other nodes, and pulls blobs from them."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._flights: dict[Hashable, asyncio.Task[None]] = {}
+        self._attempts: dict[str, set[Attempt]] = defaultdict(set)
+        self._mean_copy_duration_s = _STALL_TIMEOUT_S
+
+    async def store_on_quorum(self, blob: BlobRef, location: Location) -> BlobRef:
+        """Fsync the local `blob` on a write quorum, and return it with these holders."""
+        context, peers = self._context, self._context.peers
+        ranking = [name for name in peers.placement.rank_nodes(blob.digest) if name != context.name]
+        names = [context.name] * (context.name in peers.urls) + peers.health.sort_nodes(ranking)
+        policy = HedgePolicy(
+            stall_timeout_s=_STALL_TIMEOUT_S + blob.size / _MIN_BYTES_PER_S,
+            abandon_timeout_s=compute_copy_timeout_s(blob),
+            required_count=context.write_quorum,
+            max_hedged_operations=_MAX_HEDGED_COPIES,
+        )
+        operation = HedgedOperation(
+            names[: context.write_quorum + _SUBSTITUTE_COUNT],
+            lambda attempt: self._store_copy(attempt, blob, location),
+            policy,
+            peers.health,
+        )
+        try:
+            holders = await operation.collect_results(f"a write quorum of blob {blob.digest}")
+        except RefusedError as error:
+            raise RefusedError(ErrorCode.UNAVAILABLE, error.refusal.message) from error
+        return BlobRef(blob.digest, blob.size, tuple(holders))
+
+    async def request_replica(
+        self, name: str, blob: BlobRef, location: Location, timeout_s: float | None = None
+    ) -> None:
+        """Have the node `name` store the local `blob` durably."""
+        request = ReplicaRequest(BlobRef(blob.digest, blob.size, (self._context.name,)), location)
+        await self._context.peers.send_request(
+            name,
+            "POST",
+            "/internal/v1/replicas",
+            type(None),
+            data=msgspec.json.encode(request),
+            timeout=aiohttp.ClientTimeout(total=timeout_s),
+        )
+
+    async def store_replica(self, request: ReplicaRequest) -> None:
+        """Serve another node's `request_replica`."""
+        blob, store = request.blob, self._context.store
+        if not await store.retain_blob(blob.digest, request.location):
+            await self._run_once(
+                request, lambda: self._pull_blob(blob, request.location, blob.holders)
+            )
+        await store.sync_blob(blob.digest)
+
+    async def cache_popular_blob(self, blob: BlobRef, *, searches_all_nodes: bool = False) -> None:
+        """Pull `blob` through the relay tree, unless it is here. Sources refuse other kinds."""
+        context, peers = self._context, self._context.peers
+        if context.store.get_path(blob.digest) is not None:
+            return
+        ranking = peers.placement.rank_nodes(blob.digest)
+        live_names = [name for name in ranking if name not in peers.health.down_names]
+        live_holders = [name for name in blob.holders if name in live_names]
+        parent = find_relay_parent(live_names, live_holders, context.name)
+        parents = [parent] if parent else []
+        names = parents + peers.list_likely_holders(blob) + ranking * searches_all_nodes
+        names = [name for name in peers.health.sort_nodes(names) if name != context.name]
+        location = Location(BlobKind.RELAYED, context.status.round_number)
+        await self._run_once(blob, lambda: self._pull_blob(blob, location, names, parents))
+
+    async def _store_copy(self, attempt: Attempt, blob: BlobRef, location: Location) -> str:
+        start_s = time.monotonic()
+        attempts = self._attempts[attempt.name]
+        attempts.add(attempt)
+        try:
+            if attempt.name == self._context.name:
+                await self._context.store.sync_blob(blob.digest)
+            else:
+                await self.request_replica(attempt.name, blob, location)
+        finally:
+            attempts.discard(attempt)
+        # A node that completes copies about as fast as the others is congested like them, not
+        # faulty. Hedging its other copies would only add traffic.
+        duration_s = time.monotonic() - start_s
+        self._mean_copy_duration_s += (duration_s - self._mean_copy_duration_s) / 16
+        if duration_s <= _SLOW_COPY_FACTOR * self._mean_copy_duration_s:
+            for other_attempt in attempts:
+                other_attempt.record_progress()
+        return attempt.name
+
+    async def _run_once(
+        self, key: Hashable, operation: Callable[[], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Share one run of `operation` among concurrent callers with the same `key`."""
+        if key not in self._flights:
+            self._flights[key] = self._context.start_task(operation())
+            self._flights[key].add_done_callback(lambda _: self._flights.pop(key))
+        await asyncio.shield(self._flights[key])
+
+    async def _pull_blob(
+        self, blob: BlobRef, location: Location, names: Sequence[str], parents: Sequence[str] = ()
+    ) -> None:
+        store = self._context.store
+
+        async def store_chunks(chunks: AsyncIterator[bytes]) -> None:
+            with store.disk.create_partial_file(blob.size) as file:
+                async for chunk in chunks:
+                    file.append(chunk)
+                    await file.drain()
+                await store.add_file(file, location)
+
+        store.disk.check_writable(blob.size)
+        await self._context.peers.read_blob(
+            blob,
+            names,
+            store_chunks,
+            relay_names=parents,
+            is_for_relay=location.kind is BlobKind.RELAYED,
+        )
+
+
+def compute_copy_timeout_s(blob: BlobRef) -> float:
+    """Return the time after which a copy of `blob` to a silent node is abandoned."""
+    return _ABANDON_TIMEOUT_S + 4 * blob.size / _MIN_BYTES_PER_S

@@ -1,0 +1,259 @@
+"""Resumable uploads of reveals, from the precheck to the logged receipt."""
+
+import asyncio
+import time
+from collections import Counter
+
+import numpy as np
+from aiohttp import StreamReader, web
+from numpy.typing import NDArray
+
+from hearthline.client.storage import UploadState
+from hearthline.protocol.crypto import Digest, PublicKey, Signed
+from hearthline.protocol.entries import RevealEntry
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.protocol.records import Phase
+from hearthline.protocol.sketch import ChecksumBuilder, SketchBuilder
+from hearthline.protocol.tensors import build_update_header
+from hearthline.storage.appender import EntryAppender, check_outcome
+from hearthline.storage.bodies import (
+    ConcurrencyLimit,
+    VectorParser,
+    check_content_length,
+    read_chunks,
+    wait_for_coordinator,
+)
+from hearthline.storage.context import NodeContext
+from hearthline.storage.heartbeat import ArrivalClock, HeartbeatSender
+from hearthline.storage.replication import Replicator
+from hearthline.storage.store import BlobKind, Location
+
+MAX_PRECHECKS = 4096
+MAX_INCOMPLETE_UPLOADS = 2048
+MAX_UPLOADS_PER_DIGEST = 8  # further copies of one update go to the next nodes
+MIN_EVICTION_AGE_S = 30.0
+
+_LATE_RETRY_S = 0.5
+
+_UploadKey = tuple[int, PublicKey]  # round number and worker
+
+
+class Upload:
+    """The received prefix of one update, with its running digest, sketch and checksum."""
+
+    def __init__(self, context: NodeContext, message: Signed[Reveal], header: bytes) -> None:
+        self.message = message
+        self.key = (message.body.round_number, message.key)
+        self.file = context.store.disk.create_partial_file(message.body.size)
+        self.sketch_builder = SketchBuilder(context.sketch_key)
+        self.checksum_builder = ChecksumBuilder(context.sketch_key)
+        self.created_s = time.monotonic()
+        self._reader: StreamReader | None = None
+        builders = (self.sketch_builder, self.checksum_builder)
+
+        def add_block(block: NDArray[np.int16]) -> None:
+            for builder in builders:
+                builder.add_block(block)
+
+        self._parser = VectorParser(header, "<i2", context.genesis.model.value_count, add_block)
+
+    def interrupt_request(self, reason: str) -> None:
+        """Fail the request that is sending this upload, if any, with a retryable refusal."""
+        if self._reader is not None:
+            self._reader.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
+            self._reader = None
+
+    async def receive_body(self, reader: StreamReader, offset: int, clock: ArrivalClock) -> None:
+        """Read the bytes from `offset` on. `clock` runs only while the sender is awaited."""
+        self.interrupt_request("a newer request resumed this upload")
+        self._reader = reader
+        clock.start()
+        async for chunk in read_chunks(reader, self.message.body.size - offset):
+            clock.stop()
+            if self._reader is not reader:
+                break
+            new_bytes = chunk[self.file.size - offset :]
+            offset += len(chunk)
+            self._parser.parse_chunk(new_bytes)
+            self.file.append(new_bytes)
+            await self.file.drain()
+            clock.start()
+        clock.stop()
+        if self._reader is not reader:
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the upload was resumed elsewhere or dropped")
+
+
+class RevealReceiver:
+    """Acknowledges a reveal once it is fsynced on a write quorum and in the log."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        replicator: Replicator,
+        appender: EntryAppender,
+        heartbeats: HeartbeatSender,
+    ) -> None:
+        self._context = context
+        self._replicator = replicator
+        self._appender = appender
+        self._heartbeats = heartbeats
+        spec = context.genesis.model
+        headers = (build_update_header(spec, n + 1) for n in range(spec.shard_sequence_count))
+        self._headers_by_size = {size: header for header, size in headers}
+        self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "reveal checks")
+        self._incomplete: dict[_UploadKey, Upload] = {}
+        self._digest_counts: Counter[Digest] = Counter()  # of the incomplete uploads
+        self._finishing: dict[_UploadKey, asyncio.Task[Signed[Receipt]]] = {}
+        self._finishing_sizes: dict[_UploadKey, int] = {}
+
+    @property
+    def upload_count(self) -> int:
+        """The number of reveals that have started and are not logged."""
+        return len(self._incomplete) + len(self._finishing)
+
+    def get_upload_state(self, round_number: int, worker: PublicKey) -> UploadState:
+        """Return how far the reveal of `worker` has come on this node."""
+        key = (round_number, worker)
+        if key in self._finishing:
+            return UploadState(self._finishing_sizes[key], self._heartbeats.is_connected)
+        return UploadState(self._incomplete[key].file.size if key in self._incomplete else 0, False)
+
+    async def receive_reveal(
+        self, request: web.Request, message: Signed[Reveal], offset: int
+    ) -> Signed[Receipt]:
+        """Receive the update's bytes from `offset` on, and return its receipt."""
+        context, key = self._context, (message.body.round_number, message.key)
+        context.check_signature(message)
+        await wait_for_coordinator(context.wait_for_status())
+        clock = ArrivalClock(context.coordinator.now_ms)
+        self._heartbeats.unlogged_arrivals.add(clock)
+        task = None
+        try:
+            with self._precheck_limit.acquire_slot():
+                outcome = await wait_for_coordinator(context.coordinator.check_reveal(message))
+            check_outcome(outcome)
+            if outcome.receipt is not None:
+                return outcome.receipt
+            check_content_length(request, max(0, message.body.size - offset))
+            if key not in self._finishing:
+                upload = await self._receive_upload(request, message, offset, clock)
+                task = self._start_finishing(upload, clock)
+        finally:
+            if task is None:
+                self._heartbeats.unlogged_arrivals.discard(clock)
+        return await asyncio.shield(self._finishing[key])
+
+    async def drop_sealed_uploads(self) -> None:
+        """Drop incomplete uploads whenever their round is sealed, until cancelled."""
+        while True:
+            status = self._context.status
+            is_open = status.phase in (Phase.COMMIT, Phase.REVEAL)
+            for upload in list(self._incomplete.values()):
+                if upload.message.body.round_number <= status.round_number - is_open:
+                    # Not `reveal_late`: another node may have logged the same reveal.
+                    self._drop_upload(upload, "the round is sealed; retry for the result")
+            await self._context.wait_for_change(status.version)
+
+    async def _receive_upload(
+        self, request: web.Request, message: Signed[Reveal], offset: int, clock: ArrivalClock
+    ) -> Upload:
+        upload = self._open_upload(message, offset)
+        try:
+            await upload.receive_body(request.content, offset, clock)
+            digest = upload.file.get_blob().digest
+            if digest != message.body.digest:
+                text = f"the body has digest {digest}, but {message.body.digest} was committed"
+                raise RefusedError(ErrorCode.REVEAL_MISMATCH, text)
+        except RefusedError as error:
+            if upload.file.has_failed:
+                self._heartbeats.report_interruption()
+            if upload.file.has_failed or not error.code.is_retryable:
+                self._drop_upload(upload, error.refusal.message)
+            raise
+        self._unregister_upload(upload)
+        return upload
+
+    def _open_upload(self, message: Signed[Reveal], offset: int) -> Upload:
+        upload = self._incomplete.get((message.body.round_number, message.key))
+        received_size = upload.file.size if upload else 0
+        if offset > received_size:
+            text = f"offset is {offset}, but the node has {received_size} bytes of this update"
+            raise RefusedError(ErrorCode.WRONG_OFFSET, text)
+        if upload and offset:
+            return upload
+        if upload:
+            self._drop_upload(upload, "a newer request restarted this upload")
+        self._check_capacity(message.body.digest)
+        upload = Upload(self._context, message, self._headers_by_size[message.body.size])
+        self._incomplete[upload.key] = upload
+        self._digest_counts[message.body.digest] += 1
+        return upload
+
+    def _check_capacity(self, digest: Digest) -> None:
+        """At a limit, evict the oldest competing upload if it is old enough, and else refuse."""
+        uploads = iter(self._incomplete.values())
+        if self._digest_counts[digest] >= MAX_UPLOADS_PER_DIGEST:
+            oldest = next(upload for upload in uploads if upload.message.body.digest == digest)
+            text = f"the node has {MAX_UPLOADS_PER_DIGEST} incomplete uploads of digest {digest}"
+        elif len(self._incomplete) >= MAX_INCOMPLETE_UPLOADS:
+            oldest = next(uploads)
+            text = f"the node has {MAX_INCOMPLETE_UPLOADS} incomplete uploads"
+        else:
+            return
+        if time.monotonic() - oldest.created_s < MIN_EVICTION_AGE_S:
+            raise RefusedError(ErrorCode.OVERLOADED, text)
+        self._drop_upload(oldest, f"{text}, and this was the oldest")
+
+    def _drop_upload(self, upload: Upload, reason: str) -> None:
+        upload.interrupt_request(reason)
+        upload.file.discard()
+        self._unregister_upload(upload)
+
+    def _unregister_upload(self, upload: Upload) -> None:
+        if self._incomplete.get(upload.key) is upload:
+            del self._incomplete[upload.key]
+            digest = upload.message.body.digest
+            self._digest_counts[digest] -= 1
+            if not self._digest_counts[digest]:
+                del self._digest_counts[digest]
+
+    def _start_finishing(
+        self, upload: Upload, clock: ArrivalClock
+    ) -> asyncio.Task[Signed[Receipt]]:
+        """Replicate and log `upload` in a task that outlives the sender's connection."""
+
+        def release_upload(_: object) -> None:
+            del self._finishing[upload.key], self._finishing_sizes[upload.key]
+            self._heartbeats.unlogged_arrivals.discard(clock)
+
+        task = self._context.start_task(self._finish_upload(upload, clock))
+        self._finishing[upload.key], self._finishing_sizes[upload.key] = task, upload.file.size
+        task.add_done_callback(release_upload)
+        return task
+
+    async def _finish_upload(self, upload: Upload, clock: ArrivalClock) -> Signed[Receipt]:
+        blob = await self._store_upload(upload)
+        checksum, sketch = upload.checksum_builder.checksum, upload.sketch_builder.compute_sketch()
+        while True:
+            version = self._context.status.version
+            entry = RevealEntry(upload.message, clock.read_ms(), blob.holders, checksum, sketch)
+            outcome = await self._appender.append_entry(entry)
+            if outcome.receipt is not None:
+                return outcome.receipt
+            if outcome.refusal is not None and not outcome.refusal.code.is_retryable:
+                check_outcome(outcome)
+            # The reveal is late unless the deadline moves. Its arrival time is past the deadline,
+            # so it does not hold back the seal.
+            await self._context.wait_for_change(version, _LATE_RETRY_S)
+
+    async def _store_upload(self, upload: Upload) -> BlobRef:
+        location = Location(BlobKind.UPDATE, upload.message.body.round_number)
+        try:
+            with upload.file:
+                blob = await self._context.store.add_file(upload.file, location)
+            return await self._replicator.store_on_quorum(blob, location)
+        except RefusedError:
+            self._heartbeats.report_interruption()
+            raise

@@ -1,0 +1,71 @@
+"""Finds corrupt and missing files by hashing them again."""
+
+import asyncio
+import logging
+
+from hearthline.protocol.crypto import Digest
+from hearthline.storage.repair import Repairer
+from hearthline.storage.store import BlobKind, BlobStore
+
+PASS_INTERVAL_S = 30.0
+BYTES_PER_S = 20_000_000
+SUSPECT_BYTES_PER_S = 200_000_000
+
+_BUSY_POLL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class Scrubber:
+    """Verifies suspect blobs at once, and all durable blobs while the pool is idle."""
+
+    def __init__(self, store: BlobStore, repairer: Repairer) -> None:
+        self.corrupt_count = 0
+        self._store = store
+        self._repairer = repairer
+        self._suspects: dict[Digest, None] = {}  # in order of arrival
+        self._has_suspects = asyncio.Event()
+
+    def add_suspect(self, digest: Digest) -> None:
+        """Verify `digest` soon, if this node has it."""
+        if self._store.get_path(digest) is not None:
+            self._suspects[digest] = None
+            self._has_suspects.set()
+
+    async def scrub_suspects(self) -> None:
+        """Run until cancelled."""
+        while True:
+            await self._has_suspects.wait()
+            while self._suspects:
+                digest = next(iter(self._suspects))
+                del self._suspects[digest]
+                await self._scrub_blob(digest, SUSPECT_BYTES_PER_S)
+            self._has_suspects.clear()
+
+    async def scrub_all_blobs(self) -> None:
+        """Run until cancelled. Each pass starts with the models and the newest updates."""
+        store = self._store
+        while True:
+            for location in store.list_locations():
+                if location.kind >= BlobKind.UPDATE:
+                    await self._scrub_when_idle(
+                        [blob.digest for blob in store.list_blobs(location)]
+                    )
+            await self._scrub_when_idle(store.list_public_digests())
+            await asyncio.sleep(PASS_INTERVAL_S)
+
+    async def _scrub_when_idle(self, digests: list[Digest]) -> None:
+        for digest in digests:
+            while not self._repairer.is_pool_idle():
+                await asyncio.sleep(_BUSY_POLL_S)
+            await self._scrub_blob(digest, BYTES_PER_S)
+
+    async def _scrub_blob(self, digest: Digest, bytes_per_s: int) -> None:
+        store = self._store
+        path, location = store.get_path(digest), store.get_location(digest)
+        if path is not None and not await store.verify_blob(digest):
+            logger.error("%s is corrupt or missing", path)
+            self.corrupt_count += 1
+            if location is not None and location.kind >= BlobKind.UPDATE:
+                self._repairer.announce_loss(location)
+        await asyncio.sleep(store.get_size(digest) / bytes_per_s)

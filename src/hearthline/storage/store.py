@@ -1,0 +1,216 @@
+"""Content-addressed files on one node: `blobs-v1/<kind>-<round number>/<digest>`.
+
+The directory tree is the only durable state. The index in memory is rebuilt from it at start.
+"""
+
+import asyncio
+import errno
+import re
+import shutil
+from collections import defaultdict
+from enum import IntEnum
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from hearthline.client.storage import compute_file_digest
+from hearthline.pool.files import sync_path
+from hearthline.protocol.crypto import Count, Digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.storage.disk import Disk, PartialFile
+
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+_LOCATION_PATTERN = re.compile("(sum|relayed|update|permanent)-([0-9]+)")
+
+
+class BlobKind(IntEnum):
+    """Why a node holds a blob, in order of increasing lifetime."""
+
+    SUM = 0
+    RELAYED = 1  # a mean, or a cached copy of a mean or of a permanent blob
+    UPDATE = 2
+    PERMANENT = 3  # a model or a public file
+
+
+class Location(msgspec.Struct, frozen=True, order=True):
+    """A directory of blobs that expire together. A greater location expires later."""
+
+    kind: BlobKind
+    round_number: Count = 0
+
+
+PERMANENT = Location(BlobKind.PERMANENT)
+
+
+class BlobStore:
+    """The blobs in `directory`, and the read-only files in `public_directory`."""
+
+    def __init__(self, directory: Path, public_directory: Path, reserved_size: int) -> None:
+        self.disk = Disk(directory / "partial", reserved_size)
+        self._root = directory / "blobs-v1"
+        self._root.mkdir(exist_ok=True)
+        sync_path(directory)
+        sync_path(directory.parent)
+        self._public_directory = public_directory
+        self._public_sizes = _scan_directory(public_directory)
+        self._locations: dict[Digest, Location] = {}
+        self._sizes: dict[Location, dict[Digest, int]] = defaultdict(dict)
+        self._synced_locations: set[Location] = set()
+        self._locks: WeakValueDictionary[Digest, asyncio.Lock] = WeakValueDictionary()
+        for path in self._root.iterdir():
+            if match := _LOCATION_PATTERN.fullmatch(path.name):
+                location = Location(BlobKind[match[1].upper()], int(match[2]))
+                self._sizes.setdefault(location, {})
+                for digest, size in _scan_directory(path).items():
+                    self._index_blob(BlobRef(digest, size), location)
+
+    @property
+    def blob_count(self) -> int:
+        """The number of stored blobs, without the public directory."""
+        return len(self._locations)
+
+    def list_locations(self) -> list[Location]:
+        """Return all locations, the longest-lived first."""
+        return sorted(self._sizes, reverse=True)
+
+    def list_blobs(self, location: Location) -> list[BlobRef]:
+        """Return the blobs that expire with `location`."""
+        return [BlobRef(*item) for item in self._sizes.get(location, {}).items()]
+
+    def list_public_digests(self) -> list[Digest]:
+        """Return the digests of the files in the public directory."""
+        return list(self._public_sizes)
+
+    def get_location(self, digest: Digest) -> Location | None:
+        """Return the location of `digest`, or None if it is absent or only a public file."""
+        return self._locations.get(digest)
+
+    def get_size(self, digest: Digest) -> int:
+        """Return the size of `digest`, or 0 if it is absent."""
+        location = self._locations.get(digest)
+        return self._sizes[location][digest] if location else self._public_sizes.get(digest, 0)
+
+    def get_path(self, digest: Digest) -> Path | None:
+        """Return the file of `digest`, or None if it is absent."""
+        if location := self._locations.get(digest):
+            return self._get_directory(location) / digest
+        return self._public_directory / digest if digest in self._public_sizes else None
+
+    def is_popular(self, digest: Digest) -> bool:
+        """Return whether other nodes may cache and relay `digest`."""
+        location = self._locations.get(digest, PERMANENT)
+        return location.kind in (BlobKind.RELAYED, BlobKind.PERMANENT)
+
+    async def add_file(self, file: PartialFile, location: Location) -> BlobRef:
+        """Make the content of `file` readable at `location`, without fsync."""
+        await file.flush()
+        blob = file.get_blob()
+        async with self._get_lock(blob.digest):
+            await self._link_blob(file.path, blob, location)
+        return blob
+
+    async def retain_blob(self, digest: Digest, location: Location) -> bool:
+        """Keep an intact copy of `digest` as long as `location`; return False if there is none."""
+        async with self._get_lock(digest):
+            if digest not in self._locations or not (path := await self._find_intact_file(digest)):
+                return False
+            await self._link_blob(path, BlobRef(digest, self.get_size(digest)), location)
+            return True
+
+    async def sync_blob(self, digest: Digest) -> None:
+        """Fsync the file of `digest` and the directories that lead to it."""
+        location = self._locations.get(digest)
+        if location is None:
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"blob {digest} was deleted before its fsync")
+        directory = self._get_directory(location)
+
+        def sync_paths() -> None:
+            sync_path(directory / digest)
+            sync_path(directory)
+            if location not in self._synced_locations:
+                sync_path(self._root)
+                self._synced_locations.add(location)
+
+        await self.disk.run_operation(sync_paths, is_slow=True)
+
+    async def verify_blob(self, digest: Digest) -> bool:
+        """Return whether the file of `digest` is intact. A corrupt one is removed."""
+        async with self._get_lock(digest):
+            return await self._find_intact_file(digest) is not None
+
+    async def remove_blob(self, digest: Digest, location: Location) -> None:
+        """Delete `digest`, unless it has meanwhile moved from `location` to a later one."""
+        async with self._get_lock(digest):
+            if self._locations.get(digest) == location:
+                await self._unlink_blob(digest)
+
+    async def remove_location(self, location: Location) -> None:
+        """Delete all blobs of `location`."""
+        for digest in self._sizes.pop(location, {}):
+            del self._locations[digest]
+        self._synced_locations.discard(location)
+        directory = self._get_directory(location)
+        await self.disk.run_operation(
+            lambda: shutil.rmtree(directory, ignore_errors=True), is_slow=True
+        )
+
+    def _get_directory(self, location: Location) -> Path:
+        return self._root / f"{location.kind.name.lower()}-{location.round_number}"
+
+    def _get_lock(self, digest: Digest) -> asyncio.Lock:
+        return self._locks.setdefault(digest, asyncio.Lock())
+
+    async def _find_intact_file(self, digest: Digest) -> Path | None:
+        path = self.get_path(digest)
+        if path is None or await self.disk.run_operation(lambda: _is_intact(path), is_slow=True):
+            return path
+        await self._unlink_blob(digest)
+        return None
+
+    async def _unlink_blob(self, digest: Digest) -> None:
+        """Delete the file of `digest`. A public file is only withdrawn from service."""
+        if location := self._locations.pop(digest, None):
+            del self._sizes[location][digest]
+            path = self._get_directory(location) / digest
+            await self.disk.run_operation(lambda: path.unlink(missing_ok=True))
+        else:
+            self._public_sizes.pop(digest, None)
+
+    async def _link_blob(self, source: Path, blob: BlobRef, location: Location) -> None:
+        location = max(location, self._locations.get(blob.digest, location))
+        target = self._get_directory(location) / blob.digest
+        if source != target:
+            await self.disk.run_operation(lambda: _link_file(source, target))
+            self._index_blob(blob, location)
+
+    def _index_blob(self, blob: BlobRef, location: Location) -> None:
+        previous_location = self._locations.get(blob.digest, location)
+        if location >= previous_location:
+            self._sizes[previous_location].pop(blob.digest, None)
+            self._sizes[location][blob.digest] = blob.size
+            self._locations[blob.digest] = location
+
+
+def _scan_directory(directory: Path) -> dict[Digest, int]:
+    paths = (path for path in directory.glob("*") if _DIGEST_PATTERN.fullmatch(path.name))
+    return {path.name: path.stat().st_size for path in paths}
+
+
+def _is_intact(path: Path) -> bool:
+    try:
+        return compute_file_digest(path) == path.name
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.EIO):
+            return False
+        raise
+
+
+def _link_file(source: Path, target: Path) -> None:
+    """Link `source` to `target`. An intact `target` stays, since it may be the fsynced copy."""
+    target.parent.mkdir(parents=True, exist_ok=True)
+    if target.exists() and not _is_intact(target):
+        target.unlink()
+    if not target.exists():
+        target.hardlink_to(source)
