@@ -16,6 +16,7 @@ from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.ledger import Account, Balance, Settlement
 from hearthline.protocol.messages import (
     Commit,
@@ -220,6 +221,10 @@ class CoordinatorClient:
     async def get_parameters(self) -> Parameters:
         """Return the parameters with which the next round will open."""
         return await self.send_request("/v1/parameters", Parameters)
+
+    async def get_segments(self) -> list[DataSegment]:
+        """Return the data segments with which the next round will open."""
+        return await self.send_request("/v1/segments", list[DataSegment])
 
     async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
         """Log a commit. An identical retry returns the same receipt."""

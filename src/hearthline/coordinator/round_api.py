@@ -17,6 +17,7 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
     BatchPurpose,
@@ -107,6 +108,13 @@ async def get_status(
     )
     await coordinator.follower.wait_for_barrier(arrival_time)
     return replica.get_status()
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/segments", tuple[DataSegment, ...])
+async def get_segments(coordinator: Coordinator) -> tuple[DataSegment, ...]:
+    """Get the data segments with which the next round will open."""
+    await coordinator.follower.wait_for_barrier()
+    return coordinator.replica.machine.pool.data
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/parameters", Parameters)

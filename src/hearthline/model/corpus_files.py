@@ -1,6 +1,7 @@
 """Reads documents from text, JSON Lines, JSON and Parquet files."""
 
 import gzip
+import io
 import itertools
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -13,7 +14,7 @@ from hearthline.protocol.errors import HearthlineError
 
 MAX_RECORD_LENGTH = 2**24  # characters in one line, paragraph or record
 MAX_JSON_FILE_LENGTH = 2**28
-MAX_UNSPLIT_FILE_LENGTH = 2**15
+MAX_UNSPLIT_LENGTH = 2**15
 
 _MIN_SECTION_LENGTH = 2**11
 _MEAN_BOUNDARY_DISTANCE = 2**13
@@ -35,7 +36,7 @@ class Document(NamedTuple):
     """The unit of deduplication and of the held-out split."""
 
     text: str
-    is_first: bool = True  # False for the later sections of a long text file
+    is_first: bool = True  # False for the later sections of a long text
     is_last: bool = True
     is_chat: bool = False  # `text` came from a chat template and contains special tokens
 
@@ -85,7 +86,7 @@ def _read_file(path: Path, options: CorpusOptions, render_chat: ChatRenderer) ->
         return
     for location, record in _RECORD_READERS[suffix](path, options.fields):
         try:
-            yield _convert_record(record, options.fields, render_chat)
+            yield from _convert_record(record, options.fields, render_chat)
         except ValueError as error:
             raise HearthlineError(f"{path}, {location}: {error}") from error
 
@@ -118,11 +119,11 @@ def _split_text(path: Path, text_unit: TextUnit) -> Iterator[Document]:
     if text_unit == "line":
         yield from (Document(line.rstrip()) for line in _read_lines(path))
     elif text_unit == "paragraph":
-        fragments = _read_fragments(path, MAX_UNSPLIT_FILE_LENGTH)
+        fragments = _read_fragments(path, MAX_UNSPLIT_LENGTH)
         for _, paragraph in itertools.groupby(fragments, str.isspace):
             yield from _split_sections(paragraph)
     else:
-        yield from _split_sections(_read_fragments(path, MAX_UNSPLIT_FILE_LENGTH))
+        yield from _split_sections(_read_fragments(path, MAX_UNSPLIT_LENGTH))
 
 
 def _split_sections(lines: Iterable[str]) -> Iterator[Document]:
@@ -133,10 +134,10 @@ def _split_sections(lines: Iterable[str]) -> Iterator[Document]:
     """
     remaining = itertools.dropwhile(str.isspace, lines)
     head, head_length = [], 0
-    while head_length <= MAX_UNSPLIT_FILE_LENGTH and (line := next(remaining, "")):
+    while head_length <= MAX_UNSPLIT_LENGTH and (line := next(remaining, "")):
         head.append(line)
         head_length += len(line)
-    is_long = head_length > MAX_UNSPLIT_FILE_LENGTH
+    is_long = head_length > MAX_UNSPLIT_LENGTH
     section, is_first = "", True
     for line in itertools.chain(head, remaining):
         if is_long and _is_section_start(line.strip(), len(section)):
@@ -150,7 +151,7 @@ def _is_section_start(line: str, section_length: int) -> bool:
     if not line or section_length < _MIN_SECTION_LENGTH:
         return False
     is_boundary = zlib.crc32(line.encode()) % _MEAN_BOUNDARY_DISTANCE < len(line)
-    return is_boundary or section_length >= MAX_UNSPLIT_FILE_LENGTH
+    return is_boundary or section_length >= MAX_UNSPLIT_LENGTH
 
 
 def _read_json_lines(path: Path, fields: Sequence[str]) -> Iterator[tuple[str, Any]]:
@@ -216,7 +217,9 @@ def _find_field(names: Sequence[str], field: str) -> str:
     return matches[0]
 
 
-def _convert_record(record: Any, fields: Sequence[str], render_chat: ChatRenderer) -> Document:
+def _convert_record(
+    record: Any, fields: Sequence[str], render_chat: ChatRenderer
+) -> Iterable[Document]:
     if not isinstance(record, dict):
         raise ValueError(f"expected an object with field {fields[0]!r}, not {record!r:.40}")
     values = [record[_find_field(list(record), field)] for field in fields]
@@ -234,7 +237,10 @@ def _convert_record(record: Any, fields: Sequence[str], render_chat: ChatRendere
     text = "\n\n".join(filter(None, values)).replace("\r\n", "\n")
     if len(text) > MAX_RECORD_LENGTH:
         raise ValueError(f"over {MAX_RECORD_LENGTH:,} characters; split the record")
-    return Document(text, is_chat=is_chat)
+    if is_chat:
+        return [Document(text, is_chat=True)]
+    file = io.StringIO(text)
+    return _split_sections(iter(lambda: file.readline(MAX_UNSPLIT_LENGTH), ""))
 
 
 def _check_messages(field: str, messages: list[Any]) -> None:

@@ -116,7 +116,7 @@ class _GenesisBuilder:
         batch_shape = (self._options.batch_sequence_count, self._options.sequence_length)
         builder = SegmentBuilder(self._path, self._secret, tokenizer, batch_shape)
         built = builder.build_segment(files, options, evaluation_batch_count=1)
-        record = SegmentRecord(built.segment, built.fingerprints.tobytes(), is_logged=True)
+        record = SegmentRecord(built.segment, built.fingerprints.tobytes(), segment_index=0)
         write_segment_record(self._path, record)
         return built
 

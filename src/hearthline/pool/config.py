@@ -137,6 +137,11 @@ class PoolConfig(_Section, frozen=True):
         return tuple(node.url for node in self.coordinators)
 
     @property
+    def ca_file(self) -> str | None:
+        """The certificate authority to trust instead of the system's."""
+        return self.tls.ca_file if self.tls else None
+
+    @property
     def storage_nodes(self) -> tuple[StorageNode, ...]:
         """The storage nodes as the log records them."""
         return tuple(StorageNode(node.name, node.url) for node in self.storage)

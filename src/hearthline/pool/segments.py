@@ -16,7 +16,7 @@ class SegmentRecord(msgspec.Struct, frozen=True):
 
     segment: DataSegment
     fingerprints: bytes  # little-endian 64-bit integers
-    is_logged: bool  # False until the pool has acknowledged the segment
+    segment_index: int
     format_version: Literal[1] = 1
 
 
@@ -27,11 +27,11 @@ def write_segment_record(pool_path: Path, record: SegmentRecord) -> None:
 
 
 def read_segment_records(pool_path: Path) -> list[SegmentRecord]:
-    """Return the record of every segment that was built in the pool directory `pool_path`."""
+    """Return the record of every segment built in the pool directory `pool_path`, in order."""
     records = []
     for path in sorted((pool_path / CORPUS_DIRECTORY).glob("*.json")):
         try:
             records.append(msgspec.json.decode(path.read_bytes(), type=SegmentRecord))
         except msgspec.DecodeError as error:
             raise HearthlineError(f"{path} is corrupt ({error}); copy it from a backup") from error
-    return records
+    return sorted(records, key=lambda record: record.segment_index)

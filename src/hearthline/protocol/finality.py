@@ -13,7 +13,7 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.rewards import choose_step, compute_reward_pools, split_reward
 from hearthline.protocol.round import Round
-from hearthline.protocol.scoring import advance_reference
+from hearthline.protocol.scoring import Reference, advance_reference
 
 UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
 MEAN_HISTORY_ROUNDS = 1024  # the same for model differences
@@ -104,25 +104,25 @@ def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
     )
 
 
+def compute_next_reference(body: RoundBody) -> Reference:
+    """Return the reference with which the round after `body` opens."""
+    parameters, rules = body.opening.parameters, body.challenge.rules
+    measurements = [
+        update.measurement
+        for update in body.updates
+        if update.measurement
+        and update.commit.key in parameters.reference_workers
+        and update.commit.body.sequence_count == rules.shard_sequence_count
+    ]
+    return advance_reference(parameters.scoring, body.opening.reference, rules, measurements)
+
+
 def _record_history(pool: PoolState, round_: Round, body: RoundBody) -> None:
     """Keep what later rounds need: the reference, the paid keys and the sketches."""
     if round_.attempt is None:
         return
-    parameters, submissions = round_.opening.parameters, round_.submissions
-    references = [
-        body.updates[submissions.indexes[key]]
-        for key in parameters.reference_workers
-        if key in submissions.indexes
-    ]
-    measurements = [
-        update.measurement
-        for update in references
-        if update.measurement
-        and update.commit.body.sequence_count == round_.spec.shard_sequence_count
-    ]
-    pool.reference = advance_reference(
-        parameters.scoring, pool.reference, body.challenge.rules, measurements
-    )
+    submissions = round_.submissions
+    pool.reference = compute_next_reference(body)
     paid = sorted((item for item in body.updates if item.credit), key=lambda item: -item.credit)
     pool.paid_workers = [update.commit.key for update in paid] or pool.paid_workers
     sketches = b"".join(update.entry.sketch for update in submissions.reveals.values())

@@ -1,0 +1,88 @@
+"""Clients of a running pool, for anyone or with the operator's credentials."""
+
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from typing import NamedTuple
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
+from hearthline.client.storage import StorageClient
+from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.entries import OperatorEntry
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import compute_pool_id
+from hearthline.protocol.records import Phase, PoolInfo
+
+DEFAULT_TIMEOUT_S = 30.0
+
+
+class Connection(NamedTuple):
+    """A pool's description and a client for each of its server roles."""
+
+    info: PoolInfo
+    coordinator: CoordinatorClient
+    storage: StorageClient
+
+    async def append_entry(self, entry: OperatorEntry) -> None:
+        """Log `entry`, or raise its refusal."""
+        (outcome,) = await self.coordinator.append_entries([entry])
+        if outcome.refusal is not None:
+            raise RefusedError(outcome.refusal.code, outcome.refusal.message)
+
+    async def find_latest_round(self) -> int:
+        """Return the number of the latest final round, or 0."""
+        status = await self.coordinator.get_status()
+        if status.phase is Phase.FINAL:
+            return status.round_number
+        return await self.find_previous_round(status.round_number)
+
+    async def find_previous_round(self, round_number: int) -> int:
+        """Return the number of the last final round before `round_number`, or 0."""
+        # A restore skips round numbers. The first probe settles every other case.
+        low, high, probe = 0, round_number - 1, round_number - 1
+        while low < high:
+            headers = await self.coordinator.get_headers(probe, 1)
+            if headers and headers[0].round_number < round_number:
+                low = max(probe, headers[0].round_number)
+            else:
+                high = probe - 1
+            probe = (low + high + 1) // 2
+        return low
+
+
+@asynccontextmanager
+async def connect_pool(
+    urls: Sequence[str],
+    *,
+    pool_id: Digest | None = None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+    operator_token: str | None = None,
+    ca_file: str | None = None,
+) -> AsyncIterator[Connection]:
+    """Connect to the pool at `urls`, which must have the ID `pool_id` if that is given."""
+    async with create_session(ca_file) as session:
+        coordinator = CoordinatorClient(
+            urls, operator_token=operator_token, session=session, timeout_s=timeout_s
+        )
+        info = await coordinator.get_pool()
+        actual_id = compute_pool_id(info.genesis)
+        for expected_id in (pool_id, info.pool_id):
+            if expected_id not in (None, actual_id):
+                raise HearthlineError(f"{urls[0]} serves pool {actual_id}, expected {expected_id}")
+        storage = StorageClient(info.storage_nodes, operator_token=operator_token, session=session)
+        await storage.follow_status(await coordinator.get_status(), coordinator)
+        yield Connection(info, coordinator, storage)
+
+
+def connect_operator(
+    pool: PoolDirectory, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> AbstractAsyncContextManager[Connection]:
+    """Connect to the coordinators in the configuration of `pool`, with the operator token."""
+    return connect_pool(
+        pool.config.coordinator_urls,
+        pool_id=pool.pool_id,
+        timeout_s=timeout_s,
+        operator_token=pool.operator_token,
+        ca_file=pool.config.ca_file,
+    )

@@ -1,0 +1,146 @@
+"""Checks of a round's public record that need no update bytes. Each yields its problems."""
+
+from collections.abc import Iterator
+
+from hearthline.protocol.assignment import compute_round_rules
+from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
+from hearthline.protocol.finality import compute_next_reference
+from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id
+from hearthline.protocol.messages import compute_commitment
+from hearthline.protocol.parameters import compute_score_quorum
+from hearthline.protocol.records import (
+    RoundBody,
+    RoundOpening,
+    RoundRecord,
+    UpdateResult,
+    compute_body_digest,
+    compute_header_digest,
+)
+from hearthline.protocol.rewards import (
+    choose_step,
+    compute_reward_pools,
+    compute_weight,
+    split_reward,
+)
+from hearthline.protocol.scoring import ZeroReason, judge_update
+
+
+def find_record_problems(
+    genesis: Genesis, record: RoundRecord, previous: RoundRecord | None
+) -> Iterator[str]:
+    """Check `record`. `previous` is the final round before it, or None for the first."""
+    pool_id, body = compute_pool_id(genesis), record.body
+    yield from _check_chain(genesis, record, previous)
+    yield from _check_challenge(genesis.model, body)
+    if len({update.commit.key for update in body.updates}) < len(body.updates):
+        yield "a worker key has more than one commitment"
+    for index, update in enumerate(body.updates):
+        for problem in (*_check_commit(pool_id, body.opening, update), *_check_score(body, update)):
+            yield f"update {index}: {problem}"
+    yield from _check_rewards(body)
+    yield from _check_totals(record)
+    yield from _check_step(record)
+
+
+def _compare_values(name: str, recorded: object, expected: object) -> Iterator[str]:
+    if recorded != expected:
+        yield f"{name} is {recorded}, expected {expected}"
+
+
+def _check_chain(
+    genesis: Genesis, record: RoundRecord, previous: RoundRecord | None
+) -> Iterator[str]:
+    header, opening = record.header, record.body.opening
+    digest = compute_header_digest(previous.header) if previous else compute_pool_id(genesis)
+    model = previous.header.model if previous else genesis.initial_model
+    reference = compute_next_reference(previous.body) if previous else genesis.reference
+    data = previous.body.opening.data if previous else (genesis.data,)
+    yield from _compare_values("body_digest", header.body_digest, compute_body_digest(record.body))
+    yield from _compare_values("previous_digest", header.previous_digest, digest)
+    yield from _compare_values("the opening's previous_digest", opening.previous_digest, digest)
+    yield from _compare_values("the opening's round", opening.round_number, header.round_number)
+    yield from _compare_values("the opening's model", opening.model.digest, model.digest)
+    yield from _compare_values("the opening's reference", opening.reference, reference)
+    if opening.data[: len(data)] != data:
+        yield "the opening changes an earlier data segment"
+
+
+def _check_challenge(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
+    if hash_tagged("round-seed", body.challenge.seed) != body.opening.seed_digest:
+        yield "the seed does not match the opening's seed_digest"
+    if body.challenge.rules != compute_round_rules(spec, body.opening, len(body.updates)):
+        yield "the scoring rules do not follow from the opening"
+    if any(update.reveal for update in body.updates) and body.batches.keys() != {"score", "step"}:
+        yield "updates were revealed, but the record does not name both held-out batches"
+
+
+def _check_commit(pool_id: Digest, opening: RoundOpening, update: UpdateResult) -> Iterator[str]:
+    commit = update.commit
+    if not is_signature_valid(pool_id, commit):
+        yield "the commit's signature is invalid"
+    yield from _compare_values("the commit's round", commit.body.round_number, opening.round_number)
+    if update.reveal is not None and commit.body.commitment != compute_commitment(
+        pool_id, opening.model.digest, commit.key, update.reveal
+    ):
+        yield "the reveal does not match the commitment"
+
+
+def _check_score(body: RoundBody, update: UpdateResult) -> Iterator[str]:
+    rules, validator_count = body.challenge.rules, len(body.opening.validators)
+    reason: ZeroReason | None
+    credit, reason = 0, ZeroReason.NOT_REVEALED
+    if (update.reveal is None) != (update.measurement is None):
+        yield "it must have a measurement exactly if it has a reveal"
+    elif update.measurement is not None:
+        quorum = compute_score_quorum(body.opening.parameters, validator_count)
+        scorers = {index for index in update.scorers if 0 <= index < validator_count}
+        if len(scorers) < quorum:
+            yield f"{len(scorers)} distinct validators scored it, but the quorum is {quorum}"
+        credit, reason = judge_update(
+            rules,
+            update.measurement,
+            update.commit.body.sequence_count,
+            is_duplicate=update.zero_reason is ZeroReason.DUPLICATE,
+        )
+    yield from _compare_values("zero_reason", update.zero_reason, reason)
+    yield from _compare_values("credit", update.credit, credit)
+    yield from _compare_values("weight", update.weight, compute_weight(credit, rules.max_credit))
+
+
+def _check_rewards(body: RoundBody) -> Iterator[str]:
+    worker_pool, validator_pool = compute_reward_pools(body.opening.parameters)
+    rewards = split_reward(worker_pool, [update.credit for update in body.updates])
+    for index, (update, reward) in enumerate(zip(body.updates, rewards, strict=True)):
+        yield from _compare_values(f"update {index}: reward", update.reward, reward)
+    if tuple(result.key for result in body.validators) != body.opening.validators:
+        yield "the validator statements do not match the opening's validators"
+    if (total := sum(result.reward for result in body.validators)) > validator_pool:
+        yield f"validators are paid {total}, more than their share of {validator_pool}"
+    for result in body.validators:
+        if result.reward < 0 or (result.conviction and result.reward):
+            yield f"validator {result.key} must not have the reward {result.reward}"
+        if result.slashed and not result.conviction:
+            yield f"validator {result.key} is slashed without a conviction"
+
+
+def _check_totals(record: RoundRecord) -> Iterator[str]:
+    body = record.body
+    totals = {
+        "commit_count": len(body.updates),
+        "reveal_count": sum(update.reveal is not None for update in body.updates),
+        "accepted_count": sum(update.weight > 0 for update in body.updates),
+        "jury_count": len(body.juries),
+        "worker_reward": sum(update.reward for update in body.updates),
+        "validator_reward": sum(result.reward for result in body.validators),
+    }
+    for name, total in totals.items():
+        yield from _compare_values(name, getattr(record.header, name), total)
+
+
+def _check_step(record: RoundRecord) -> Iterator[str]:
+    header, opening = record.header, record.body.opening
+    steps = sorted({0, *opening.parameters.step_candidates}) if header.accepted_count else []
+    yield from _compare_values("the list of steps", [step for step, _ in header.step_losses], steps)
+    yield from _compare_values("step", header.step, choose_step(header.step_losses))
+    if header.step == 0:
+        yield from _compare_values("the model at step 0", header.model.digest, opening.model.digest)
