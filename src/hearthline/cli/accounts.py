@@ -24,7 +24,7 @@ RoundsOption = Annotated[
 ]
 
 
-def _describe_stake(stake: "Stake") -> str:
+def describe_stake(stake: "Stake") -> str:
     if stake.release_round is None:
         return f"{stake.amount:,}, eligible from round {stake.first_round}"
     state = "ejected" if stake.is_ejected else "retired"
@@ -37,7 +37,7 @@ def _print_account(account: "Account") -> None:
             "Key": account.key,
             "Balance": f"{account.balance:,} after round {account.last_round}",
             "Payout address": account.payout_address.address if account.payout_address else "none",
-            "Stake": account.stake and _describe_stake(account.stake),
+            "Stake": account.stake and describe_stake(account.stake),
         }
     )
 

@@ -4,7 +4,19 @@ import sys
 
 import typer
 
-from hearthline.cli import accounts, bench, nodes, plan, status, up
+from hearthline.cli import (
+    accounts,
+    bench,
+    init,
+    nodes,
+    payouts,
+    plan,
+    pool,
+    pool_nodes,
+    status,
+    up,
+    verify,
+)
 from hearthline.cli.output import ExitCode, get_exit_code
 from hearthline.protocol.errors import HearthlineError
 
@@ -43,9 +55,16 @@ app.command("validator")(nodes.start_validator)
 app.command("statement")(accounts.show_statement)
 app.command("leave")(accounts.leave_pool)
 app.command("status")(status.show_status)
+app.command("verify")(verify.verify_pool)
+app.command("export")(verify.export_round)
+app.command("init")(init.initialize_pool)
 app.command("up")(up.start_pool)
 app.command("coordinator")(nodes.start_coordinator)
 app.command("storage")(nodes.start_storage)
+app.command("balances")(payouts.show_balances)
+app.command("settlement")(payouts.export_settlement)
+app.add_typer(pool.app, name="pool")
+pool.app.add_typer(pool_nodes.app)
 app.command("plan")(plan.plan_deployment)
 app.add_typer(bench.app, name="bench")
 

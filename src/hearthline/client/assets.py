@@ -1,25 +1,23 @@
 """A content-addressed disk cache of a pool's public files, shared by any number of processes."""
 
 import asyncio
-import fcntl
 import os
 import re
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.client.storage import StorageClient
-from hearthline.pool.files import compute_blob_ref, replace_durably
+from hearthline.pool.files import compute_blob_ref, lock_file, replace_durably
 from hearthline.pool.training_set import TrainingSet, map_training_tokens
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec
 from hearthline.protocol.tensors import decode_model, decode_tokens
 
-_LOCK_POLL_INTERVAL_S = 0.05
 # Data files only: a pool can make its clients store neither code nor pickles.
 BASE_FILE_PATTERN = re.compile(r"\w[\w.-]*\.(json|safetensors|txt|model|jinja|tiktoken)")
 
@@ -45,19 +43,6 @@ def link_base_files(base_files: dict[str, BlobRef], cache_directory: Path) -> Pa
         with suppress(FileExistsError):
             (directory / name).symlink_to(Path("..", "..", digest))
     return directory
-
-
-@asynccontextmanager
-async def _lock_file(path: Path) -> AsyncIterator[None]:
-    """Hold an exclusive lock on `path`. Polling keeps the wait cancellable."""
-    with path.open("a") as file:
-        while True:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
-        yield
 
 
 def _is_file_valid(path: Path, blob: BlobRef) -> bool:
@@ -87,7 +72,7 @@ class AssetCache:
     async def _download_file(self, blob: BlobRef, path: Path) -> None:
         download_directory = self._directory / "downloads"
         download_directory.mkdir(parents=True, exist_ok=True)
-        async with _lock_file(download_directory / f"{blob.digest}.lock"):
+        async with lock_file(download_directory / f"{blob.digest}.lock"):
             if not await asyncio.to_thread(_is_file_valid, path, blob):
                 await self._storage.download_blob(blob, download_directory / blob.digest)
                 await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)

@@ -30,6 +30,10 @@ from hearthline.protocol.tensors import build_tokens_header
 class NoNewDocumentsError(HearthlineError):
     """Every document is blank or already in the pool."""
 
+    def __init__(self, duplicate_count: int) -> None:
+        super().__init__("the data files contain no new text")
+        self.duplicate_count = duplicate_count
+
 
 class BuiltSegment(msgspec.Struct, frozen=True):
     """A segment whose files are in the pool directory."""
@@ -135,11 +139,7 @@ class SegmentBuilder:
                 file.write(tokens.data)
                 lengths.append(len(tokens))
             if not any(lengths):
-                raise NoNewDocumentsError(
-                    f"the pool already has all {self._duplicate_count:,} documents in the data"
-                    if self._duplicate_count
-                    else "the data files contain no text"
-                )
+                raise NoNewDocumentsError(self._duplicate_count)
             return _Spool(_map_tokens(file), np.array(lengths, np.int64))
 
     def _split_documents(

@@ -18,6 +18,7 @@ PUBLIC_DIRECTORY = "public"
 HELD_OUT_DIRECTORY = "held-out"
 CORPUS_DIRECTORY = "corpus"
 CHAT_TEMPLATE_FILE = f"{CORPUS_DIRECTORY}/chat_template.jinja"
+DATA_LOCK_FILE = "data.lock"
 NODES_DIRECTORY = "nodes"
 
 

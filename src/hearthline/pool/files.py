@@ -1,11 +1,12 @@
 """Durable file writes and file digests."""
 
+import asyncio
 import fcntl
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
 from blake3 import blake3
@@ -13,6 +14,8 @@ from blake3 import blake3
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.tensors import Buffer
+
+_LOCK_POLL_INTERVAL_S = 0.05
 
 
 def sync_path(path: Path) -> None:
@@ -68,6 +71,12 @@ def compute_blob_ref(path: Path) -> BlobRef:
     return BlobRef(blake3().update_mmap(path).hexdigest(), path.stat().st_size)
 
 
+def check_stored_file(path: Path) -> None:
+    """Raise unless the name of the file at `path` is its digest."""
+    if compute_blob_ref(path).digest != path.name:
+        raise HearthlineError(f"{path} is corrupt; copy it from another machine or a backup")
+
+
 def move_to_store(path: Path, directory: Path, mode: int = 0o644) -> BlobRef:
     """Move the file at `path` into `directory`, under its digest."""
     blob = compute_blob_ref(path)
@@ -102,3 +111,16 @@ def fill_empty_directory(path: Path) -> Iterator[None]:
     marker_path.unlink()
     sync_path(path)
     sync_path(path.absolute().parent)
+
+
+@asynccontextmanager
+async def lock_file(path: Path) -> AsyncIterator[None]:
+    """Hold an exclusive lock on `path`. Polling keeps the wait cancellable."""
+    with path.open("a") as file:
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
+        yield

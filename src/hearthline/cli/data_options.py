@@ -1,0 +1,52 @@
+"""Options that `init` and `pool add-data` share."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from hearthline.protocol.errors import HearthlineError
+
+if TYPE_CHECKING:
+    from hearthline.operations.administration import Forecast
+
+PUBLICITY_NOTICE = (
+    "This data becomes public: anyone can download the training text, and each held-out batch "
+    "once a round has used it."
+)
+
+FieldOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--field",
+        help="JSON field or Parquet column with text or chat messages. Repeat it to join several "
+        "text fields.  [default: text]",
+    ),
+]
+TextUnitOption = Annotated[
+    Literal["file", "paragraph", "line"], typer.Option(help="What one document of a text file is.")
+]
+HeldOutOption = Annotated[
+    int, typer.Option(min=1, max=90, help="Share of the tokens that is held out for scoring.")
+]
+ChatTemplateOption = Annotated[
+    Path | None,
+    typer.Option(
+        exists=True, dir_okay=False, help="Jinja file that replaces the model's template."
+    ),
+]
+
+
+def read_chat_template(path: Path | None) -> str | None:
+    """Return the text of the file that `ChatTemplateOption` names."""
+    try:
+        return path.read_text(encoding="utf-8-sig") if path else None
+    except UnicodeDecodeError as error:
+        raise HearthlineError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+
+
+def describe_forecast(forecast: "Forecast") -> str:
+    """Return `forecast` as a round count and a duration."""
+    units = (("days", 86_400), ("hours", 3600), ("minutes", 60))
+    unit, unit_s = next((unit for unit in units if forecast.remaining_s >= unit[1]), units[-1])
+    return f"{forecast.remaining_round_count:,} rounds ({forecast.remaining_s / unit_s:.1f} {unit})"

@@ -1,0 +1,212 @@
+"""`hearthline init`: create a pool directory."""
+
+import functools
+import shlex
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hearthline.cli import data_options
+from hearthline.cli.output import JsonOption, print_fields, print_json
+from hearthline.cli.participants import parse_digest
+
+if TYPE_CHECKING:
+    from hearthline.pool.config import PoolConfig
+    from hearthline.pool.directory import PoolDirectory
+
+_NODES_METAVAR = "COUNT|URLS"
+
+
+def initialize_pool(
+    pool_path: Annotated[Path, typer.Argument(metavar="POOL", help="The directory to create.")],
+    model: Annotated[
+        str,
+        typer.Option(help="Hugging Face name or directory of a causal LM, or stand-in, or tiny."),
+    ] = "stand-in",
+    revision: Annotated[
+        str | None, typer.Option(help="Branch, tag or commit of a hub model.  [default: main]")
+    ] = None,
+    data: Annotated[
+        list[Path] | None,
+        typer.Option(
+            help="Text, JSON Lines or Parquet file, or a directory of them. Repeatable.  "
+            "[default: the Python standard library]"
+        ),
+    ] = None,
+    fields: data_options.FieldOption = None,
+    text_unit: data_options.TextUnitOption = "file",
+    chat_template: data_options.ChatTemplateOption = None,
+    held_out_percent: data_options.HeldOutOption = 10,
+    rank: Annotated[int | None, typer.Option(min=1, help="LoRA rank.")] = None,
+    alpha: Annotated[int | None, typer.Option(min=1, help="LoRA alpha.  [default: rank]")] = None,
+    target_modules: Annotated[
+        str | None, typer.Option(help="Comma-separated layer names.  [default: all linear layers]")
+    ] = None,
+    sequence_length: Annotated[int | None, typer.Option(min=2, help="Tokens per sequence.")] = None,
+    batch_sequence_count: Annotated[
+        int | None, typer.Option(min=1, help="Sequences per held-out batch.")
+    ] = None,
+    shard_sequence_count: Annotated[
+        int | None, typer.Option(min=1, help="Sequences that a worker trains on per round.")
+    ] = None,
+    training_batch_size: Annotated[
+        int | None, typer.Option(min=1, help="Sequences per optimizer step.")
+    ] = None,
+    learning_rate: Annotated[float | None, typer.Option(help="Workers' learning rate.")] = None,
+    coordinators: Annotated[
+        str,
+        typer.Option(metavar=_NODES_METAVAR, help="A count on loopback, or comma-separated URLs."),
+    ] = "1",
+    storage: Annotated[
+        str, typer.Option(metavar=_NODES_METAVAR, help="The same for storage nodes.")
+    ] = "1",
+    ca_file: Annotated[
+        str | None, typer.Option(help="Private CA of https nodes, such as tls/ca.pem (in POOL).")
+    ] = None,
+    validators: Annotated[
+        int, typer.Option(min=0, max=1000, help="Validator keys to generate and stake.")
+    ] = 3,
+    validator_key: Annotated[
+        list[str] | None, typer.Option(help="Also stake this public key. Repeatable.")
+    ] = None,
+    reference_key: Annotated[
+        list[str] | None,
+        typer.Option(help="A reference worker's public key. Repeatable.  [default: generate 3]"),
+    ] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="NAME=VALUE", help="Set a parameter. Repeatable."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create a pool from a base model and your data.
+
+    The data becomes public. Options without a stated default depend on the model.
+    """
+    validator_keys = [parse_digest(key, "--validator-key") for key in validator_key or ()]
+    reference_keys = [parse_digest(key, "--reference-key") for key in reference_key or ()]
+    config = _build_config(coordinators, storage, ca_file, assignments or [])
+    if data:
+        typer.echo(data_options.PUBLICITY_NOTICE, err=True)
+
+    from msgspec.structs import asdict
+
+    from hearthline.model.corpus_files import CorpusOptions
+    from hearthline.model.presets import PRESETS, ModelOptions
+    from hearthline.operations.init import create_pool
+
+    overrides = {
+        "rank": rank,
+        "alpha": alpha or rank,
+        "target_modules": tuple(_split_list(target_modules)) if target_modules else None,
+        "sequence_length": sequence_length,
+        "batch_sequence_count": batch_sequence_count,
+        "shard_sequence_count": shard_sequence_count,
+        "training_batch_size": training_batch_size,
+        "learning_rate": learning_rate,
+    }
+    model_options = asdict(PRESETS.get(model, ModelOptions()))
+    model_options |= {name: value for name, value in overrides.items() if value is not None}
+    pool = create_pool(
+        pool_path,
+        model=model,
+        revision=revision,
+        data=data or (),
+        config=config,
+        validator_count=validators,
+        validator_keys=validator_keys,
+        reference_keys=reference_keys,
+        model_options=ModelOptions(**model_options),
+        corpus_options=CorpusOptions(
+            fields=tuple(fields or ["text"]), text_unit=text_unit, held_out_percent=held_out_percent
+        ),
+        evaluation_time_ms=(
+            config.parameters.evaluation_time_ms
+            if any("evaluation_time_ms" in assignment for assignment in assignments or ())
+            else None
+        ),
+        chat_template=data_options.read_chat_template(chat_template),
+        report_progress=functools.partial(typer.echo, err=True),
+    )
+    _print_summary(pool, as_json)
+
+
+def _split_list(text: str) -> list[str]:
+    return text.replace(",", " ").split()
+
+
+def _parse_nodes(text: str, option: str) -> tuple[int, list[str]]:
+    """Return the node count and the URLs, if any, in the value `text` of `option`."""
+    urls = [] if text.isdecimal() else _split_list(text)
+    count = int(text) if text.isdecimal() else len(urls)
+    if not 1 <= count <= 1000:
+        raise typer.BadParameter(f"expected 1 to 1000 nodes, got {count}", param_hint=option)
+    return count, urls
+
+
+def _build_config(
+    coordinators: str, storage: str, ca_file: str | None, assignments: list[str]
+) -> "PoolConfig":
+    from hearthline.pool import config_editing
+    from hearthline.pool.config import PoolConfig, TlsConfig, build_local_config
+    from hearthline.protocol.parameters import Parameters
+
+    count, coordinator_urls = _parse_nodes(coordinators, "--coordinators")
+    storage_count, storage_urls = _parse_nodes(storage, "--storage")
+    if count not in (1, 3, 5):
+        raise typer.BadParameter(f"expected 1, 3 or 5, got {count}", param_hint="--coordinators")
+    if bool(coordinator_urls) != bool(storage_urls):
+        raise typer.BadParameter("give URLs for both --coordinators and --storage, or for neither")
+    uses_tls = any(url.lower().startswith("https:") for url in coordinator_urls + storage_urls)
+    if ca_file and not uses_tls:
+        raise typer.BadParameter("it applies only to https URLs", param_hint="--ca-file")
+    parameters = config_editing.override_parameters(Parameters(), assignments)
+    if not coordinator_urls:
+        return build_local_config(count, storage_count, parameters)
+    try:
+        return PoolConfig(
+            tuple(
+                config_editing.build_coordinator_config(
+                    f"coordinator-{index}", url, is_replicated=count > 1
+                )
+                for index, url in enumerate(coordinator_urls)
+            ),
+            tuple(
+                config_editing.build_storage_config(f"storage-{index}", url)
+                for index, url in enumerate(storage_urls)
+            ),
+            TlsConfig("tls/certificate.pem", "tls/key.pem", ca_file) if uses_tls else None,
+            parameters=parameters,
+        )
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from error
+
+
+def _print_summary(pool: "PoolDirectory", as_json: bool) -> None:
+    from hearthline.operations.administration import compute_forecast
+    from hearthline.protocol.pool_state import build_initial_state
+    from hearthline.protocol.tensors import build_update_header
+
+    genesis, spec = pool.genesis, pool.genesis.model
+    round_count = build_initial_state(genesis).remaining_round_count
+    forecast = compute_forecast(round_count, genesis.parameters)
+    token_count = genesis.data.training_sequence_count * spec.sequence_length
+    _, update_size = build_update_header(spec, spec.shard_sequence_count)
+    if as_json:
+        summary = {"pool_id": pool.pool_id, "model": spec.name, "forecast": forecast}
+        summary |= {"training_token_count": token_count, "update_size": update_size}
+        print_json(summary | {"urls": pool.config.coordinator_urls})
+        return
+    print_fields(
+        {
+            "Pool": pool.pool_id,
+            "Model": spec.name,
+            "Update size": f"{update_size / 1e6:.2f} MB",
+            "Training tokens": token_count,
+            "Held-out data": data_options.describe_forecast(forecast),
+            "Configuration": pool.config_path,
+            "URL": ",".join(pool.config.coordinator_urls),
+            "Start here": f"hearthline up {shlex.quote(str(pool.path))}",
+        }
+    )

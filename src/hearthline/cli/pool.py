@@ -1,0 +1,257 @@
+"""`hearthline pool`: the operator's commands on a running pool."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from hearthline.cli import data_options
+from hearthline.cli.accounts import describe_stake
+from hearthline.cli.nodes import PoolArgument
+from hearthline.cli.output import JsonOption, print_fields, print_json
+from hearthline.cli.participants import parse_digest
+
+if TYPE_CHECKING:
+    from hearthline.operations.administration import Change
+    from hearthline.operations.connection import Connection
+    from hearthline.pool.directory import PoolDirectory
+
+ResultT = TypeVar("ResultT")
+
+KeyArgument = Annotated[str, typer.Argument(metavar="KEY", help="The validator's public key.")]
+
+app = typer.Typer(help="Administer a pool.", no_args_is_help=True, rich_markup_mode=None)
+
+
+def run_as_operator(
+    pool_path: Path, operation: Callable[["Connection", "PoolDirectory"], Awaitable[ResultT]]
+) -> ResultT:
+    """Return the result of `operation` on the running pool whose directory is `pool_path`."""
+    import asyncio
+
+    from hearthline.operations.connection import connect_operator
+    from hearthline.pool.directory import PoolDirectory
+
+    pool = PoolDirectory(pool_path)
+
+    async def run_operation() -> ResultT:
+        async with connect_operator(pool) as connection:
+            return await operation(connection, pool)
+
+    return asyncio.run(run_operation())
+
+
+def print_result(result: object, text: str, as_json: bool) -> None:
+    """Print `result` as JSON, or its description `text`."""
+    if as_json:
+        print_json(result)
+    else:
+        typer.echo(text)
+
+
+def print_changes(changes: list["Change"], as_json: bool) -> None:
+    """Print one line per changed setting."""
+    lines = [f"{change.name}: {change.old} -> {change.new}" for change in changes]
+    print_result(changes, "\n".join(lines) or "No changes.", as_json)
+
+
+@app.command("forecast")
+def show_forecast(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
+    """Show when the held-out data runs out."""
+    from hearthline.operations.administration import fetch_forecast
+
+    forecast = run_as_operator(pool_path, lambda connection, _: fetch_forecast(connection))
+    text = f"Held-out data lasts {data_options.describe_forecast(forecast)}."
+    print_result(forecast, text, as_json)
+
+
+@app.command("add-data")
+def add_pool_data(
+    pool_path: PoolArgument,
+    paths: Annotated[
+        list[Path] | None, typer.Argument(metavar="DATA...", help="Data files or directories.")
+    ] = None,
+    fields: data_options.FieldOption = None,
+    text_unit: data_options.TextUnitOption = "file",
+    chat_template: data_options.ChatTemplateOption = None,
+    held_out_percent: data_options.HeldOutOption = 10,
+    as_json: JsonOption = False,
+) -> None:
+    """Add new documents, which become public.
+
+    Without DATA, only finish an addition that was interrupted or lost in a restore.
+    """
+    typer.echo(data_options.PUBLICITY_NOTICE, err=True)
+
+    from hearthline.model.corpus_files import CorpusOptions
+    from hearthline.operations.add_data import add_data
+
+    options = CorpusOptions(
+        fields=tuple(fields or ["text"]), text_unit=text_unit, held_out_percent=held_out_percent
+    )
+    arguments = (paths or [], options, data_options.read_chat_template(chat_template))
+    result = run_as_operator(
+        pool_path, lambda connection, pool: add_data(connection, pool, *arguments)
+    )
+    text = (
+        f"Published {len(result.segments)} segment(s); found {result.document_count:,} new "
+        f"documents and {result.duplicate_count:,} duplicates.\n"
+        f"Held-out data lasts {data_options.describe_forecast(result.forecast)}."
+    )
+    print_result(result, text, as_json)
+
+
+@app.command("pause")
+def pause_pool(
+    pool_path: PoolArgument,
+    wait: Annotated[bool, typer.Option(help="Wait until the open round is final.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Open no more rounds. An open round still finishes."""
+    from hearthline.operations.administration import set_paused
+    from hearthline.protocol.records import Phase
+
+    status = run_as_operator(
+        pool_path, lambda connection, _: set_paused(connection, True, wait=wait)
+    )
+    suffix = "." if status.phase is Phase.FINAL else ", which is still open."
+    print_result(status, f"Paused after round {status.round_number}{suffix}", as_json)
+
+
+@app.command("resume")
+def resume_pool(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
+    """Open rounds again."""
+    from hearthline.operations.administration import set_paused
+
+    status = run_as_operator(pool_path, lambda connection, _: set_paused(connection, False))
+    suffix = f"; waiting for {status.waiting_for}." if status.waiting_for else "."
+    print_result(status, f"Resumed{suffix}", as_json)
+
+
+@app.command("apply")
+def apply_pool_config(
+    pool_path: PoolArgument,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list the changes.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Apply pool.toml's parameters and storage nodes.
+
+    Parameters take effect when the next round opens.
+    """
+    from hearthline.operations.administration import apply_config
+
+    changes = run_as_operator(
+        pool_path,
+        lambda connection, pool: apply_config(connection, pool.config, is_dry_run=dry_run),
+    )
+    print_changes(changes, as_json)
+
+
+@app.command("set")
+def set_parameters(
+    pool_path: PoolArgument,
+    assignments: Annotated[
+        list[str], typer.Argument(metavar="NAME=VALUE...", help="Such as retention_rounds=1000.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """Set parameters in the pool and in pool.toml."""
+    from hearthline.operations.administration import apply_parameters
+    from hearthline.pool.config_editing import override_parameters, write_parameters
+
+    async def apply_assignments(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
+        parameters = override_parameters(await connection.coordinator.get_parameters(), assignments)
+        write_parameters(pool.config_path, assignments)
+        return await apply_parameters(connection, parameters)
+
+    print_changes(run_as_operator(pool_path, apply_assignments), as_json)
+
+
+@app.command("validators")
+def list_validators(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
+    """List every validator's stake."""
+    stakes = run_as_operator(pool_path, lambda connection, _: connection.coordinator.get_stakes())
+    if as_json:
+        print_json(stakes)
+    else:
+        descriptions = {key: describe_stake(stake) for key, stake in stakes.items()}
+        print_fields({"Key": "Stake"} | descriptions)
+
+
+@app.command("register-validator")
+def register_deposit(
+    pool_path: PoolArgument,
+    key: KeyArgument,
+    amount: Annotated[
+        int | None, typer.Option(min=1, max=2**53, help="The deposit.  [default: minimum_stake]")
+    ] = None,
+    deposit_id: Annotated[
+        str | None, typer.Option(help="A deposit counts once per ID.  [default: KEY]")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Record a validator's stake deposit."""
+    from hearthline.operations.administration import register_validator
+
+    key = parse_digest(key, "KEY")
+    deposit = run_as_operator(
+        pool_path, lambda connection, _: register_validator(connection, key, amount, deposit_id)
+    )
+    text = f"Stake: {describe_stake(deposit.stake)}"
+    if not deposit.is_new:
+        text += "\nThis deposit was already recorded. A further one needs a new --deposit-id."
+    print_result(deposit, text, as_json)
+
+
+@app.command("retire-validator")
+def retire_stake(pool_path: PoolArgument, key: KeyArgument, as_json: JsonOption = False) -> None:
+    """Stop drawing a validator and release its stake."""
+    from hearthline.operations.administration import retire_validator
+
+    key = parse_digest(key, "KEY")
+    stake = run_as_operator(pool_path, lambda connection, _: retire_validator(connection, key))
+    print_result(stake, f"Stake: {describe_stake(stake)}", as_json)
+
+
+@app.command("backup")
+def back_up_pool(
+    pool_path: PoolArgument,
+    backup_path: Annotated[Path, typer.Argument(metavar="BACKUP", help="The directory to create.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Back up a running pool, including its secret."""
+    from hearthline.operations.backup import create_backup
+
+    manifest = run_as_operator(
+        pool_path, lambda connection, pool: create_backup(connection, pool, backup_path)
+    )
+    text = f"Backed up the pool through round {manifest.final_round_number} to {backup_path}."
+    print_result(manifest, text, as_json)
+
+
+@app.command("restore")
+def restore_pool(
+    pool_path: PoolArgument,
+    backup_path: Annotated[Path, typer.Argument(metavar="BACKUP", help="A backup directory.")],
+    last_opened_round: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            help="The last round that the lost pool opened, if you are certain of it.  "
+            "[default: an upper bound from the age of the backup]",
+        ),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Restore a stopped pool without reissuing a round."""
+    import asyncio
+
+    from hearthline.operations.restore import restore_backup
+
+    result = asyncio.run(restore_backup(backup_path, pool_path, last_opened_round))
+    text = (
+        f"Restored the pool through round {result.final_round_number}. "
+        f"The next round is {result.next_round_number}."
+    )
+    print_result(result, text, as_json)

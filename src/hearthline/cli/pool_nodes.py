@@ -1,0 +1,100 @@
+"""The `hearthline pool` commands that add and remove storage nodes and coordinators."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hearthline.cli.nodes import NameArgument, PoolArgument
+from hearthline.cli.output import JsonOption
+from hearthline.cli.pool import print_changes, print_result, run_as_operator
+from hearthline.protocol.errors import HearthlineError
+
+if TYPE_CHECKING:
+    from hearthline.operations.administration import Change
+    from hearthline.operations.connection import Connection
+    from hearthline.pool.directory import PoolDirectory
+
+NodeUrlArgument = Annotated[
+    str, typer.Argument(metavar="URL", help="https://HOST:PORT of the node.")
+]
+
+app = typer.Typer()
+
+
+@app.command("add-storage")
+def add_storage_node(
+    pool_path: PoolArgument, name: NameArgument, url: NodeUrlArgument, as_json: JsonOption = False
+) -> None:
+    """Add a storage node to the pool and to pool.toml."""
+    from hearthline.operations.administration import apply_storage_nodes
+    from hearthline.pool.config_editing import add_node, build_storage_config
+    from hearthline.protocol.genesis import StorageNode
+
+    config = build_storage_config(name, url)
+
+    async def register_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
+        add_node(pool.config_path, config)
+        others = [node for node in connection.info.storage_nodes if node.name != name]
+        return await apply_storage_nodes(connection, [*others, StorageNode(name, config.url)])
+
+    print_changes(run_as_operator(pool_path, register_node), as_json)
+
+
+@app.command("remove-storage")
+def remove_storage_node(
+    pool_path: PoolArgument, name: NameArgument, as_json: JsonOption = False
+) -> None:
+    """Remove a storage node from the pool and pool.toml."""
+    from hearthline.operations.administration import apply_storage_nodes
+    from hearthline.pool.config_editing import remove_node
+
+    async def unregister_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
+        others = [node for node in connection.info.storage_nodes if node.name != name]
+        changes = await apply_storage_nodes(connection, others)
+        if not changes or any(node.name == name for node in pool.config.storage):
+            remove_node(pool.config_path, "storage", name)
+        return changes
+
+    print_changes(run_as_operator(pool_path, unregister_node), as_json)
+
+
+@app.command("add-coordinator")
+def add_coordinator(
+    pool_path: PoolArgument, name: NameArgument, url: NodeUrlArgument, as_json: JsonOption = False
+) -> None:
+    """Add a coordinator to pool.toml.
+
+    Its etcd member uses the three ports after the port of URL.
+    """
+    from hearthline.pool.config_editing import add_node, build_coordinator_config
+
+    node = build_coordinator_config(name, url, is_replicated=True)
+    add_node(_open_replicated_pool(pool_path, min_coordinator_count=2).config_path, node)
+    text = f"Copy pool.toml to every machine, restart the nodes one at a time, then start {name}."
+    print_result(node, text, as_json)
+
+
+@app.command("remove-coordinator")
+def remove_coordinator(
+    pool_path: PoolArgument, name: NameArgument, as_json: JsonOption = False
+) -> None:
+    """Remove a coordinator from pool.toml."""
+    from hearthline.pool.config_editing import remove_node
+
+    pool = _open_replicated_pool(pool_path, min_coordinator_count=3)
+    remove_node(pool.config_path, "coordinators", name)
+    text = f"Copy pool.toml to the other machines, restart them one at a time, then stop {name}."
+    print_result({"name": name}, text, as_json)
+
+
+def _open_replicated_pool(pool_path: Path, min_coordinator_count: int) -> "PoolDirectory":
+    from hearthline.pool.directory import PoolDirectory
+
+    pool = PoolDirectory(pool_path)
+    if len(pool.config.coordinators) < min_coordinator_count:
+        raise HearthlineError(
+            "one coordinator and several keep different logs; to change between them, back up "
+            "the pool, edit pool.toml and restore"
+        )
+    return pool

@@ -1,0 +1,143 @@
+"""Commands that anyone can run on final rounds: verify and export."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from hearthline.cli.nodes import CacheDirectoryOption
+from hearthline.cli.output import (
+    ExitCode,
+    JsonOption,
+    UrlArgument,
+    escape_text,
+    print_fields,
+    print_json,
+    split_urls,
+)
+from hearthline.cli.participants import TimeoutOption, parse_digest
+from hearthline.protocol.errors import HearthlineError
+
+if TYPE_CHECKING:
+    from hearthline.operations.connection import Connection
+    from hearthline.operations.verify import RoundVerdict
+
+ResultT = TypeVar("ResultT")
+
+BULK_TIMEOUT_S = 30.0
+
+PoolIdOption = Annotated[str | None, typer.Option(help="Refuse a pool with another ID.")]
+
+
+def run_connected(
+    url: str,
+    pool_id: str | None,
+    timeout_s: float,
+    operation: Callable[["Connection"], Awaitable[ResultT]],
+) -> ResultT:
+    """Return the result of `operation` on a connection to the pool at `url`."""
+    import asyncio
+
+    from hearthline.operations.connection import connect_pool
+
+    urls, pool_id = split_urls(url), None if pool_id is None else parse_digest(pool_id, "--pool-id")
+
+    async def run_operation() -> ResultT:
+        async with connect_pool(urls, pool_id=pool_id, timeout_s=timeout_s) as connection:
+            return await operation(connection)
+
+    return asyncio.run(run_operation())
+
+
+def verify_pool(
+    url: UrlArgument,
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=1, help="The round.  [default: the latest]")
+    ] = None,
+    first_round: Annotated[
+        int | None, typer.Option(min=1, help="Verify every round from this one up to --round.")
+    ] = None,
+    records_only: Annotated[
+        bool, typer.Option("--records-only", help="Download no updates and recompute no model.")
+    ] = False,
+    pool_id: PoolIdOption = None,
+    timeout_s: TimeoutOption = BULK_TIMEOUT_S,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute final rounds from their public records."""
+    from hearthline.operations.verify import RoundVerifier
+
+    async def collect_verdicts(connection: "Connection") -> list["RoundVerdict"]:
+        last_round = round_number or await connection.find_latest_round()
+        if not last_round:
+            raise HearthlineError("the pool has no final round yet")
+        if (first_round or 0) > last_round:
+            raise HearthlineError(f"--first-round {first_round} is after round {last_round}")
+        verdicts = []
+        async for verdict in RoundVerifier(*connection).verify_range(
+            first_round or last_round, last_round, checks_model=not records_only
+        ):
+            verdicts.append(verdict)
+            if not as_json:
+                _print_verdict(verdict)
+        return verdicts
+
+    verdicts = run_connected(url, pool_id, timeout_s, collect_verdicts)
+    if as_json:
+        print_json(verdicts)
+    if any(verdict.problems for verdict in verdicts):
+        raise typer.Exit(ExitCode.CHECK_FAILED)
+
+
+def _print_verdict(verdict: "RoundVerdict") -> None:
+    if verdict.problems:
+        outcome = "\n  ".join(["FAILED", *map(escape_text, verdict.problems)])
+    elif verdict.is_model_checked:
+        outcome = f"verified; {verdict.accepted_count:,} updates give model {verdict.model_digest}"
+    else:
+        outcome = "record verified; model not recomputed"
+    typer.echo(f"Round {verdict.round_number}: {outcome}")
+
+
+def export_round(
+    url: UrlArgument,
+    output_directory: Annotated[
+        Path, typer.Argument(metavar="DIRECTORY", help="The directory to create.")
+    ],
+    round_number: Annotated[
+        int | None,
+        typer.Option("--round", min=0, help="The round; 0 is the start.  [default: the latest]"),
+    ] = None,
+    merged: Annotated[
+        bool, typer.Option("--merged", help="Write a whole float32 model that needs no PEFT.")
+    ] = False,
+    cache_directory: CacheDirectoryOption = None,
+    pool_id: PoolIdOption = None,
+    timeout_s: TimeoutOption = BULK_TIMEOUT_S,
+    as_json: JsonOption = False,
+) -> None:
+    """Download the model as a PEFT adapter, or merged."""
+    from functools import partial
+
+    from hearthline.operations.export import export_model
+
+    operation = partial(
+        export_model,
+        output_directory=output_directory,
+        round_number=round_number,
+        is_merged=merged,
+        cache_directory=cache_directory,
+    )
+    result = run_connected(url, pool_id, timeout_s, operation)
+    if as_json:
+        print_json(result)
+        return
+    print_fields(
+        {
+            "Round": result.round_number,
+            "Model": result.model_digest,
+            "Base model": result.base_model,
+            "Directory": result.output_directory,
+        }
+    )

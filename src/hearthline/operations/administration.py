@@ -1,0 +1,168 @@
+"""Changes to a running pool: pausing, parameters, storage nodes and validators."""
+
+import asyncio
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from hearthline.client.storage import StorageClient
+from hearthline.operations.connection import Connection
+from hearthline.pool.config import PoolConfig
+from hearthline.protocol import entries
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters, compute_write_quorum
+from hearthline.protocol.records import Phase, Stake, Status
+
+_HEALTH_TIMEOUT_S = 5.0
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    """How long the unused held-out data lasts if rounds take exactly their two windows."""
+
+    remaining_round_count: int
+    remaining_s: int
+
+
+class Change(msgspec.Struct, frozen=True):
+    """One differing setting. None stands for an absent storage node."""
+
+    name: str
+    old: Any
+    new: Any
+
+
+class Deposit(msgspec.Struct, frozen=True):
+    """A validator's stake after a registration."""
+
+    stake: Stake
+    is_new: bool  # False if the deposit ID had already been recorded
+
+
+class StorageReport(msgspec.Struct, frozen=True):
+    """Part of a storage node's health response."""
+
+    round_number: int
+    pending_repair_count: int
+
+
+async def fetch_forecast(connection: Connection) -> Forecast:
+    """Return when the pool's held-out data runs out."""
+    round_count = (await connection.coordinator.get_status()).remaining_round_count
+    return compute_forecast(round_count, await connection.coordinator.get_parameters())
+
+
+def compute_forecast(round_count: int, parameters: Parameters) -> Forecast:
+    """Return the forecast for held-out data that serves `round_count` more rounds."""
+    round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
+    return Forecast(round_count, round_count * round_ms // 1000)
+
+
+async def set_paused(connection: Connection, is_paused: bool, *, wait: bool = False) -> Status:
+    """Stop or resume opening rounds. With `wait`, a pause returns once no round is open."""
+    await connection.append_entry(entries.SetPaused(is_paused))
+    status = await connection.coordinator.get_status()
+    while wait and status.is_paused and status.phase is not Phase.FINAL:
+        status = await connection.coordinator.get_status(status.version)
+    return status
+
+
+async def register_validator(
+    connection: Connection, key: PublicKey, amount: int | None = None, deposit_id: str | None = None
+) -> Deposit:
+    """Record a deposit of `amount` (default: the minimum stake) once per `deposit_id`."""
+    coordinator = connection.coordinator
+    amount = amount or (await coordinator.get_parameters()).minimum_stake
+    previous = (await coordinator.get_account(key)).stake
+    await connection.append_entry(entries.RegisterValidator(key, amount, deposit_id or key))
+    stake = (await coordinator.get_account(key)).stake
+    if stake is None:
+        raise HearthlineError(f"deposit ID {deposit_id!r} is already recorded for another key")
+    return Deposit(stake, is_new=stake != previous)
+
+
+async def retire_validator(connection: Connection, key: PublicKey) -> Stake:
+    """Stop drawing `key` from the next round on, and return its stake."""
+    await connection.append_entry(entries.RetireValidator(key))
+    return (await connection.coordinator.get_stakes())[key]
+
+
+async def apply_config(
+    connection: Connection, config: PoolConfig, *, is_dry_run: bool = False
+) -> list[Change]:
+    """Log the parameters and storage nodes of `config`, and return how they differed."""
+    changes = await apply_storage_nodes(connection, config.storage_nodes, is_dry_run=is_dry_run)
+    return changes + await apply_parameters(connection, config.parameters, is_dry_run=is_dry_run)
+
+
+async def apply_parameters(
+    connection: Connection, parameters: Parameters, *, is_dry_run: bool = False
+) -> list[Change]:
+    """Make `parameters` those of the next round, and return how they differed."""
+    previous = await connection.coordinator.get_parameters()
+    changes = list(_list_changes("parameters", *msgspec.to_builtins([previous, parameters])))
+    if changes and not is_dry_run:
+        await connection.append_entry(entries.SetParameters(parameters))
+    return changes
+
+
+async def apply_storage_nodes(
+    connection: Connection, nodes: Sequence[StorageNode], *, is_dry_run: bool = False
+) -> list[Change]:
+    """Make `nodes` the pool's storage nodes, and return how they differed."""
+    coordinator, storage = connection.coordinator, connection.storage
+    await storage.follow_status(await coordinator.get_status(), coordinator)
+    urls = {node.name: node.url for node in nodes}
+    changes = list(_list_changes("storage", storage.urls, urls))
+    if removed_names := storage.urls.keys() - urls.keys():
+        await _check_removal(storage, await coordinator.get_parameters(), removed_names)
+    if changes and not is_dry_run:
+        await connection.append_entry(entries.SetStorageNodes(tuple(nodes)))
+    return changes
+
+
+def _list_changes(name: str, old: Any, new: Any) -> Iterator[Change]:
+    if isinstance(old, dict):
+        for key in old | new:
+            yield from _list_changes(f"{name}.{key}", old.get(key), new.get(key))
+    elif old != new:
+        yield Change(name, old, new)
+
+
+async def _check_removal(
+    storage: StorageClient, parameters: Parameters, removed_names: set[str]
+) -> None:
+    """Raise if running nodes among `removed_names` may hold the only copies of a blob."""
+    reports = await fetch_storage_reports(storage, storage.urls)
+    if removed_names.isdisjoint(reports):
+        return
+    quorum = compute_write_quorum(parameters.replica_count, len(storage.urls))
+    if len(removed_names) >= quorum:
+        raise HearthlineError(
+            f"removing {', '.join(sorted(removed_names))} could lose a blob that has only {quorum} "
+            "acknowledged copies; add the new nodes first, then remove one node at a time"
+        )
+    if busy_names := [name for name, report in reports.items() if report.pending_repair_count]:
+        raise RefusedError(
+            ErrorCode.UNAVAILABLE,
+            f"repairs are pending on {', '.join(busy_names)}; remove a running node after they end",
+        )
+
+
+async def fetch_storage_reports(
+    storage: StorageClient, names: Iterable[str]
+) -> dict[str, StorageReport]:
+    """Return the health of each of the storage nodes `names` that answers."""
+    reports = {}
+
+    async def fetch_report(name: str) -> None:
+        with suppress(RefusedError, aiohttp.ClientError, OSError):
+            async with asyncio.timeout(_HEALTH_TIMEOUT_S):
+                reports[name] = await storage.send_request(name, "GET", "/healthz", StorageReport)
+
+    await asyncio.gather(*map(fetch_report, names))
+    return reports

@@ -1,0 +1,131 @@
+"""Restores a pool from a backup, and skips every round that the lost pool may have opened."""
+
+import asyncio
+import time
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import aiohttp
+import msgspec
+
+from hearthline.client.failover import create_session
+from hearthline.client.storage import StorageClient
+from hearthline.coordinator.database import DATABASE_FILE_NAME
+from hearthline.coordinator.restore import rebase_database
+from hearthline.operations.administration import fetch_storage_reports
+from hearthline.operations.backup import (
+    GENESIS_COPY,
+    Manifest,
+    copy_file,
+    read_manifest,
+    write_manifest,
+)
+from hearthline.pool.config import PoolConfig, read_config
+from hearthline.pool.directory import (
+    CONFIG_FILE,
+    GENESIS_FILE,
+    NODES_DIRECTORY,
+    SECRET_FILE,
+    PoolDirectory,
+)
+from hearthline.protocol.errors import HearthlineError
+
+_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+
+
+class RestoreResult(msgspec.Struct, frozen=True):
+    """The rounds between these two numbers are skipped."""
+
+    final_round_number: int
+    next_round_number: int
+
+
+async def restore_backup(
+    backup_path: Path, pool_path: Path, last_opened_round: int | None = None
+) -> RestoreResult:
+    """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
+
+    Existing files are kept, pool.toml included. Without `last_opened_round`, rounds are assumed to
+    have opened at the highest possible rate since the backup.
+    """
+    manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
+    config_path = pool_path / CONFIG_FILE
+    config = read_config(config_path if config_path.exists() else backup_path / CONFIG_FILE)
+    _check_target(manifest, pool_path, config)
+    if last_opened_round is None:
+        last_opened_round = compute_round_bound(manifest, config, now_ms)
+    if not config_path.exists():
+        copy_file(backup_path / CONFIG_FILE, config_path)
+    observed_round = await _probe_nodes(read_config(config_path))
+    for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
+        if not (pool_path / name).exists():
+            copy_file(backup_path / name, pool_path / name)
+    last_opened_round = max(last_opened_round, manifest.opened_round_number, observed_round)
+    # A second restore of this backup must also skip the rounds that follow this one.
+    update = {"opened_round_number": last_opened_round + 1, "unix_time_ms": now_ms}
+    write_manifest(backup_path, msgspec.structs.replace(manifest, **update))
+    next_round_number = _install_databases(backup_path, pool_path, config, last_opened_round + 1)
+    copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
+    return RestoreResult(manifest.final_round_number, next_round_number)
+
+
+def compute_round_bound(manifest: Manifest, config: PoolConfig, now_ms: int) -> int:
+    """Return the last round that can have opened by `now_ms`: each lasts its commit window."""
+    elapsed_ms = now_ms - manifest.unix_time_ms
+    if elapsed_ms < 0:
+        raise HearthlineError(
+            "this machine's clock is earlier than the backup; correct it, or pass "
+            "--last-opened-round"
+        )
+    window_ms = min(manifest.commit_window_ms, config.parameters.commit_window_ms)
+    return manifest.opened_round_number + elapsed_ms // window_ms + 2  # one round for clock skew
+
+
+def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> None:
+    if (pool_path / GENESIS_FILE).exists() and PoolDirectory(pool_path).pool_id != manifest.pool_id:
+        raise HearthlineError(f"{pool_path} holds another pool than {manifest.pool_id}")
+    for node in config.coordinators:
+        directory = pool_path / NODES_DIRECTORY / node.name
+        if directory.exists() and any(directory.iterdir()):
+            raise HearthlineError(
+                f"{directory} holds coordinator data that may be newer than the backup; "
+                "move it elsewhere to restore anyway"
+            )
+
+
+async def _probe_nodes(config: PoolConfig) -> int:
+    """Raise if a coordinator is running. Return the last round that a storage node has seen."""
+    if config.ca_file and not Path(config.ca_file).exists():
+        raise HearthlineError(f"backups hold no TLS files; provide {config.ca_file} and retry")
+    async with create_session(config.ca_file) as session:
+
+        async def is_running(url: str) -> bool:
+            try:
+                async with session.get(f"{url}/healthz", timeout=_PROBE_TIMEOUT) as response:
+                    return response.content_type == "application/json"  # unlike a proxy's error
+            except (aiohttp.ClientError, OSError):
+                return False
+
+        urls = config.coordinator_urls
+        for url, answered in zip(urls, await asyncio.gather(*map(is_running, urls)), strict=True):
+            if answered:
+                raise HearthlineError(f"the coordinator at {url} is running; stop it first")
+        storage = StorageClient(config.storage_nodes, session=session)
+        reports = await fetch_storage_reports(storage, storage.urls)
+    return max((report.round_number + 1 for report in reports.values()), default=0)
+
+
+def _install_databases(
+    backup_path: Path, pool_path: Path, config: PoolConfig, next_round_number: int
+) -> int:
+    """Give each coordinator the rebased database, and return the number of the next round."""
+    with TemporaryDirectory(dir=pool_path) as name:
+        directory = Path(name)
+        copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
+        for file_name in (SECRET_FILE, DATABASE_FILE_NAME):
+            copy_file(backup_path / file_name, directory / file_name)
+        path = directory / DATABASE_FILE_NAME
+        next_round_number = rebase_database(PoolDirectory(directory), path, next_round_number)
+        for node in config.coordinators:
+            copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
+    return next_round_number

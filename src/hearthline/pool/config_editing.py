@@ -1,0 +1,115 @@
+"""Builds node entries from URLs, and edits pool.toml without losing its comments."""
+
+import tomllib
+from collections.abc import Iterable, Iterator, MutableMapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+import tomlkit
+
+from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig, read_config
+from hearthline.pool.files import write_atomically
+from hearthline.pool.toml_file import build_table, explain_validation_error
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
+
+
+def _split_url(url: str) -> tuple[str, int]:
+    """Return the host, with the brackets of an IPv6 address, and the port of `url`."""
+    try:
+        parts = urlsplit(url)
+        if parts.scheme not in ("http", "https") or not (parts.hostname and parts.port):
+            raise ValueError("a part is missing")
+    except ValueError as error:
+        raise HearthlineError(
+            f"invalid node URL {url!r}; expected https://HOST:PORT or http://HOST:PORT"
+        ) from error
+    return parts.netloc.rpartition(":")[0], parts.port
+
+
+def build_storage_config(name: str, url: str) -> StorageConfig:
+    """Return a node that listens on the port of `url`: on all interfaces, or only on loopback."""
+    host, port = _split_url(url)
+    if host not in ("localhost", "[::1]") and not host.startswith("127."):
+        host = "[::]" if host.startswith("[") else "0.0.0.0"
+    return StorageConfig(name, url.rstrip("/"), f"{host}:{port}")
+
+
+def build_coordinator_config(name: str, url: str, *, is_replicated: bool) -> CoordinatorConfig:
+    """Return a coordinator at `url`. A replicated one also uses the next three ports."""
+    host, port = _split_url(url)
+    etcd_urls = [f"https://{host}:{port + offset}" for offset in (1, 2, 3) if is_replicated]
+    addresses = build_storage_config(name, url)
+    return CoordinatorConfig(name, addresses.url, addresses.listen, *etcd_urls)
+
+
+def _assign_values(parameters: MutableMapping[str, Any], assignments: Iterable[str]) -> None:
+    for assignment in assignments:
+        name, separator, text = map(str.strip, assignment.partition("="))
+        *table_names, field_name = name.removeprefix("parameters.").split(".")
+        if not separator or table_names not in ([], ["scoring"]):
+            raise HearthlineError(f"{assignment!r} is neither NAME=VALUE nor scoring.NAME=VALUE")
+        try:
+            value = tomllib.loads(f"value = {text}")["value"]
+        except tomllib.TOMLDecodeError:
+            value = text  # a string without quotes
+        table = parameters
+        for table_name in table_names:
+            table.setdefault(table_name, {})
+            table = table[table_name]
+        table[field_name] = value
+
+
+def override_parameters(parameters: Parameters, assignments: Iterable[str]) -> Parameters:
+    """Return `parameters` with `assignments` such as `scoring.mode=exact` applied."""
+    values = msgspec.to_builtins(parameters)
+    _assign_values(values, assignments)
+    try:
+        return msgspec.convert(values, Parameters)
+    except msgspec.ValidationError as error:
+        message = explain_validation_error(error, Parameters)
+        raise HearthlineError(f"invalid parameter: {message}") from error
+
+
+@contextmanager
+def _edit_document(path: Path) -> Iterator[Any]:
+    """Yield the document at `path`, and write it back if it is still a valid configuration."""
+    read_config(path)
+    document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+    yield document
+    text = tomlkit.dumps(document)
+    try:
+        msgspec.convert(tomllib.loads(text), PoolConfig)
+    except (msgspec.ValidationError, tomllib.TOMLDecodeError) as error:
+        raise HearthlineError(f"the change would make {path} invalid: {error}") from error
+    write_atomically(path, text.encode())
+
+
+def write_parameters(path: Path, assignments: Iterable[str]) -> None:
+    """Apply `assignments` to the parameters in pool.toml at `path`."""
+    with _edit_document(path) as document:
+        document.setdefault("parameters", {})
+        _assign_values(document["parameters"], assignments)
+
+
+def add_node(path: Path, node: CoordinatorConfig | StorageConfig) -> None:
+    """Add `node` to pool.toml at `path`, unless it is already there with the same addresses."""
+    config = read_config(path)
+    if node not in (*config.coordinators, *config.storage):
+        with _edit_document(path) as document:
+            tables = document["storage" if isinstance(node, StorageConfig) else "coordinators"]
+            tables.append(build_table(node).add(tomlkit.nl()))
+
+
+def remove_node(path: Path, table_name: str, name: str) -> None:
+    """Remove the node `name` from the array `table_name` of pool.toml at `path`."""
+    with _edit_document(path) as document:
+        names = [table["name"] for table in document[table_name]]
+        if name not in names:
+            raise HearthlineError(
+                f"[[{table_name}]] of {path} has no node {name!r}; it has {', '.join(names)}"
+            )
+        del document[table_name][names.index(name)]
