@@ -1,0 +1,116 @@
+"""The operator's part of a run, and the barriers at which machines meet.
+
+A machine reaches a barrier by depositing a stake, too small to be drawn, for a key of its own.
+Machines therefore need no connection except to the pool.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Literal
+
+import msgspec
+
+from hearthline.bench.plan import MachineContext
+from hearthline.bench.watcher import PoolWatcher
+from hearthline.protocol.crypto import PublicKey, get_public_key
+from hearthline.protocol.entries import (
+    OperatorEntry,
+    RegisterValidator,
+    RetireValidator,
+    SetParameters,
+    SetPaused,
+)
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.records import Phase
+
+Barrier = Literal["ready", "finished"]
+
+_TRAINING_TIME_FACTOR = 1.4
+_COMMIT_SLACK_MS = 3000
+_POLL_INTERVAL_S = 0.5
+_NOTICE_INTERVAL_S = 15.0
+_COORDINATOR_LINGER_S = 5.0  # in which the other machines read the last barrier
+
+
+class RunControl:
+    """Sends one machine's operator entries."""
+
+    def __init__(
+        self, context: MachineContext, watcher: PoolWatcher, report_message: Callable[[str], None]
+    ) -> None:
+        self._context = context
+        self._plan = context.plan
+        self._parameters = context.pool.genesis.parameters
+        self._watcher = watcher
+        self._report_message = report_message
+
+    async def reach_barrier(self, barrier: Barrier, value: int = 1) -> None:
+        """Publish that this machine has reached `barrier`, with a positive `value`."""
+        key = self._derive_barrier_key(barrier, self._context.machine_index)
+        amount = min(value, self._parameters.minimum_stake - 1)
+        await self._append_entries([RegisterValidator(key, amount, deposit_id=key)])
+
+    async def wait_for_barrier(self, barrier: Barrier) -> list[int]:
+        """Wait until every machine has reached `barrier`, and return their values."""
+        keys = [self._derive_barrier_key(barrier, i) for i in range(len(self._plan.machines))]
+        notice_time_s = time.monotonic() + _NOTICE_INTERVAL_S
+        while True:
+            stakes = await self._watcher.coordinator.get_stakes()
+            missing = [index for index, key in enumerate(keys) if key not in stakes]
+            if not missing:
+                return [stakes[key].amount for key in keys]
+            if time.monotonic() >= notice_time_s:
+                self._report_message(f"{len(missing)} machines are not {barrier}: {missing[:10]}")
+                notice_time_s += _NOTICE_INTERVAL_S
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def wait_for_finish(self) -> None:
+        """Wait until no machine needs this one's servers. Coordinators are the last to stop."""
+        await self.wait_for_barrier("finished")
+        if self._context.share.coordinators:
+            await asyncio.sleep(_COORDINATOR_LINGER_S)
+
+    async def operate_pool(self, start_time_s: float) -> None:
+        """Open round 1, replace the colluders for each later round, and stop after the last."""
+        if self._watcher.status.round_number == 0:
+            await self._start_pool(start_time_s)
+        rounds = self._plan.scenario.rounds
+        for round_number in range(max(1, self._watcher.status.round_number), rounds):
+            await self._watcher.wait_for_phase(round_number, Phase.COMMIT)
+            leaving = self._plan.derive_colluder_keys(round_number)
+            joining = self._plan.derive_colluder_keys(round_number + 1)
+            deposits = self._build_deposits(joining)
+            await self._append_entries([*map(RetireValidator, leaving), *deposits])
+        await self._watcher.wait_for_phase(rounds, Phase.COMMIT)
+        await self._append_entries([SetPaused(True)])
+
+    async def _start_pool(self, start_time_s: float) -> None:
+        """The genesis record has no validators, so no round opens before these entries."""
+        deposits = self._build_deposits(self._plan.derive_validator_keys(1))
+        await self._append_entries([SetPaused(True), *deposits])
+        training_ms = max(await self.wait_for_barrier("ready"))
+        scenario, parameters = self._plan.scenario, self._parameters
+        time_ms = max(parameters.evaluation_time_ms, round(scenario.evaluation_floor_s * 1000))
+        parameters = msgspec.structs.replace(parameters, evaluation_time_ms=time_ms)
+        if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
+            slack_ms = _COMMIT_SLACK_MS + parameters.reveal_window_ms // 12
+            window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + slack_ms
+            parameters = msgspec.structs.replace(parameters, commit_window_ms=window_ms)
+        self._report_message(
+            f"the slowest load generator trains for {training_ms / 1000:.1f} s; "
+            f"the commit window is {parameters.commit_window_ms / 1000:.1f} s"
+        )
+        await asyncio.sleep(start_time_s - time.time())
+        await self._append_entries([SetParameters(parameters), SetPaused(False)])
+
+    def _build_deposits(self, keys: Iterable[PublicKey]) -> list[RegisterValidator]:
+        return [RegisterValidator(key, self._parameters.minimum_stake, key) for key in keys]
+
+    def _derive_barrier_key(self, barrier: Barrier, machine_index: int) -> PublicKey:
+        return get_public_key(self._plan.derive_key("barrier", barrier, machine_index))
+
+    async def _append_entries(self, entries: Sequence[OperatorEntry]) -> None:
+        for outcome in await self._watcher.coordinator.append_entries(entries):
+            if outcome.refusal is not None:
+                raise RefusedError(outcome.refusal.code, outcome.refusal.message)

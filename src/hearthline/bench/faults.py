@@ -1,0 +1,131 @@
+"""Fault schedules. Every machine computes the same one and applies it to its own nodes."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+
+import msgspec
+
+from hearthline.bench.history import FaultInjected, Recorder
+from hearthline.bench.plan import MachineContext, RunPlan
+from hearthline.bench.scenario import Anchor, Fault
+from hearthline.bench.schedule import compute_last_send_margin_ms
+from hearthline.bench.watcher import PoolWatcher
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.local.processes import ProcessGroup
+from hearthline.pool.config import PoolConfig
+from hearthline.protocol.records import Phase
+
+LEADER = "leader"
+# A fault without a duration ends this long after the deadline, in case the round needs the node.
+_MAX_OVERTIME_S = 300.0
+_LEADER_LOOKUP_LEAD_S = 0.5  # all machines name the leader before one of them kills it
+
+
+class _Health(msgspec.Struct):
+    writer: str | None = None
+
+
+async def fetch_leader_name(client: CoordinatorClient) -> str:
+    """Return the name of the leading coordinator, once there is one."""
+    while (name := (await client.send_request("/healthz", _Health)).writer) is None:
+        await asyncio.sleep(0.05)
+    return name
+
+
+def build_fault_schedule(plan: RunPlan, config: PoolConfig) -> list[Fault]:
+    """Return the scenario's explicit faults, and those that its options imply."""
+    scenario, window_ms = plan.scenario, config.parameters.reveal_window_ms
+    targets = [f"{LEADER}+{rank}" for rank in range(scenario.crash_coordinators)]
+    targets += [node.name for node in config.storage[: scenario.crash_storage_nodes]]
+    crashes = [
+        Fault(
+            action="kill",
+            target=target,
+            round_number=scenario.crash_round or scenario.rounds // 2 + 1,
+            offset_s=-2 * compute_last_send_margin_ms(window_ms) / 1000,
+            duration_s=max(2.0, window_ms / 12_000),
+        )
+        for target in targets
+    ]
+    return [*scenario.faults, *crashes, *_draw_validator_pauses(plan, window_ms / 1000)]
+
+
+def _draw_validator_pauses(plan: RunPlan, reveal_window_s: float) -> Iterator[Fault]:
+    """Pause fresh honest validators in each round, cycling through the kinds of moments."""
+    moments: list[tuple[Anchor, float]] = [  # (anchor, largest offset)
+        ("reveal_deadline", -reveal_window_s / 40),
+        ("scored", 0.3),
+        ("commit_deadline", -1.0),
+        ("sealed", 0.3),
+        ("reveal_deadline", -reveal_window_s),
+    ]
+    rng = plan.create_rng("pauses")
+    for round_number in range(1, plan.scenario.rounds + 1):
+        for index in rng.permutation(plan.honest_validator_count)[: plan.scenario.paused_count]:
+            moments.append(moments.pop(0))
+            anchor, max_offset_s = moments[-1]
+            yield Fault(
+                action="pause",
+                target=plan.get_validator_name(index, round_number),
+                round_number=round_number,
+                anchor=anchor,
+                offset_s=max_offset_s * rng.random(),
+            )
+
+
+class FaultInjector:
+    """Applies faults to the nodes of one machine. A killed node is in `stopped_names`."""
+
+    def __init__(
+        self,
+        context: MachineContext,
+        watcher: PoolWatcher,
+        group: ProcessGroup,
+        stopped_names: set[str],
+    ) -> None:
+        self._stopped_names = stopped_names
+        self._context = context
+        self._watcher = watcher
+        self._group = group
+        self._recorder = Recorder(context)
+
+    async def run_fault(self, fault: Fault) -> None:
+        """Wait for the moment of `fault`, then inject and undo it if its target runs here."""
+        name = await self._resolve_target(fault)
+        await self._watcher.wait_for_anchor(fault.round_number, fault.anchor, fault.offset_s)
+        is_over = self._watcher.has_reached(fault.round_number, Phase.FINAL)
+        if not self._group.is_running(name) or (is_over and fault.duration_s is None):
+            return
+        now_ms = self._watcher.coordinator.now_ms()
+        self._recorder.record_event(FaultInjected(fault.round_number, fault.action, name, now_ms))
+        if fault.action == "pause":
+            self._group.pause(name)
+            await self._wait_for_end(fault)
+            self._group.resume(name)
+        else:
+            self._stopped_names.add(name)
+            self._group.kill(name)
+            await self._wait_for_end(fault)
+            self._group.restart(name)
+            self._stopped_names.discard(name)
+
+    async def _resolve_target(self, fault: Fault) -> str:
+        prefix, _, rank = fault.target.partition("+")
+        if prefix != LEADER or not self._context.share.coordinators:
+            return fault.target
+        is_deadline = fault.anchor.endswith("deadline")
+        offset_s = fault.offset_s - _LEADER_LOOKUP_LEAD_S if is_deadline else 0.0
+        await self._watcher.wait_for_anchor(fault.round_number, fault.anchor, offset_s)
+        names = [coordinator.name for coordinator in self._context.pool.config.coordinators]
+        leader_index = names.index(await fetch_leader_name(self._watcher.coordinator))
+        return names[(leader_index + int(rank or 0)) % len(names)]
+
+    async def _wait_for_end(self, fault: Fault) -> None:
+        if fault.duration_s is not None:
+            await asyncio.sleep(fault.duration_s)
+            return
+        remaining_ms = self._watcher.status.reveal_deadline_ms - self._watcher.coordinator.now_ms()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(0, remaining_ms) / 1000 + _MAX_OVERTIME_S):
+                await self._watcher.wait_for_phase(fault.round_number, Phase.FINAL)

@@ -1,0 +1,233 @@
+"""A load generator: one process that trains and submits the updates of many worker keys."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+from itertools import groupby
+
+import aiohttp
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.bench.audit import recompute_measurements
+from hearthline.bench.history import NOT_TRAINED, CommitAttempt, HeaderRead, Recorder
+from hearthline.bench.hosted_worker import HostedWorker
+from hearthline.bench.plan import MachineContext
+from hearthline.bench.results import fetch_adapter, fetch_result, fetch_update
+from hearthline.bench.schedule import RevealTiming
+from hearthline.bench.tampering import DEFAULT_TAMPERING_MIX, TAMPERINGS, Delivery
+from hearthline.bench.watcher import PoolWatcher, watch_pool
+from hearthline.bench.workers.behavior import (
+    DEFAULT_ATTACKER_MIX,
+    HONEST,
+    BehaviorContext,
+    PastRound,
+    Submission,
+    assign_behaviors,
+    load_behavior,
+)
+from hearthline.client.assets import AssetCache
+from hearthline.client.failover import create_session
+from hearthline.model.network import Network, set_thread_count
+from hearthline.model.training import train_update
+from hearthline.pool.files import write_atomically
+from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.messages import Receipt
+from hearthline.protocol.records import Phase, RoundOpening
+from hearthline.protocol.sampling import compute_shard
+from hearthline.protocol.tensors import decode_update
+
+_PAST_ROUND_COUNT = 2
+_PAST_UPDATE_COUNT = 8
+_SHARED_WORK_UPDATE_COUNT = 2  # allowance for work that attackers do once for all their keys
+
+
+async def run_generator(context: MachineContext, generator_index: int) -> None:
+    """Run one load generator through every round, then audit its keys' results."""
+    genesis = context.pool.genesis
+    set_thread_count(1)
+    async with watch_pool(context) as watcher, create_session() as session:
+        assets = AssetCache(watcher.storage, genesis, context.cache_directory)
+        network = Network(genesis.model, await assets.fetch_base_directory())
+        training_set = await assets.fetch_training_set([genesis.data])
+        generator = LoadGenerator(context, generator_index, watcher, session, network, training_set)
+        adapter = await assets.fetch_adapter(genesis.initial_model)
+        estimate_ms = await asyncio.to_thread(generator.estimate_training_ms, adapter)
+        write_atomically(context.get_estimate_path(generator_index), b"%d" % estimate_ms)
+        for round_number in range(1, context.plan.scenario.rounds + 1):
+            await generator.run_round(round_number)
+        await asyncio.sleep(context.audit_delay_s)
+        await generator.audit_results()
+
+
+class LoadGenerator:
+    """Trains its keys' updates one after another in a thread, and submits them concurrently."""
+
+    def __init__(
+        self,
+        context: MachineContext,
+        index: int,
+        watcher: PoolWatcher,
+        session: aiohttp.ClientSession,
+        network: Network,
+        training_set: TrainingSet,
+    ) -> None:
+        self._context = context
+        self._index = index
+        self._watcher = watcher
+        self._network = network
+        self._training_set = training_set
+        self._plan = plan = context.plan
+        self._spec = context.pool.genesis.model
+        self._recorder = Recorder(context)
+        self._past_rounds: list[PastRound] = []
+        self._previous_adapter: NDArray[np.float32] | None = None
+        mix = plan.scenario.attacker_mix or {**DEFAULT_ATTACKER_MIX, **DEFAULT_TAMPERING_MIX}
+        behaviors = [HONEST] * plan.honest_worker_count
+        behaviors += assign_behaviors(mix, plan.scenario.attacker_count)
+        create_worker = partial(HostedWorker, context, watcher, self._recorder, session)
+        workers = [create_worker(i, behaviors[i]) for i in plan.get_worker_indexes(index)]
+        self._workers = {worker.key: worker for worker in workers}
+
+    def estimate_training_ms(self, adapter: NDArray[np.float32]) -> int:
+        """Train one update, and return the time that all keys would need at that rate."""
+        seed = key = next(iter(self._workers))
+        sequence_counts = (self._spec.shard_sequence_count, self._training_set.sequence_count)
+        tokens = self._training_set.get_sequences(compute_shard(seed, key, *sequence_counts))
+        max_norm = self._context.pool.genesis.reference.max_update_norm
+        train_update(self._network, adapter, tokens[:1], seed, key, max_norm)  # lazy imports
+        start_s = time.monotonic()
+        train_update(self._network, adapter, tokens, seed, key, max_norm)
+        update_count = len(self._workers) + _SHARED_WORK_UPDATE_COUNT * self._has_attackers()
+        return round((time.monotonic() - start_s) * 1000 * update_count)
+
+    async def run_round(self, round_number: int) -> None:
+        """Take every key through one round."""
+        await self._watcher.wait_for_phase(round_number, Phase.COMMIT)
+        opening = await self._watcher.coordinator.get_opening(round_number)
+        submissions = self._generate_submissions(await self._build_behavior_context(opening))
+        timing = RevealTiming(self._context, self._watcher, opening, frozenset(self._workers))
+        commits: dict[PublicKey, asyncio.Task[Receipt | None]] = {}
+        header_reads: set[HeaderRead] = set()
+
+        async def finish_round(worker: HostedWorker, delivery: Delivery | None) -> None:
+            if delivery and (receipt := await commits[worker.key]):
+                lead_time_ms = await timing.choose_lead_time_ms(worker.index, receipt)
+                await worker.send_reveal(delivery, lead_time_ms)
+            is_first = worker.key == next(iter(self._workers))
+            fetches_model = is_first or self._plan.scenario.fetch_model_per_key
+            header_reads.add(await worker.fetch_round(opening, fetches_model=fetches_model))
+
+        async with asyncio.TaskGroup() as tasks:
+            victim = None
+            while not self._watcher.has_reached(round_number, Phase.REVEAL) and (
+                submission := await asyncio.to_thread(next, submissions, None)
+            ):
+                worker = self._workers[submission.key]
+                delivery = self._build_delivery(opening, submission, victim)
+                victim = delivery if worker.behavior == HONEST else victim
+                predecessor = commits.get(submission.commit_after or "")
+                commit = self._send_commit(submission, delivery, predecessor)
+                commits[worker.key] = tasks.create_task(commit)
+                tasks.create_task(finish_round(worker, delivery))
+            for worker in [self._workers[key] for key in self._workers.keys() - commits.keys()]:
+                identity = (round_number, worker.index, worker.behavior, worker.behavior)
+                self._recorder.record_event(CommitAttempt(*identity, NOT_TRAINED))
+                tasks.create_task(finish_round(worker, None))
+        for header_read in header_reads:
+            self._recorder.record_event(header_read)
+
+    async def audit_results(self) -> None:
+        """Read every key's balance, and recompute `audit_fraction` of their measurements."""
+        for worker in self._workers.values():
+            await worker.record_balance()
+        scenario, rng = self._plan.scenario, self._plan.create_rng("audit", self._index)
+        for number in range(1, scenario.rounds + 1):
+            results = [
+                worker.results[number]
+                for worker in self._workers.values()
+                if number in worker.results and rng.random() < scenario.audit_fraction
+            ]
+            self._recorder.record_event(
+                await recompute_measurements(
+                    self._watcher, self._spec, self._network, self._training_set, number, results
+                )
+            )
+
+    def _has_attackers(self) -> bool:
+        return any(_get_training_behavior(worker) != HONEST for worker in self._workers.values())
+
+    async def _build_behavior_context(self, opening: RoundOpening) -> BehaviorContext:
+        if self._previous_adapter is not None and self._has_attackers():
+            updates = await self._fetch_public_updates(opening.round_number - 1)
+            self._past_rounds.append(PastRound(self._previous_adapter, updates))
+            del self._past_rounds[:-_PAST_ROUND_COUNT]
+        adapter = await fetch_adapter(self._watcher.storage, self._spec, opening.model)
+        self._previous_adapter = adapter
+        return BehaviorContext(
+            network=self._network,
+            spec=self._spec,
+            opening=opening,
+            adapter=adapter,
+            training_set=self._training_set,
+            keys=(),
+            rng=self._plan.create_rng("behavior", self._index, opening.round_number),
+            sequence_count=self._spec.shard_sequence_count,
+            history=self._past_rounds,
+        )
+
+    async def _fetch_public_updates(self, round_number: int) -> Sequence[NDArray[np.int16]]:
+        """Download accepted updates of randomly chosen honest workers."""
+        rng = self._plan.create_rng("public-updates", self._index, round_number)
+        updates = []
+        for index in rng.permutation(self._plan.honest_worker_count)[:_PAST_UPDATE_COUNT].tolist():
+            key = self._plan.derive_worker_key(index)
+            result = await fetch_result(self._watcher.coordinator, round_number, key)
+            if result and result.reveal and result.weight:
+                data = await fetch_update(self._watcher.storage, result.reveal)
+                sequence_count = result.commit.body.sequence_count
+                updates.append(decode_update(self._spec, sequence_count, data)[0])
+        return updates
+
+    def _generate_submissions(self, context: BehaviorContext) -> Iterator[Submission]:
+        for name, workers in groupby(self._workers.values(), _get_training_behavior):
+            keys = [worker.key for worker in workers]
+            yield from load_behavior(name)(replace(context, keys=keys))
+
+    def _build_delivery(
+        self, opening: RoundOpening, submission: Submission, victim: Delivery | None
+    ) -> Delivery:
+        worker = self._workers[submission.key]
+        delivery = Delivery(
+            worker.signing_key,
+            self._context.pool.pool_id,
+            opening,
+            submission.data,
+            submission.sequence_count,
+            salt=secrets.token_hex(32),
+        )
+        if worker.behavior not in TAMPERINGS:
+            return delivery
+        unused_key = self._plan.derive_key("victim", worker.index)
+        victim = victim or replace(delivery, signing_key=unused_key)
+        return TAMPERINGS[worker.behavior](delivery, victim)
+
+    async def _send_commit(
+        self,
+        submission: Submission,
+        delivery: Delivery,
+        predecessor: asyncio.Task[Receipt | None] | None,
+    ) -> Receipt | None:
+        if predecessor is not None:
+            await predecessor
+        worker = self._workers[submission.key]
+        label = worker.behavior if worker.behavior in TAMPERINGS else submission.label
+        return await worker.send_commit(delivery, label)
+
+
+def _get_training_behavior(worker: HostedWorker) -> str:
+    return HONEST if worker.behavior in TAMPERINGS else worker.behavior

@@ -1,0 +1,343 @@
+"""Runs one machine's share of a run, from its first process to its output files."""
+
+import asyncio
+import lzma
+import resource
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from hearthline.bench.control import RunControl
+from hearthline.bench.faults import FaultInjector, build_fault_schedule, fetch_leader_name
+from hearthline.bench.history import (
+    Event,
+    Failure,
+    MachineOutput,
+    Recorder,
+    ValidatorUsage,
+    read_complete_lines,
+    read_recorded_events,
+    write_output,
+)
+from hearthline.bench.plan import MachineContext
+from hearthline.bench.resources import ResourceSampler
+from hearthline.bench.watcher import PoolWatcher, watch_pool
+from hearthline.local.pool import MODEL_NICENESS, LocalPool
+from hearthline.local.signals import run_until_signal
+from hearthline.pool.files import write_atomically
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.records import Phase, RoundHeader, Status
+
+LOGS_FILE = "logs.txt.xz"
+_MAX_LOG_BYTES = 400_000  # of all processes together, before compression
+_POLL_INTERVAL_S = 0.2
+_SAMPLE_INTERVAL_S = 1.0
+_MAX_OPEN_FILES = 65_536
+_CLIENT_ROLES = ("generator", "probe", "verifier")
+_VALIDATOR_READY_TEXT = b"self-test passed"
+
+
+class Progress(NamedTuple):
+    """One step of a run. `status` is set once the pool answers, `header` when a round is final."""
+
+    message: str
+    status: Status | None = None
+    header: RoundHeader | None = None
+
+
+ProgressCallback = Callable[[Progress], None]
+
+
+def run_machine(
+    run_directory: Path,
+    index: int,
+    data_directory: Path,
+    output_directory: Path,
+    report_progress: ProgressCallback,
+    start_time_s: float = 0.0,
+) -> None:
+    """Run the share of machine `index`. The output files are written even if the run fails.
+
+    Round 1 opens when all machines are ready, and not before the Unix time `start_time_s`.
+    """
+    clock_offset_s = time.time() - time.monotonic()
+    context = MachineContext(
+        run_directory.absolute(), index, data_directory.absolute(), clock_offset_s
+    )
+    if not 0 <= index < (count := len(context.plan.machines)):
+        raise HearthlineError(f"index is {index}, expected 0 to {count - 1}")
+    _claim_data_directory(context)
+    _raise_open_file_limit()
+    with LocalPool(context.pool, context.data_directory / "logs") as group:
+        machine = _Machine(context, group, output_directory, report_progress)
+        if not run_until_signal(machine.run_share(start_time_s)):
+            raise KeyboardInterrupt
+
+
+def _claim_data_directory(context: MachineContext) -> None:
+    path, identity = (
+        context.data_directory / "run",
+        f"{context.plan.run_id}/{context.machine_index}",
+    )
+    if path.exists() and path.read_text() != identity:
+        raise HearthlineError(f"{path.parent} holds the data of another run or machine")
+    write_atomically(path, identity.encode())
+
+
+def _raise_open_file_limit() -> None:
+    """Each hosted key has its own connections."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+class _Machine:
+    """Starts, supervises and measures the processes of one machine."""
+
+    def __init__(
+        self,
+        context: MachineContext,
+        group: LocalPool,
+        output_directory: Path,
+        report_progress: ProgressCallback,
+    ) -> None:
+        self._context = context
+        self._plan = plan = context.plan
+        self._share = context.share
+        self._group = group
+        self._output_directory = output_directory
+        self._report_progress = report_progress
+        self._recorder = Recorder(context)
+        peer_host = plan.machines[context.machine_index - 1].host
+        self._sampler = ResourceSampler(context.machine_index, group, peer_host)
+        self._watcher: PoolWatcher | None = None
+        self._stopped_names: set[str] = set()  # whose exit is expected or already recorded
+
+    async def run_share(self, start_time_s: float) -> bool:
+        """Return True once this machine has nothing left to do or to serve."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                self._start_servers()
+                supervisor = tasks.create_task(self._supervise_processes())
+                async with watch_pool(self._context, is_operator=True) as watcher:
+                    self._watcher = watcher
+                    await self._run_rounds(watcher, start_time_s)
+                supervisor.cancel()
+        except BaseException as error:
+            cause = error
+            while isinstance(cause, BaseExceptionGroup):
+                cause = cause.exceptions[0]
+            self._record_failure(f"stopped early: {str(cause) or type(cause).__name__}")
+            raise cause from cause.__cause__
+        finally:
+            self._write_output()
+        return True
+
+    def _start_servers(self) -> None:
+        config, data_directory = self._context.pool.config, self._context.data_directory
+        for name in [config.coordinators[index].name for index in self._share.coordinators]:
+            self._group.start_coordinator(name, data_directory=data_directory / name)
+        for name in [config.storage[index].name for index in self._share.storage_nodes]:
+            self._group.start_storage(name, data_directory=data_directory / name)
+
+    def _start_clients(self, round_number: int) -> None:
+        if round_number and (self._share.generators or self._share.probes):
+            raise HearthlineError("a machine with load generators or probes cannot resume a run")
+        for index in self._share.validators:
+            self._start_validator(index, max(1, round_number))
+        for name in [f"reference-{index}" for index in self._share.references]:
+            directory = self._context.create_key_directory(name)
+            cache_directory = self._context.cache_directory
+            self._group.start_worker(name, directory=directory, cache_directory=cache_directory)
+        for index in self._share.generators:
+            self._start_client(
+                f"generator-{index}", "generator:run_generator", generator_index=index
+            )
+        for index in self._share.probes:
+            self._start_client(f"probe-{index}", "probe:run_probe", probe_index=index)
+
+    def _start_client(self, name: str, target: str, niceness: int = 0, **arguments: int) -> None:
+        self._group.start(
+            name,
+            f"hearthline.bench.{target}",
+            {"context": self._context, **arguments},
+            uses_torch=not name.startswith("probe"),
+            niceness=niceness,
+        )
+
+    def _start_validator(self, index: int, round_number: int) -> None:
+        name = self._plan.get_validator_name(index, round_number)
+        arguments = {"validator_index": index, "round_number": round_number}
+        self._start_client(name, "validators:run_planned_validator", MODEL_NICENESS, **arguments)
+
+    async def _run_rounds(self, watcher: PoolWatcher, start_time_s: float) -> None:
+        control = RunControl(self._context, watcher, self._report_message)
+        injector = FaultInjector(self._context, watcher, self._group, self._stopped_names)
+        resumed_round_number = watcher.status.round_number
+        self._start_clients(resumed_round_number)
+        coroutines = [
+            injector.run_fault(fault)
+            for fault in build_fault_schedule(self._plan, self._context.pool.config)
+            if fault.round_number > resumed_round_number
+        ]
+        coroutines += [self._replace_colluders(watcher), self._report_rounds(watcher)]
+        if self._share.has_operator:
+            coroutines.append(control.operate_pool(start_time_s))
+        async with asyncio.TaskGroup() as task_group:
+            tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+            await control.reach_barrier("ready", await self._wait_until_ready())
+            await watcher.wait_for_phase(self._plan.scenario.rounds, Phase.FINAL)
+            await self._run_audits()
+            if len(self._plan.machines) > 1:
+                await self._serve_other_machines(control)
+            for task in tasks:
+                task.cancel()
+
+    async def _wait_until_ready(self) -> int:
+        """Return the longest training time, in ms, of this machine's load generators."""
+        names = [name for name in self._group.names if name.startswith("validator")]
+        log_paths = [self._group.get_log_path(name) for name in names]
+        paths = [self._context.get_estimate_path(index) for index in self._share.generators]
+        await _poll_until(lambda: all(path.exists() for path in paths))
+        await _poll_until(
+            lambda: all(p.exists() and _VALIDATOR_READY_TEXT in p.read_bytes() for p in log_paths)
+        )
+        self._report_message(f"machine {self._context.machine_index} is ready")
+        return max([1, *(int(path.read_text()) for path in paths)])
+
+    async def _replace_colluders(self, watcher: PoolWatcher) -> None:
+        """During each round, stop the previous round's colluders and start the next round's."""
+        plan, rounds = self._plan, self._plan.scenario.rounds
+        indexes = [
+            index for index in self._share.validators if index >= plan.honest_validator_count
+        ]
+        for round_number in range(max(1, watcher.status.round_number), rounds + 1):
+            await watcher.wait_for_phase(round_number, Phase.COMMIT)
+            for index in indexes:
+                if self._group.is_running(name := plan.get_validator_name(index, round_number - 1)):
+                    self._stopped_names.add(name)
+                    self._group.kill(name)
+                if round_number < rounds:
+                    self._start_validator(index, round_number + 1)
+
+    async def _report_rounds(self, watcher: PoolWatcher) -> None:
+        for number in range(max(1, watcher.status.round_number), self._plan.scenario.rounds + 1):
+            for phase in (Phase.COMMIT, Phase.REVEAL):
+                await watcher.wait_for_phase(number, phase)
+                leader = await fetch_leader_name(watcher.coordinator)
+                local_s = watcher.convert_to_local_s(watcher.status.reveal_deadline_ms)
+                remaining_s = local_s - time.monotonic()
+                self._report_message(
+                    f"round {number}: {phase} phase; reveal deadline in {remaining_s:.1f} s, at "
+                    f"Unix time {time.time() + remaining_s:.1f}; the leader is {leader}"
+                )
+            await watcher.wait_for_phase(number, Phase.SCORE)
+            self._report_message(f"round {number}: scoring and merging")
+            await watcher.wait_for_phase(number, Phase.FINAL)
+            header = await watcher.coordinator.get_header(number)
+            elapsed_ms = header.timeline_ms["final"] - header.timeline_ms["reveal_deadline"]
+            message = (
+                f"round {number}: final {elapsed_ms / 1000:.2f} s after the deadline; "
+                f"{header.commit_count} commits, {header.reveal_count} reveals, "
+                f"{header.accepted_count} accepted, {header.jury_count} juries"
+            )
+            self._report_progress(Progress(message, watcher.status, header))
+
+    async def _run_audits(self) -> None:
+        await asyncio.sleep(self._context.audit_delay_s)
+        self._report_message("verifying rounds and recomputing measurements")
+        for number in self._share.verified_rounds:
+            self._start_client(f"verifier-{number}", "audit:run_verifier", round_number=number)
+        names = [name for name in self._group.names if name.startswith(_CLIENT_ROLES)]
+        await _poll_until(lambda: not any(map(self._group.is_running, names)))
+        self._check_processes()
+
+    async def _serve_other_machines(self, control: RunControl) -> None:
+        self._write_output()  # available even if another machine never finishes
+        await control.reach_barrier("finished")
+        if self._share.coordinators or self._share.storage_nodes:
+            await control.wait_for_finish()
+
+    async def _supervise_processes(self) -> None:
+        """Sample resource use, and fail the run if a process exits or the pool stalls."""
+        timeout_s = self._plan.scenario.stall_timeout_s
+        position, progress_time_s = None, time.monotonic()
+        while True:
+            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+            self._check_processes()
+            self._sampler.sample_processes()
+            waiting_for: str | None = "a coordinator to answer"
+            if watcher := self._watcher:
+                status, waiting_for = watcher.status, watcher.status.waiting_for
+                deadline_s = watcher.convert_to_local_s(status.reveal_deadline_ms)
+                offset_s = round(time.monotonic() - deadline_s)
+                sample = self._sampler.sample_machine(status.round_number, offset_s)
+                self._recorder.record_event(sample)
+                if position != (status.round_number, status.phase):
+                    position = (status.round_number, status.phase)
+                    progress_time_s = max(time.monotonic(), deadline_s)
+                if waiting_for and status.phase is not Phase.FINAL and offset_s % 15 == 14:
+                    self._report_message(f"round {status.round_number}: waiting for {waiting_for}")
+            if time.monotonic() > progress_time_s + timeout_s:
+                raise HearthlineError(
+                    f"no progress for stall_timeout_s ({timeout_s}); waiting for {waiting_for}"
+                )
+
+    def _check_processes(self) -> None:
+        """A node's crash during a round is recorded; any other failed process ends the run."""
+        for name, exit_code in self._group.get_exit_codes().items():
+            is_client = name.startswith(_CLIENT_ROLES)
+            if name in self._stopped_names or (is_client and exit_code == 0):
+                continue
+            self._stopped_names.add(name)
+            tail = _read_tail(self._group.get_log_path(name), 1500).decode(errors="replace")
+            message = f"{name} exited with code {exit_code}; its log ends:\n{tail}"
+            if is_client or self._watcher is None or self._watcher.status.round_number == 0:
+                raise HearthlineError(message)
+            self._record_failure(message)
+            self._report_message(message)
+
+    def _record_failure(self, message: str) -> None:
+        self._recorder.record_event(Failure(f"machine {self._context.machine_index}: {message}"))
+
+    def _report_message(self, message: str) -> None:
+        self._report_progress(Progress(message, self._watcher.status if self._watcher else None))
+
+    def _write_output(self) -> None:
+        events = read_recorded_events(self._context.history_directory)
+        events += [*self._sampler.summarize_roles(), *_read_validator_usage(self._context)]
+        index = self._context.machine_index
+        output = MachineOutput(plan=self._plan, machine_index=index, events=events)
+        write_output(self._output_directory, output)
+        names = self._group.names
+        logs = b"".join(
+            f"\n==> {name} <==\n".encode()
+            + _read_tail(self._group.get_log_path(name), _MAX_LOG_BYTES // len(names))
+            for name in names
+        )
+        write_atomically(self._output_directory / LOGS_FILE, lzma.compress(logs))
+
+
+def _read_validator_usage(context: MachineContext) -> list[Event]:
+    events: list[Event] = []
+    for index in context.share.validators:
+        path = context.data_directory / context.plan.get_validator_name(index, 1) / "usage.jsonl"
+        if index < context.plan.honest_validator_count and path.exists():
+            for line in msgspec.json.Decoder().decode_lines(read_complete_lines(path)):
+                counters = (line["evaluation_count"], line["byte_count"], round(line["cpu_s"], 3))
+                events.append(ValidatorUsage(line["round_number"], index, *counters))
+    return events
+
+
+def _read_tail(path: Path, byte_count: int) -> bytes:
+    with path.open("a+b") as file:  # a process that was just forked has no log yet
+        file.seek(max(0, file.tell() - byte_count))
+        return file.read(byte_count)
+
+
+async def _poll_until(condition: Callable[[], bool]) -> None:
+    while not condition():
+        await asyncio.sleep(_POLL_INTERVAL_S)

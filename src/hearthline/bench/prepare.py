@@ -1,0 +1,135 @@
+"""Writes a run directory: a new pool, and the plan that places it on machines."""
+
+import ipaddress
+import pkgutil
+import secrets
+from collections.abc import Callable, Sequence
+from itertools import count
+from pathlib import Path
+
+import msgspec
+
+from hearthline.bench.faults import LEADER
+from hearthline.bench.plan import PLAN_FILE, REFERENCE_COUNT, RunPlan, assign_machines
+from hearthline.bench.scenario import Scenario
+from hearthline.bench.tampering import TAMPERINGS
+from hearthline.bench.workers.behavior import load_behavior
+from hearthline.model.network import set_thread_count
+from hearthline.model.presets import PRESETS, ModelOptions
+from hearthline.operations.init import create_pool
+from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig, build_local_config
+from hearthline.pool.files import fill_empty_directory, write_atomically
+from hearthline.protocol.errors import HearthlineError
+
+_BATCHES_PER_ROUND = 2
+
+
+def prepare_run(
+    run_directory: Path,
+    scenario: Scenario,
+    hosts: Sequence[str],
+    report_message: Callable[[str], None],
+) -> RunPlan:
+    """Fill `run_directory`. Without `hosts`, the run has one machine, on free loopback ports."""
+    machines = assign_machines(scenario, hosts or ["127.0.0.1"])
+    plan = RunPlan(run_id=secrets.token_hex(8), scenario=scenario, machines=machines)
+    storage_count = sum(len(machine.storage_nodes) for machine in machines)
+    config = (
+        _build_config(plan) if hosts else build_local_config(scenario.coordinators, storage_count)
+    )
+    _check_behaviors(scenario)
+    _check_fault_targets(plan, config)
+    parameters = scenario.build_parameters()
+    set_thread_count(1)  # as validators run, so that the measured evaluation time is theirs
+    with fill_empty_directory(run_directory):
+        pool = create_pool(
+            run_directory / "pool",
+            model=scenario.model,
+            data=[Path(path) for path in scenario.data],
+            config=msgspec.structs.replace(config, parameters=parameters),
+            reference_keys=plan.derive_reference_keys(),
+            # The operator token derives from the secret, so a reachable pool gets a random one.
+            secret=None if hosts else bytes(plan.derive_key("pool-secret")),
+            evaluation_time_ms=scenario.parameters.get("evaluation_time_ms"),
+            model_options=_build_model_options(scenario),
+            report_progress=report_message,
+        )
+        max_rounds = pool.genesis.data.held_out_batch_count // _BATCHES_PER_ROUND
+        if scenario.rounds > max_rounds:
+            raise HearthlineError(
+                f"rounds is {scenario.rounds}, but the held-out data serves {max_rounds}"
+            )
+        write_atomically(run_directory / PLAN_FILE, msgspec.json.encode(plan))
+    return plan
+
+
+def _build_model_options(scenario: Scenario) -> ModelOptions:
+    fields = msgspec.structs.asdict(PRESETS.get(scenario.model, ModelOptions()))
+    if unknown := scenario.init.keys() - fields.keys():
+        raise HearthlineError(f"init has the key {min(unknown)!r}, expected {', '.join(fields)}")
+    try:
+        return msgspec.convert(fields | scenario.init, ModelOptions)
+    except msgspec.ValidationError as error:
+        raise HearthlineError(f"init: {error}") from error
+
+
+def _build_config(plan: RunPlan) -> PoolConfig:
+    """Give every node its own ports, so that several hosts may be one machine."""
+    ports = count(plan.scenario.placement.base_port)
+
+    def allocate_addresses(host: str) -> tuple[str, str]:
+        port = next(ports)
+        return f"http://{host}:{port}", f"{host if _is_loopback(host) else '0.0.0.0'}:{port}"
+
+    machines = plan.machines
+    coordinators = []
+    for index, host in sorted((i, share.host) for share in machines for i in share.coordinators):
+        addresses = allocate_addresses(host)
+        etcd_urls = [f"https://{host}:{next(ports)}" for _ in range(3)]
+        coordinators.append(CoordinatorConfig(f"coordinator-{index}", *addresses, *etcd_urls))
+    storage = [
+        StorageConfig(f"storage-{index}", *allocate_addresses(host))
+        for index, host in sorted(
+            (i, share.host) for share in machines for i in share.storage_nodes
+        )
+    ]
+    return PoolConfig(tuple(coordinators), tuple(storage))
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _check_behaviors(scenario: Scenario) -> None:
+    """Fail now, rather than on every machine."""
+    for name in scenario.attacker_mix.keys() - TAMPERINGS.keys():
+        load_behavior(name)
+    coalition = scenario.coalition
+    try:
+        build_round_class = pkgutil.resolve_name(coalition.factory)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise HearthlineError(f"cannot load factory {coalition.factory!r}: {error}") from error
+    build_round_class(coalition.strategy, frozenset(), frozenset(), scenario.seed)
+
+
+def _check_fault_targets(plan: RunPlan, config: PoolConfig) -> None:
+    scenario = plan.scenario
+    if scenario.crash_storage_nodes > len(config.storage):
+        raise HearthlineError(
+            f"crash_storage_nodes ({scenario.crash_storage_nodes}) exceeds "
+            f"storage_nodes ({len(config.storage)})"
+        )
+    names = {LEADER, *(f"{LEADER}+{rank}" for rank in range(scenario.coordinators))}
+    names |= {node.name for node in config.coordinators} | {node.name for node in config.storage}
+    names |= {f"reference-{index}" for index in range(REFERENCE_COUNT)}
+    for fault in scenario.faults:
+        indexes = range(scenario.validators)
+        validators = {plan.get_validator_name(index, fault.round_number) for index in indexes}
+        if fault.target not in names | validators:
+            raise HearthlineError(
+                f"fault target {fault.target!r} is not a node of the run; expected a name such as "
+                "leader, leader+1, coordinator-0, storage-0, validator-0 or reference-0"
+            )

@@ -1,0 +1,269 @@
+"""Builds the JSON report from a merged history."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from statistics import fmean
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from hearthline.bench.checker import Violation, check_history
+from hearthline.bench.history import (
+    ACKNOWLEDGED,
+    CommitAttempt,
+    FaultInjected,
+    FinalRound,
+    History,
+    MachineSample,
+    ReadLatency,
+    Recomputation,
+    ResultRead,
+    RevealAttempt,
+    RoleUsage,
+    RoundFetch,
+    ValidatorOutcome,
+    ValidatorUsage,
+)
+from hearthline.bench.tampering import TAMPERINGS
+from hearthline.protocol.records import Phase
+
+Report = dict[str, Any]
+MAX_VIOLATIONS_PER_RULE = 20
+_NANONATS_PER_NAT = 1e9
+
+
+def build_report(history: History) -> Report:
+    """Check `history` and summarize it."""
+    rounds = [_summarize_round(history, final) for final in history.final_rounds.values()]
+    return {
+        "format_version": 1,
+        "violations": list(_format_violations(check_history(history))),
+        "warnings": [warning for summary in rounds for warning in _find_warnings(summary)],
+        "rounds": rounds,
+        "machines": _summarize_machines(history),
+        "scenario": msgspec.to_builtins(history.plan.scenario),
+    }
+
+
+def _format_violations(violations: Iterable[Violation]) -> Iterator[str]:
+    messages = defaultdict(list)
+    for rule, message in violations:
+        messages[rule].append(f"{rule}: {message}")
+    for rule, lines in messages.items():
+        yield from lines[:MAX_VIOLATIONS_PER_RULE]
+        if len(lines) > MAX_VIOLATIONS_PER_RULE:
+            yield f"{rule}: {len(lines) - MAX_VIOLATIONS_PER_RULE} more"
+
+
+def _find_warnings(summary: Report) -> Iterator[str]:
+    """Name what broke no promise, but made the load lighter than the scenario's."""
+    for field, description in {
+        "missed_commit_count": "keys had no commit acknowledged in the commit window",
+        "timely_reveal_refused_count": "reveals scheduled in time were not acknowledged",
+    }.items():
+        if summary[field]:
+            yield f"round {summary['round_number']}: {summary[field]} {description}"
+
+
+def _compute_percentiles_s(durations_ms: Iterable[int | None]) -> dict[str, float | None]:
+    values = [duration / 1000 for duration in durations_ms if duration is not None]
+    return {
+        name: float(np.percentile(values, percentile, method="inverted_cdf")) if values else None
+        for name, percentile in {"p50": 50, "p90": 90, "p99": 99, "max": 100}.items()
+    }
+
+
+def _summarize_round(history: History, final: FinalRound) -> Report:
+    header = final.header
+    number, deadline_ms = header.round_number, header.timeline_ms["reveal_deadline"]
+    probes = [event for event in history.select_events(FinalRound) if event.header == header]
+    elapsed_ms = sorted(probe.elapsed_ms for probe in probes)
+    losses = dict(header.step_losses)
+    fetches = history.select_events(RoundFetch, number)
+    recomputations = history.select_events(Recomputation, number)
+    return {
+        "round_number": number,
+        "deadline_to_final_s": elapsed_ms[-1] / 1000,
+        "deadline_to_final_by_probe_s": [elapsed / 1000 for elapsed in elapsed_ms],
+        "extension_ms": header.extension_ms,
+        "original_deadline_to_final_s": (elapsed_ms[-1] + header.extension_ms) / 1000,
+        "timeline_ms": {name: time - deadline_ms for name, time in header.timeline_ms.items()},
+        "held_out_loss_drop": (losses.get(0, 0) - losses.get(header.step, 0)) / _NANONATS_PER_NAT,
+        "evaluation_loss": header.evaluation_loss and header.evaluation_loss / _NANONATS_PER_NAT,
+        "step": header.step,
+        "accepted_count": header.accepted_count,
+        "jury_count": header.jury_count,
+        **_summarize_submissions(history, final),
+        **_summarize_validators(history, number),
+        "behaviors": _summarize_behaviors(history, number, "behavior"),
+        "labels": _summarize_behaviors(history, number, "label"),
+        "deadline_to_result_s": _compute_percentiles_s(fetch.result_ms for fetch in fetches),
+        "deadline_to_model_s": _compute_percentiles_s(fetch.model_ms for fetch in fetches),
+        "deadline_to_next_round_s": _compute_percentiles_s(fetch.opening_ms for fetch in fetches),
+        "status_reads": _summarize_status_reads(history.select_events(ReadLatency, number)),
+        "recomputed_update_count": sum(event.update_count for event in recomputations),
+        "max_tolerance_ratio": max(
+            (event.max_tolerance_ratio for event in recomputations), default=None
+        ),
+        "faults": [
+            {
+                "action": fault.action,
+                "node": fault.node,
+                "deadline_offset_ms": fault.injected_pool_ms - deadline_ms,
+            }
+            for fault in history.select_events(FaultInjected, number)
+        ],
+        "load": _summarize_load(history.select_events(MachineSample, number)),
+    }
+
+
+def _summarize_submissions(history: History, final: FinalRound) -> Report:
+    number = final.header.round_number
+    commits = {
+        commit.worker_index: commit
+        for commit in history.select_events(CommitAttempt, number)
+        if commit.behavior not in TAMPERINGS
+    }
+    reveals = [
+        reveal
+        for reveal in history.select_events(RevealAttempt, number)
+        if reveal.worker_index in commits
+    ]
+    burst = [reveal for reveal in reveals if reveal.is_in_burst] or reveals
+    burst_latency = _compute_percentiles_s(reveal.latency_ms for reveal in burst)
+    commit_outcomes = Counter(commit.outcome for commit in commits.values())
+    reveal_outcomes = Counter(reveal.outcome for reveal in reveals)
+    return {
+        "commit_outcomes": dict(commit_outcomes),
+        "missed_commit_count": len(commits) - commit_outcomes[ACKNOWLEDGED],
+        "commit_ack_s": _compute_percentiles_s(
+            commit.latency_ms for commit in commits.values() if commit.outcome == ACKNOWLEDGED
+        ),
+        "reveal_outcomes": dict(reveal_outcomes),
+        "timely_reveal_refused_count": len(reveals) - reveal_outcomes[ACKNOWLEDGED],
+        "reveal_ack_p99_s": burst_latency["p99"],
+        "burst_reveal_ack_s": burst_latency,
+        "reveal_ack_s": _compute_percentiles_s(reveal.latency_ms for reveal in reveals),
+        "reveal_send_lag_s": _compute_percentiles_s(reveal.lag_ms for reveal in reveals),
+    }
+
+
+def _summarize_validators(history: History, round_number: int) -> Report:
+    plan = history.plan
+    faults = history.select_events(FaultInjected, round_number)
+    paused_names = {fault.node for fault in faults if fault.action == "pause"}
+    groups: dict[str, list[ValidatorOutcome]] = {"honest": [], "paused": [], "colluding": []}
+    for outcome in history.select_events(ValidatorOutcome, round_number):
+        is_paused = plan.get_validator_name(outcome.validator_index, round_number) in paused_names
+        is_colluder = outcome.validator_index >= plan.honest_validator_count
+        groups["colluding" if is_colluder else "paused" if is_paused else "honest"].append(outcome)
+    convicted = {
+        name: sum(outcome.conviction is not None for outcome in group)
+        for name, group in groups.items()
+    }
+    usages = history.select_events(ValidatorUsage, round_number)
+    return {
+        "max_evaluations_per_validator": max((u.evaluation_count for u in usages), default=None),
+        "max_bytes_per_validator": max((usage.byte_count for usage in usages), default=None),
+        "max_cpu_s_per_validator": max((usage.cpu_s for usage in usages), default=None),
+        "colluder_count": plan.scenario.colluder_count,
+        "honest_convicted_count": convicted["honest"] + convicted["paused"],
+        "validators": {
+            name: {
+                "count": len(group),
+                "convicted_count": convicted[name],
+                "mean_reward": fmean(outcome.reward for outcome in group),
+                "mean_slashed": fmean(outcome.slashed for outcome in group),
+            }
+            for name, group in groups.items()
+            if group
+        },
+    }
+
+
+def _summarize_behaviors(history: History, round_number: int, field: str) -> Report:
+    """Group the round's results by the commit attempt's `field`."""
+    names = {
+        commit.worker_index: getattr(commit, field)
+        for commit in history.select_events(CommitAttempt, round_number)
+    }
+    refusals: dict[str, Counter[str]] = defaultdict(Counter)
+    attempts: list[CommitAttempt | RevealAttempt] = [
+        *history.select_events(CommitAttempt, round_number),
+        *history.select_events(RevealAttempt, round_number),
+    ]
+    for attempt in attempts:
+        if attempt.outcome != ACKNOWLEDGED:
+            refusals[names[attempt.worker_index]][attempt.outcome] += 1
+    groups = defaultdict(list)
+    for result in history.select_events(ResultRead, round_number):
+        groups[names.get(result.worker_index, "reference")].append(result)
+    return {
+        name: {
+            "count": len(results),
+            "paid_count": sum(result.reward > 0 for result in results),
+            "reward": sum(result.reward for result in results),
+            "zero_reasons": dict(Counter(filter(None, map(_get_zero_reason, results)))),
+            "refusals": dict(refusals[name]),
+        }
+        for name, results in sorted(groups.items())
+    }
+
+
+def _get_zero_reason(result: ResultRead) -> str | None:
+    return "no_commit" if result.commitment is None else result.zero_reason
+
+
+def _summarize_status_reads(latencies: Sequence[ReadLatency]) -> Report:
+    """Report each phase's worst pair of probe and coordinator."""
+    groups = {phase: [event for event in latencies if event.phase is phase] for phase in Phase}
+    return {
+        phase.value: {
+            "p99_s": max(event.p99_ms for event in group) / 1000,
+            "max_s": max(event.max_ms for event in group) / 1000,
+            "failure_count": sum(event.failure_count for event in group),
+        }
+        for phase, group in groups.items()
+        if group
+    }
+
+
+def _summarize_load(samples: Sequence[MachineSample]) -> list[Report]:
+    """Report the machines' load for each second from 30 s before the deadline."""
+    groups = defaultdict(list)
+    for sample in samples:
+        if sample.deadline_offset_s >= -30:
+            groups[sample.deadline_offset_s].append(sample)
+    return [
+        {
+            "deadline_offset_s": offset_s,
+            "mean_cpu_percent": round(fmean(sample.cpu_percent for sample in group)),
+            "max_cpu_percent": max(sample.cpu_percent for sample in group),
+            "mean_link_bytes_per_s": round(fmean(map(_compute_link_rate, group))),
+            "max_link_bytes_per_s": max(map(_compute_link_rate, group)),
+        }
+        for offset_s, group in sorted(groups.items())
+    ]
+
+
+def _compute_link_rate(sample: MachineSample) -> int:
+    """Return the bytes per second in the busier direction."""
+    return max(sample.sent_kib, sample.received_kib) * 1024 * 1000 // sample.duration_ms
+
+
+def _summarize_machines(history: History) -> list[Report]:
+    machines: list[Report] = [
+        {"host": share.host, "sent_bytes": 0, "received_bytes": 0, "roles": {}}
+        for share in history.plan.machines
+    ]
+    for sample in history.select_events(MachineSample):
+        machines[sample.machine_index]["sent_bytes"] += sample.sent_kib * 1024
+        machines[sample.machine_index]["received_bytes"] += sample.received_kib * 1024
+    for usage in history.select_events(RoleUsage):
+        machines[usage.machine_index]["roles"][usage.role] = {
+            "process_count": usage.process_count,
+            "cpu_s": usage.cpu_s,
+            "peak_rss_bytes": usage.peak_rss_bytes,
+        }
+    return machines

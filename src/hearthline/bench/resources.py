@@ -1,0 +1,85 @@
+"""Samples one machine's CPU, network and memory use."""
+
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+
+import psutil
+
+from hearthline.bench.history import MachineSample, RoleUsage
+from hearthline.local.processes import ProcessGroup
+
+
+@dataclass
+class _ProcessUsage:
+    cpu_s: float = 0.0
+    peak_rss_bytes: int = 0
+
+
+class ResourceSampler:
+    """Measures the CPU, the link towards `peer_host`, and the processes of `group` by role."""
+
+    def __init__(self, machine_index: int, group: ProcessGroup, peer_host: str) -> None:
+        self._machine_index = machine_index
+        self._group = group
+        self._interface = _find_interface(peer_host)
+        self._usage: dict[str, dict[int, _ProcessUsage]] = defaultdict(dict)  # by role and PID
+        self._sample_time_s = time.monotonic()
+        self._network_kib = self._read_network_kib()
+        psutil.cpu_percent()
+
+    def sample_machine(self, round_number: int, deadline_offset_s: int) -> MachineSample:
+        """Return the machine's load since the previous call."""
+        previous_time_s, self._sample_time_s = self._sample_time_s, time.monotonic()
+        previous_kib, self._network_kib = self._network_kib, self._read_network_kib()
+        return MachineSample(
+            self._machine_index,
+            round_number,
+            deadline_offset_s,
+            duration_ms=max(1, round((self._sample_time_s - previous_time_s) * 1000)),
+            cpu_percent=round(psutil.cpu_percent()),
+            sent_kib=self._network_kib[0] - previous_kib[0],
+            received_kib=self._network_kib[1] - previous_kib[1],
+        )
+
+    def sample_processes(self) -> None:
+        """Update the CPU time and peak RSS of every running node and etcd member."""
+        for name in set(self._group.names) - self._group.get_exit_codes().keys():
+            role = name.partition("-")[0]
+            with suppress(psutil.NoSuchProcess):
+                process = psutil.Process(self._group.get_pid(name))
+                self._sample_process(role, process)
+                for child in process.children() if role == "coordinator" else ():
+                    self._sample_process("etcd", child)
+
+    def summarize_roles(self) -> Iterator[RoleUsage]:
+        """Yield the totals of each role."""
+        for role, usages in sorted(self._usage.items()):
+            cpu_s = round(sum(usage.cpu_s for usage in usages.values()), 2)
+            peak_rss_bytes = max(usage.peak_rss_bytes for usage in usages.values())
+            yield RoleUsage(self._machine_index, role, len(usages), cpu_s, peak_rss_bytes)
+
+    def _sample_process(self, role: str, process: psutil.Process) -> None:
+        usage = self._usage[role].setdefault(process.pid, _ProcessUsage())
+        times = process.cpu_times()
+        usage.cpu_s = times.user + times.system
+        usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
+
+    def _read_network_kib(self) -> tuple[int, int]:
+        counters = psutil.net_io_counters(pernic=True)[self._interface]
+        return counters.bytes_sent // 1024, counters.bytes_recv // 1024
+
+
+def _find_interface(peer_host: str) -> str:
+    """Return the name of the network interface through which `peer_host` is reached."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as route:
+        route.connect((peer_host, 1))  # selects a route and sends nothing
+        local_address = route.getsockname()[0]
+    return next(
+        name
+        for name, addresses in psutil.net_if_addrs().items()
+        if any(address.address == local_address for address in addresses)
+    )

@@ -1,0 +1,28 @@
+"""Prepares, runs and merges a benchmark on this machine."""
+
+import tempfile
+from pathlib import Path
+
+from hearthline.bench.history import read_history
+from hearthline.bench.machine import Progress, ProgressCallback, run_machine
+from hearthline.bench.prepare import prepare_run
+from hearthline.bench.report import Report, build_report
+from hearthline.bench.scenario import Scenario
+
+
+def run_benchmark(
+    scenario: Scenario,
+    report_progress: ProgressCallback = lambda progress: None,
+    work_directory: Path | None = None,
+) -> Report:
+    """Run `scenario` and return its report. Call it from the main thread.
+
+    `work_directory` keeps the run, data and output directories; by default they are deleted.
+    A termination signal stops every process and raises KeyboardInterrupt.
+    """
+    with tempfile.TemporaryDirectory(prefix="hearthline-bench-") as temporary_directory:
+        directory = work_directory or Path(temporary_directory)
+        run, data, output = (directory / name for name in ("run", "data", "output"))
+        prepare_run(run, scenario, (), lambda message: report_progress(Progress(message)))
+        run_machine(run, 0, data, output, report_progress)
+        return build_report(read_history([output]))

@@ -1,0 +1,157 @@
+"""Benchmark scenarios: the TOML format and its validation."""
+
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
+
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+Positive = Annotated[int, Meta(ge=1)]
+NonNegative = Annotated[int, Meta(ge=0)]
+Seconds = Annotated[float, Meta(ge=0, le=86_400)]
+Anchor = Literal["opened", "commit_deadline", "reveal_deadline", "sealed", "scored", "final"]
+
+
+class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A TOML table in which an unknown key is an error."""
+
+
+class Fault(_Section, frozen=True, kw_only=True):
+    """Kill and restart, or pause and resume, one node at an offset from an event of a round."""
+
+    action: Literal["kill", "pause"]
+    target: str  # a node name, "leader", or "leader+N" for the Nth coordinator after the leader
+    round_number: Positive
+    anchor: Anchor = "reveal_deadline"
+    offset_s: float = 0.0
+    duration_s: Seconds | None = None  # None: until the round is final
+
+    def __post_init__(self) -> None:
+        if self.offset_s < 0 and not self.anchor.endswith("deadline"):
+            raise ValueError(f"offset_s ({self.offset_s}) is negative for anchor {self.anchor!r}")
+
+
+class CoalitionOptions(_Section, frozen=True, kw_only=True):
+    """The behavior of colluding validators."""
+
+    # Called with (strategy, validator_keys, worker_keys, seed); returns a ValidatorRound subclass.
+    factory: str = "hearthline.bench.coalition.validator:build_round_class"
+    strategy: str = "mixed"
+
+
+class Placement(_Section, frozen=True, kw_only=True):
+    """How roles are spread when a run has several machines."""
+
+    dedicated_coordinators: bool = False  # each coordinator has a machine to itself
+    dedicated_storage_nodes: NonNegative = 0  # this many storage nodes do, too
+    generators_per_machine: Positive | None = None  # None: one per core of the preparing machine
+    probe_count: Positive = 3
+    base_port: Annotated[int, Meta(ge=1024, le=15_000)] = 12_000
+
+
+class Scenario(_Section, frozen=True, kw_only=True):
+    """Everything that defines a run, except its machines."""
+
+    format_version: Literal[1] = 1
+    workers: Positive = 24
+    validators: Positive = 8
+    coordinators: Literal[1, 3, 5] = 1
+    storage_nodes: Annotated[int, Meta(ge=1, le=1000)] | None = None  # None: 1 per machine, or 3
+    rounds: Positive = 3
+    seed: NonNegative = 0
+
+    model: str = "stand-in"
+    data: tuple[str, ...] = ()
+    init: dict[str, Any] = msgspec.field(default_factory=dict)  # fields of ModelOptions
+    parameters: dict[str, Any] = msgspec.field(default_factory=dict)  # fields of Parameters
+    scoring: Literal["exact", "bounded"] | None = None  # None: the pool's default
+    commit_window_s: Seconds | None = None  # None: sized from the measured training time
+    reveal_window_s: Seconds | None = None
+    evaluation_floor_s: Seconds = 0.0
+
+    attackers: Fraction = 0.0
+    attacker_mix: dict[str, Annotated[float, Meta(gt=0)]] = msgspec.field(default_factory=dict)
+    burst: Fraction = 0.7
+    colluding: Fraction = 0.0
+    coalition: CoalitionOptions = msgspec.field(default_factory=CoalitionOptions)
+    paused: Fraction = 0.0
+
+    crash_coordinators: NonNegative = 0
+    crash_storage_nodes: NonNegative = 0
+    crash_round: Positive | None = None  # None: the middle round
+    faults: tuple[Fault, ...] = ()
+
+    fetch_model_per_key: bool = True  # False: once per load generator
+    audit_fraction: Fraction = 1.0  # share of recorded measurements that are recomputed
+    stall_timeout_s: Seconds = 1800.0  # longest wait beyond the pool's own deadlines
+    placement: Placement = msgspec.field(default_factory=Placement)
+
+    def __post_init__(self) -> None:
+        if self.colluder_count + self.paused_count > self.validators:
+            raise ValueError(f"colluding ({self.colluding}) plus paused ({self.paused}) exceeds 1")
+        if self.crash_coordinators > self.coordinators:
+            raise ValueError(
+                f"crash_coordinators ({self.crash_coordinators}) exceeds "
+                f"coordinators ({self.coordinators})"
+            )
+        last_round = max([self.crash_round or 1, *(fault.round_number for fault in self.faults)])
+        if last_round > self.rounds:
+            raise ValueError(f"a fault is in round {last_round}, but rounds is {self.rounds}")
+        self.build_parameters()
+
+    @property
+    def attacker_count(self) -> int:
+        """The number of worker keys that run the attacker mix."""
+        return _round_share(self.attackers, self.workers)
+
+    @property
+    def colluder_count(self) -> int:
+        """The number of colluding validators in each round."""
+        return _round_share(self.colluding, self.validators)
+
+    @property
+    def paused_count(self) -> int:
+        """The number of honest validators that are paused in each round."""
+        return _round_share(self.paused, self.validators)
+
+    def build_parameters(self) -> Parameters:
+        """Return the default parameters with this scenario's overrides."""
+        fields = msgspec.to_builtins(Parameters())
+        fields["max_workers"] = max(fields["max_workers"], self.workers * 5 // 4)
+        fields["stake_delay_rounds"] = 0  # a fresh coalition is drawn in the next round
+        for name, value in self.parameters.items():
+            is_table = isinstance(value, dict) and isinstance(fields.get(name), dict)
+            fields[name] = fields[name] | value if is_table else value
+        if self.commit_window_s is not None:
+            fields["commit_window_ms"] = round(self.commit_window_s * 1000)
+        if self.reveal_window_s is not None:
+            fields["reveal_window_ms"] = round(self.reveal_window_s * 1000)
+        try:
+            parameters = msgspec.convert(fields, Parameters)
+        except msgspec.ValidationError as error:
+            raise ValueError(f"parameters: {error}") from error
+        mode = self.scoring or parameters.scoring.mode
+        return replace(parameters, scoring=replace(parameters.scoring, mode=mode))
+
+
+def _round_share(fraction: float, total: int) -> int:
+    """Round `fraction` of `total`; a fraction above 0 gives at least 1."""
+    return max(1, round(fraction * total)) if fraction else 0
+
+
+def read_scenario(path: Path | None, overrides: Mapping[str, object]) -> Scenario:
+    """Read the scenario file at `path`, then apply the `overrides` that are not None."""
+    try:
+        fields = tomllib.loads(path.read_text("utf-8-sig")) if path else {}
+        fields |= {name: value for name, value in overrides.items() if value is not None}
+        return msgspec.convert(fields, Scenario)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
+        source = f"scenario {path}" if path else "options"
+        raise HearthlineError(f"invalid {source}: {error}") from error
