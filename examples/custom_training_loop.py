@@ -5,6 +5,7 @@ Usage: python examples/custom_training_loop.py URL DIRECTORY [--rounds COUNT]
 
 import argparse
 import asyncio
+import logging
 
 import torch
 
@@ -34,4 +35,5 @@ if __name__ == "__main__":
     parser.add_argument("directory", help="holds the worker's key and state")
     parser.add_argument("--rounds", type=int, default=1)
     arguments = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
     asyncio.run(train_rounds(arguments.url, arguments.directory, arguments.rounds))

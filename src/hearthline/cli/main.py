@@ -7,6 +7,7 @@ import typer
 from hearthline.cli import (
     accounts,
     bench,
+    demo,
     init,
     nodes,
     payouts,
@@ -48,6 +49,7 @@ def parse_global_options(
 
 
 # Commands, in the order of --help.
+app.command("demo")(demo.run_demo)
 app.command("worker")(nodes.start_worker)
 app.command("rewards")(accounts.show_rewards)
 app.command("payout-address")(accounts.set_payout_address)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from enum import IntEnum
 from typing import TYPE_CHECKING, Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 import typer
@@ -42,6 +43,11 @@ def split_urls(text: str) -> list[str]:
     urls = [url.strip().rstrip("/") for url in text.split(",") if url.strip()]
     if not urls or not all(url.lower().startswith(("http://", "https://")) for url in urls):
         raise typer.BadParameter(f"{text!r} must start with http:// or https://", param_hint="URL")
+    for url in urls:
+        try:
+            urlsplit(url).port  # noqa: B018 (the property validates the port)
+        except ValueError as error:
+            raise typer.BadParameter(f"{url!r} is not a valid URL: {error}") from error
     return urls
 
 
