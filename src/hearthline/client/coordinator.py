@@ -121,7 +121,7 @@ class CoordinatorClient:
         """Return the status; with `after_version`, wait briefly for a greater version first."""
         path, wait_ms = "/v1/status", 0
         if after_version is not None and after_version >= 0:
-            wait_ms = self._choose_status_wait_ms()
+            wait_ms = self.choose_wait_ms()
             path += f"?after_version={after_version}&wait_ms={wait_ms}"
         send_ms = time.monotonic() * 1000
         status = await self.send_request(path, Status, wait_ms=wait_ms)
@@ -134,7 +134,8 @@ class CoordinatorClient:
             self._status = status
         return self._status
 
-    def _choose_status_wait_ms(self) -> int:
+    def choose_wait_ms(self) -> int:
+        """Return the duration of a long poll for the status or a header."""
         if self._credentials or self._status is None:
             return _SHORT_WAIT_MS
         wait_ms = self._status.commit_count * 1000 // _STATUS_POLLS_PER_S
@@ -157,7 +158,7 @@ class CoordinatorClient:
         header_or_none: Any = RoundHeader | None
         header: RoundHeader | None = None
         while header is None:
-            wait_ms = self._choose_status_wait_ms() if wait else 0
+            wait_ms = self.choose_wait_ms() if wait else 0
             path = f"/v1/rounds/{round_number}?wait_ms={wait_ms}"
             header = await self.send_request(path, header_or_none, wait_ms=wait_ms)
         return header

@@ -46,7 +46,8 @@ class Follower:
     async def wait_for_barrier(self, since: float | None = None) -> None:
         """Wait until the replica has applied every append acknowledged before `since` (or now)."""
         since = time.monotonic() if since is None else since
-        while self._barrier_time <= since:
+        # Until the first record, an empty replica cannot tell a new pool from a restored one.
+        while self._barrier_time <= since or self._replica.position.index == 0:
             self.require_available()
             self._requested_time = max(self._requested_time, since)
             self._waiters.notify_topic("requested")

@@ -6,6 +6,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from hearthline.coordinator.components import Coordinator
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 
 
@@ -13,6 +14,8 @@ def get_health(coordinator: Coordinator) -> dict[str, object]:
     """Return the fields of `/healthz`; refuse while the coordinator is cut off or catching up."""
     coordinator.follower.require_available()
     replica = coordinator.replica
+    if replica.position.index == 0:
+        raise RefusedError(ErrorCode.UNAVAILABLE, "this coordinator has applied no log record yet")
     return {"name": coordinator.name, "writer": replica.writer, "log_index": replica.position.index}
 
 
@@ -43,14 +46,15 @@ class CoordinatorCollector(Collector):
         coordinator, replica = self._coordinator, self._coordinator.replica
         status = replica.get_status()
         overdue_ms = 0 if status.phase is Phase.FINAL else status.now_ms - status.reveal_deadline_ms
-        waiter_count = replica.waiters.waiter_count + replica.public_waiters.waiter_count
+        waiter_count = replica.public_waiters.waiter_count
         return [
             ("available", "1 if the last barrier succeeded.", coordinator.follower.failure is None),
             ("writer", "1 if this coordinator appends.", replica.writer == coordinator.name),
             ("log_index", "Index of the last applied record.", replica.position.index),
             ("durable_index", "Last index in the database.", replica.database.durable_index),
             ("pending_proposals", "Requests not yet logged.", coordinator.writer.pending_count),
-            ("waiting_tasks", "Long polls and tasks that wait for the log.", waiter_count),
+            ("public_long_polls", "Waiting long polls of workers.", waiter_count),
+            ("trimmed_index", "Last index that this process trimmed.", replica.trimmed_index),
             ("round_number", "Number of the latest round.", status.round_number),
             ("round_commits", "Commitments in the open round.", status.commit_count),
             ("round_reveals", "Reveals in the open round.", status.reveal_count),

@@ -20,6 +20,7 @@ from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
@@ -48,6 +49,7 @@ async def run_coordinator(
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     peer_urls = {config.name: config.url for config in configs.values() if config.name != name}
     async with AsyncExitStack() as stack:
+        stack.enter_context(lock_directory(directory))
         database = stack.enter_context(
             closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id))
         )

@@ -73,6 +73,7 @@ class Replica:
         self.origin: str | None = None  # the digest of a restored state, until the first record
         self.applied_time = time.monotonic()
         self.entry_count = 0
+        self.trimmed_index = 0
         self.waiters = Waiters()
         self.public_waiters = Waiters(PUBLIC_WAKEUPS_PER_ITERATION)
         self.on_outcomes: Callable[[str, list[Outcome]], None] = lambda proposal_id, outcomes: None

@@ -42,18 +42,20 @@ async def run_trimming(name: str, log: Log, replica: Replica, peers: Peers) -> N
         if index := min(previous_index, trim_index):
             with suppress(LogUnavailableError):
                 await log.trim(index)
+                replica.trimmed_index = index
 
 
 async def restore_from_peers(replica: Replica, peers: Peers) -> None:
     """Advance `replica` to the snapshot of the most advanced peer that can send one."""
     for name, index in (await peers.fetch_durable_indexes()).items():
-        if index <= replica.position.index:
+        if index <= replica.position.index and replica.position != LOG_START:
             break
         try:
             await _restore_from_peer(replica, peers, name)
         except (RefusedError, msgspec.DecodeError) as error:
             logger.warning("cannot restore the snapshot of %s: %s", name, error)
-        else:
+            continue
+        if replica.position != LOG_START or replica.origin is not None:
             logger.info("restored the snapshot of %s at index %d", name, replica.position.index)
             return
 

@@ -17,7 +17,8 @@ from hearthline.coordinator.follower import RETRY_DELAY_S, Follower
 from hearthline.coordinator.formats import LogBatch, Proposal
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
-from hearthline.coordinator.replication.log import Log, LogUnavailableError
+from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError
+from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.machine import Outcome
@@ -120,6 +121,9 @@ class Writer:
 
     async def _append_batch(self) -> None:
         replica, previous = self._replica, self._replica.position
+        if previous == LOG_START and replica.origin is None:
+            await restore_from_peers(replica, self._peers)  # a peer may hold a restored state
+            previous = replica.position
         self._requeue_forwarded()
         proposals = list(_select_batch(self._queued.items()).values())
         batch = LogBatch(replica.clock.get_time_ms(), self._name, proposals, replica.origin)

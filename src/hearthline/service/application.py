@@ -1,5 +1,6 @@
 """The aiohttp application and server that every role starts from."""
 
+import logging
 import resource
 import ssl
 import time
@@ -8,6 +9,7 @@ from contextlib import asynccontextmanager
 from functools import cache
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
 
@@ -22,6 +24,12 @@ _LISTEN_BACKLOG = 8192
 _MAX_OPEN_FILES = 2**16
 _KEEPALIVE_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.25
+
+# aiohttp answers malformed HTTP with 400 and logs a traceback, so anyone could fill the log.
+logger = logging.getLogger(__name__)
+logger.addFilter(
+    lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+)
 
 
 def create_application(
@@ -88,6 +96,7 @@ async def serve_application(
     _raise_open_file_limit()
     runner = web.AppRunner(
         application,
+        logger=logger,
         access_log=None,
         auto_decompress=False,
         keepalive_timeout=_KEEPALIVE_TIMEOUT_S,

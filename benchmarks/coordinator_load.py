@@ -1,0 +1,212 @@
+"""Drive real coordinators through full-scale rounds with scripted storage nodes and validators.
+
+Commits, reveals and reads are closed-loop, so their rates are the coordinators' limits. Every
+message is signed and every response is checked. Run: python -m benchmarks.coordinator_load
+"""
+
+import argparse
+import asyncio
+import json
+import resource
+import tempfile
+import time
+from pathlib import Path
+
+import msgspec
+import psutil
+from yarl import URL
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.protocol import entries
+from hearthline.protocol.records import Phase, compute_body_digest
+from tests.support import synthetic_pool as synthetic
+
+VALIDATOR_PROCESS_COUNT = 3
+WORKER_PROCESS_COUNT = 2
+STORAGE_NODE_COUNT = 100
+
+
+async def run_validators(urls, token, pool_id, indexes):
+    async def run_validator(index):
+        key, number = synthetic.derive_key("validator", index), 1
+        async with CoordinatorClient(urls, operator_token=token) as client:
+            while True:
+                await synthetic.run_scripted_validator(client, pool_id, key, number)
+                number += 1
+
+    await asyncio.gather(*map(run_validator, indexes))
+
+
+def encode_request(path, message=None, token=""):
+    body = b"" if message is None else msgspec.json.encode(message)
+    authorization = f"Authorization: Bearer {token}\r\n" if token else ""
+    return (
+        f"{'POST' if body else 'GET'} {path} HTTP/1.1\r\nHost: coordinator\r\n{authorization}"
+        "Accept: */*\r\nAccept-Encoding: gzip, deflate\r\nUser-Agent: coordinator-load\r\n"
+        f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
+    ).encode() + body
+
+
+async def send_requests(urls, requests, connection_count, expected, reconnects=False):
+    """Send pre-encoded `requests`; a full HTTP client would be slower than the server."""
+    pending, latencies = iter(requests), []
+
+    async def run_connection(url):
+        writer = None
+        for request in pending:
+            start_time = time.monotonic()
+            if writer is None or writer.is_closing():
+                reader, writer = await asyncio.open_connection(url.host, url.port)
+            writer.write(request)
+            head = await reader.readuntil(b"\r\n\r\n")
+            body = await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
+            assert head.startswith(b"HTTP/1.1 200") and expected in body, body
+            latencies.append(time.monotonic() - start_time)
+            if reconnects:
+                writer.close()
+        if writer is not None:
+            writer.close()
+
+    await asyncio.gather(
+        *(run_connection(URL(urls[i % len(urls)])) for i in range(connection_count))
+    )
+    return sorted(latencies)
+
+
+async def run_waiting_workers(urls, worker_count):
+    """Hold one long poll per worker, as `get_header(wait=True)` does, until the round is final."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    async with CoordinatorClient(urls) as client:
+        number = (await client.get_status()).round_number
+        wait_ms = client.choose_wait_ms()
+    request = encode_request(f"/v1/rounds/{number}?wait_ms={wait_ms}")
+
+    async def run_worker(index):
+        await asyncio.sleep(index / worker_count * wait_ms / 1000)
+        url = URL(urls[index % len(urls)])
+        source = (f"127.0.1.{index % 250 + 1}", 0)
+        reader, writer = await asyncio.open_connection(url.host, url.port, local_addr=source)
+        body = b"null"
+        while body == b"null":
+            writer.write(request)
+            head = await reader.readuntil(b"\r\n\r\n")
+            body = await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
+        writer.close()
+        assert b"body_digest" in body, body
+
+    await asyncio.gather(*map(run_worker, range(worker_count)))
+
+
+class RoundDriver:
+    def __init__(self, cluster, arguments):
+        self.cluster, self.arguments, self.report = cluster, arguments, {}
+        self.urls = list(cluster.urls.values())
+        self.processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.urls]
+
+    def read_cpu_times(self):
+        return [sum(process.cpu_times()[:2]) for process in self.processes]
+
+    async def measure_rate(self, name, item_count, *request_arguments):
+        cpu_times, start_time = self.read_cpu_times(), time.monotonic()
+        latencies = await send_requests(self.urls, *request_arguments)
+        cpu_s = max(map(float.__sub__, self.read_cpu_times(), cpu_times))
+        self.report[name] = {
+            "per_s": round(item_count / (time.monotonic() - start_time)),
+            "cpu_us": round(cpu_s / item_count * 1e6),
+            "p99_ms": round(latencies[len(latencies) * 99 // 100] * 1000),
+        }
+
+    async def submit_updates(self):
+        cluster, count = self.cluster, self.arguments.workers
+        opening = await cluster.open_round(2000 + count * 3 // 4)
+        items = [synthetic.build_submission(cluster.pool.pool_id, opening, i) for i in range(count)]
+        requests = [encode_request("/v1/commits", item.commit) for item in items]
+        await self.measure_rate(
+            "commits", count, requests, 500, b"signature", self.arguments.reconnect
+        )
+        await synthetic.wait_for_status(cluster.client, lambda status: status.phase is Phase.REVEAL)
+        token, requests = cluster.pool.operator_token, []
+        for start in range(0, count, self.arguments.reveals_per_request):
+            batch = items[start : start + self.arguments.reveals_per_request]
+            requests += [
+                encode_request("/internal/v1/reveal-checks", i.reveal, token) for i in batch
+            ]
+            message = [item.build_entry() for item in batch]
+            requests.append(encode_request("/internal/v1/entries", message, token))
+        await self.measure_rate(
+            "reveals", count, requests, 4 * STORAGE_NODE_COUNT, b'"refusal":null'
+        )
+        return opening.round_number, [item.key for item in items]
+
+    async def finalize_round(self, number, key):
+        cluster, client = self.cluster, self.cluster.client
+        worker_names = [f"workers-{index}" for index in range(WORKER_PROCESS_COUNT)]
+        if self.arguments.waiting_workers:
+            options = {
+                "urls": self.urls,
+                "worker_count": self.arguments.workers // len(worker_names),
+            }
+            for name in worker_names:
+                cluster.processes.start(name, f"{__spec__.name}:run_waiting_workers", options)
+            await asyncio.sleep(2 + self.arguments.workers / 2000)
+        names = [node.name for node in cluster.pool.config.storage]
+        seal_time = time.monotonic()
+        await client.append_entries([entries.HeartbeatEntry(name, 2**53) for name in names])
+        await synthetic.wait_for_status(client, lambda status: status.recipe)
+        model_time = time.monotonic()
+        await synthetic.store_model(client, number)
+        await client.get_update_result(number, key)
+        self.report["seal_to_recipe_ms"] = round((model_time - seal_time) * 1000)
+        self.report["model_to_result_ms"] = round((time.monotonic() - model_time) * 1000)
+        assert (await client.get_account(key)).last_round == number
+        self.report["model_to_account_ms"] = round((time.monotonic() - model_time) * 1000)
+        while any(map(cluster.processes.is_running, worker_names)):
+            await asyncio.sleep(0.02)
+            self.report["model_to_all_headers_ms"] = round((time.monotonic() - model_time) * 1000)
+
+    async def run_round(self):
+        number, keys = await self.submit_updates()
+        await self.finalize_round(number, keys[0])
+        paths = ("/v1/status", f"/v1/rounds/{number}/opening", f"/v1/rounds/{number}/updates/{{}}")
+        requests = [encode_request(path.format(key)) for key in keys for path in paths]
+        await self.measure_rate("reads", len(requests), requests, 500, b"round_number")
+        record = await self.cluster.client.get_record(number)
+        assert compute_body_digest(record.body) == record.header.body_digest
+        assert record.header.accepted_count == len(keys) - len(keys) // 5
+        statuses = [Path(f"/proc/{process.pid}/status").read_text() for process in self.processes]
+        peak_kib = max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses)
+        return self.report | {"peak_rss_mib": peak_kib // 1024}
+
+
+async def run_benchmark(arguments, directory):
+    pool = synthetic.create_synthetic_pool(directory, arguments.coordinators, STORAGE_NODE_COUNT)
+    async with synthetic.start_cluster(pool, arguments.validators) as cluster:
+        for first_index in range(VALIDATOR_PROCESS_COUNT):
+            options = {
+                "urls": list(cluster.urls.values()),
+                "token": pool.operator_token,
+                "pool_id": pool.pool_id,
+                "indexes": range(first_index, arguments.validators, VALIDATOR_PROCESS_COUNT),
+            }
+            cluster.processes.start(
+                f"validators-{first_index}", f"{__spec__.name}:run_validators", options
+            )
+        for _ in range(arguments.rounds):
+            print(json.dumps(await RoundDriver(cluster, arguments).run_round()), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--coordinators", type=int, default=1)
+    parser.add_argument("--workers", type=int, default=20_000)
+    parser.add_argument("--validators", type=int, default=400)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--reveals-per-request", type=int, default=4)
+    parser.add_argument("--reconnect", action="store_true", help="one connection per commit")
+    parser.add_argument("--waiting-workers", action="store_true", help="one long poll per worker")
+    with tempfile.TemporaryDirectory() as directory:
+        asyncio.run(run_benchmark(parser.parse_args(), Path(directory)))
+
+
+if __name__ == "__main__":
+    main()

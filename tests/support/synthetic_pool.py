@@ -1,0 +1,287 @@
+"""A pool without a model, and scripted storage nodes and validators that drive its coordinators."""
+
+import asyncio
+import contextlib
+import dataclasses
+import hashlib
+
+import aiohttp
+import msgspec
+import numpy as np
+from nacl.signing import SigningKey
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
+from hearthline.local.pool import LocalPool
+from hearthline.pool.config import build_local_config, write_config
+from hearthline.pool.directory import PoolDirectory, derive_signing_key
+from hearthline.pool.files import move_to_store, write_atomically
+from hearthline.pool.held_out import write_held_out_file
+from hearthline.protocol import entries, tasks
+from hearthline.protocol.crypto import get_public_key, hash_tagged, sign_message
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec, TensorSpec
+from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Phase
+from hearthline.protocol.scoring import Measurement, build_reference
+from hearthline.protocol.tensors import build_update_header
+
+SECRET = bytes(range(32))
+HOUR_MS = 3_600_000
+SPEC = ModelSpec(
+    name="synthetic",
+    base_files={},
+    rank=1,
+    alpha=1,
+    target_modules=(),
+    layout=(TensorSpec("weight", (1024,)),),
+    scale_exponent=16,
+    sequence_length=128,
+    batch_sequence_count=64,
+    shard_sequence_count=8,
+    training_batch_size=4,
+    learning_rate=0.001,
+)
+# The reveal window ends when the test drains the storage nodes, not after a real-time delay.
+TEST_PARAMETERS = Parameters(
+    reveal_window_ms=1, drain_timeout_ms=HOUR_MS, storage_timeout_ms=HOUR_MS, max_ticket_bits=0
+)
+
+
+def derive_key(label, index=0):
+    return SigningKey(bytes.fromhex(hash_tagged("test-key", label, index)))
+
+
+def create_segment(directory, seed):
+    rng, shape = np.random.default_rng(seed), (SPEC.batch_sequence_count, SPEC.sequence_length)
+    directory.mkdir(parents=True, exist_ok=True)
+    batches = [rng.integers(0, 256, shape, np.int32) for _ in range(64)]
+    root = write_held_out_file(directory / "new", batches)
+    digest = move_to_store(directory / "new", directory).digest
+    return DataSegment(BlobRef("1" * 64, 1), 1000, digest, root, len(batches))
+
+
+def create_synthetic_pool(path, coordinator_count=1, storage_count=1, parameters=TEST_PARAMETERS):
+    """Create a pool without stakes, so that no round opens before validators are registered."""
+    genesis = Genesis(
+        pool_key=get_public_key(derive_signing_key(SECRET)),
+        model=SPEC,
+        initial_model=BlobRef("2" * 64, 1),
+        data=create_segment(path / "held-out", seed=0),
+        evaluation_set=BlobRef("3" * 64, 1),
+        self_test=(),
+        reference=build_reference(
+            gain=10**7, divergence=10**6, max_update_norm=10**5, rounding_error=100
+        ),
+        parameters=parameters,
+        stakes={},
+    )
+    (path / "genesis.json").write_bytes(msgspec.json.encode(genesis))
+    write_atomically(path / "secret", SECRET.hex().encode(), 0o600)
+    write_config(
+        path / "pool.toml", build_local_config(coordinator_count, storage_count, parameters)
+    )
+    return PoolDirectory(path)
+
+
+@dataclasses.dataclass
+class Submission:
+    commit: object
+    reveal: object
+
+    @property
+    def key(self):
+        return self.commit.key
+
+    def build_entry(self, arrival_ms=0):
+        sketch = hashlib.shake_128(self.reveal.signature.encode()).digest(128)
+        holders = ("storage-0", "storage-1", "storage-2")
+        return entries.RevealEntry(self.reveal, arrival_ms, holders, 0, sketch)
+
+
+def build_submission(pool_id, opening, worker_index, content="update"):
+    key, number = derive_key("worker", worker_index), opening.round_number
+    digest = hash_tagged(content, number, worker_index)
+    size = build_update_header(SPEC, SPEC.shard_sequence_count)[1]
+    reveal = Reveal(number, digest, size, digest)
+    commitment = compute_commitment(pool_id, opening.model.digest, get_public_key(key), reveal)
+    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0)
+    return Submission(sign_message(key, pool_id, commit), sign_message(key, pool_id, reveal))
+
+
+def measure_update(update_index):
+    """Return a measurement that is paid, except for every fifth update."""
+    return Measurement(
+        norm=1000,
+        score=5 * 10**6 + 1000 * (update_index % 5000),
+        gain=10**7,
+        z=0 if update_index % 5 == 4 else 10**7,
+        divergence=10**6,
+        hidden_agreement=10**6,
+        gradient_agreement=10**6,
+    )
+
+
+async def answer_task(client, pool_id, key, number, task):
+    with contextlib.suppress(RefusedError):
+        if isinstance(task, tasks.SumTask):
+            await asyncio.sleep(task.delay_ms / 1000)
+            blob = BlobRef(hash_tagged("sum", number, task.task_id), 1)
+            claim = SumClaim(number, task.task_id, blob.digest, blob.size, task.divisor)
+            message = sign_message(key, pool_id, claim)
+            if (await client.check_sum(message)).refusal is None:
+                sketch = bytes(128 if task.divisor else 0)
+                await client.append_entries([entries.SumEntry(message, blob, 0, sketch)])
+            return
+        if isinstance(task, tasks.ScoreTask):
+            rows = tuple(tuple(measure_update(index)) for index in task.update_indexes)
+        else:
+            step = task.step if isinstance(task, tasks.StepTask) else 0
+            rows = ((3 * 10**9 + 10**9 // number - 10**4 * step,),)
+        report = Report(number, task.task_id, rows, 10 * SPEC.batch_token_count)
+        await client.submit_report(sign_message(key, pool_id, report))
+
+
+async def run_scripted_validator(client, pool_id, key, number):
+    """Answer the tasks of round `number`. All checksums are 0, so every sum is correct."""
+    cursor, answers = 0, {}
+    async with asyncio.TaskGroup() as group:
+        while not (feed := await client.get_feed(number, get_public_key(key), cursor)).is_finished:
+            cursor += len(feed.events)
+            for event in feed.events:
+                if isinstance(event, tasks.Task):
+                    answer = group.create_task(answer_task(client, pool_id, key, number, event))
+                    if isinstance(event, tasks.SumTask) and event.delay_ms:
+                        answers[event.task_id] = answer
+                elif isinstance(event, tasks.TaskClosed) and event.task_id in answers:
+                    answers.pop(event.task_id).cancel()
+        for answer in answers.values():
+            answer.cancel()
+
+
+async def wait_for_status(client, predicate):
+    status = await client.get_status()
+    while not predicate(status):
+        status = await client.get_status(status.version)
+    return status
+
+
+async def store_model(client, number):
+    """Log the model of round `number` as soon as it has a recipe."""
+    status = await wait_for_status(
+        client, lambda item: item.recipe or item.phase is Phase.FINAL or item.round_number > number
+    )
+    if status.recipe:
+        model = BlobRef(hash_tagged("model", number), 1)
+        await client.append_entries([entries.ModelEntry(number, status.recipe, model)])
+
+
+class Cluster:
+    """Coordinator processes of a paused pool in which the test opens and seals each round."""
+
+    def __init__(self, pool, processes, session, validator_count):
+        self.pool = pool
+        self.processes = processes
+        self.session = session
+        self.urls = {config.name: config.url for config in pool.config.coordinators}
+        self.client = self.create_client(*self.urls)
+        self.validator_keys = [derive_key("validator", index) for index in range(validator_count)]
+
+    def create_client(self, *names, timeout_s=240):
+        return CoordinatorClient(
+            [self.urls[name] for name in names],
+            operator_token=self.pool.operator_token,
+            session=self.session,
+            timeout_s=timeout_s,
+        )
+
+    async def register_validators(self):
+        stake = self.pool.genesis.parameters.minimum_stake
+        keys = map(get_public_key, self.validator_keys)
+        deposits = [entries.RegisterValidator(key, stake, key) for key in keys]
+        await self.client.append_entries([entries.SetPaused(True), *deposits])
+
+    async def wait_for_health(self, name, expected_status=200):
+        timeout = aiohttp.ClientTimeout(total=5)
+        async with asyncio.timeout(240):
+            while True:
+                self.processes.check_exit_codes()
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                    url = f"{self.urls[name]}/healthz"
+                    async with self.session.get(url, timeout=timeout) as response:
+                        if response.status == expected_status:
+                            return await response.json()
+                await asyncio.sleep(0.05)
+
+    async def read_metric(self, metric, name="coordinator-0"):
+        async with self.session.get(f"{self.urls[name]}/metrics") as response:
+            lines = (await response.text()).splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith(f"{metric} "))
+
+    async def open_round(self, commit_window_ms=HOUR_MS):
+        previous = (await self.client.get_status()).round_number
+        parameters = await self.client.get_parameters()
+        parameters = msgspec.structs.replace(parameters, commit_window_ms=commit_window_ms)
+        await self.client.append_entries(
+            [entries.SetParameters(parameters), entries.SetPaused(False)]
+        )
+        status = await wait_for_status(self.client, lambda item: item.round_number > previous)
+        await self.client.append_entries([entries.SetPaused(True)])
+        return await self.client.get_opening(status.round_number)
+
+    async def commit_round(self, worker_count, commit_window_ms=500):
+        """Return the submissions and receipts of a round in its reveal phase.
+
+        If a slow machine misses the commit window, the round ends unpaid and a longer one opens.
+        """
+        opening = await self.open_round(commit_window_ms)
+        submissions = [
+            build_submission(self.pool.pool_id, opening, index) for index in range(worker_count)
+        ]
+        receipts = await asyncio.gather(
+            *(self.client.submit_commit(item.commit) for item in submissions),
+            return_exceptions=True,
+        )
+        await wait_for_status(self.client, lambda status: status.phase is Phase.REVEAL)
+        if errors := [receipt for receipt in receipts if isinstance(receipt, Exception)]:
+            assert {error.code for error in errors} == {"commit_late"}
+            await self.finish_round()
+            return await self.commit_round(worker_count, 2 * commit_window_ms)
+        return submissions, receipts
+
+    async def finish_round(self):
+        """Seal the open round, answer its tasks and return its header."""
+        client, pool_id = self.client, self.pool.pool_id
+        while (status := await client.get_status()).phase is Phase.REVEAL:
+            names = [node.name for node in self.pool.config.storage]
+            await client.append_entries([entries.HeartbeatEntry(name, 2**53) for name in names])
+        number = status.round_number
+        await asyncio.gather(
+            store_model(client, number),
+            *(run_scripted_validator(client, pool_id, key, number) for key in self.validator_keys),
+        )
+        return await client.get_header(number, wait=True)
+
+    async def run_round(self, worker_count=10):
+        submissions, _ = await self.commit_round(worker_count)
+        await self.client.append_entries([submission.build_entry() for submission in submissions])
+        return await self.finish_round()
+
+
+@contextlib.asynccontextmanager
+async def start_cluster(pool, validator_count=4):
+    with LocalPool(pool) as processes:
+        async with create_session() as session:
+            cluster = Cluster(pool, processes, session, validator_count)
+            for name in cluster.urls:
+                processes.start_coordinator(name)
+            for name in cluster.urls:
+                await cluster.wait_for_health(name)
+            await cluster.client.get_pool()
+            await cluster.register_validators()
+            yield cluster
+            processes.check_exit_codes()
+            for name in cluster.urls:
+                log = processes.get_log_path(name).read_text()
+                assert "Traceback" not in log, log[log.index("Traceback") - 300 :][:4000]
