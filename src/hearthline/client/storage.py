@@ -65,6 +65,7 @@ class StorageClient:
     ) -> None:
         self.byte_count = 0  # blob bytes downloaded, including those of abandoned attempts
         self.health = NodeHealth()
+        self.departed_urls: dict[str, str] = {}  # of nodes that left the pool and hand over blobs
         self._headers = {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
         self._session = session
         self._owns_session = session is None
@@ -217,13 +218,14 @@ class StorageClient:
         headers: dict[str, str] | None = None,
         **options: Any,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        if name not in self.urls:
+        url = self.urls.get(name) or self.departed_urls.get(name)
+        if url is None:
             raise RefusedError(ErrorCode.NOT_FOUND, f"storage node {name} has left the pool")
         if self._session is None:
             self._session = create_session()
         options.setdefault("timeout", aiohttp.ClientTimeout())
         async with self._session.request(
-            method, self.urls[name] + path, headers=self._headers | (headers or {}), **options
+            method, url + path, headers=self._headers | (headers or {}), **options
         ) as response:
             if response.status != 200:
                 refusal = _decode_body(await response.read(), Refusal, response.status)

@@ -10,6 +10,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import compute_write_quorum
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.sketch import SketchKey
@@ -19,17 +20,18 @@ ResultT = TypeVar("ResultT")
 
 
 class NodeContext:
-    """The identity, store, clients and latest status of the storage node `name`."""
+    """The identity, store, clients and latest status of the storage `node`."""
 
     def __init__(
         self,
         pool: PoolDirectory,
-        name: str,
+        node: StorageNode,
         store: BlobStore,
         coordinator: CoordinatorClient,
         peers: StorageClient,
     ) -> None:
-        self.name = name
+        self.node = node
+        self.name = node.name
         self.store = store
         self.coordinator = coordinator
         self.peers = peers

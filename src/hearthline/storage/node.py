@@ -203,8 +203,8 @@ class StorageServer:
 async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | None = None) -> None:
     """Run the storage node `name` of `pool` until cancelled."""
     config = pool.config
-    listen = next((node.listen for node in config.storage if node.name == name), None)
-    if listen is None:
+    addresses = next((node for node in config.storage if node.name == name), None)
+    if addresses is None:
         names = ", ".join(node.name for node in config.storage)
         raise HearthlineError(f"the pool has no storage node {name!r}; its nodes are {names}")
     async with contextlib.AsyncExitStack() as stack:
@@ -215,15 +215,16 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         stack.callback(store.disk.close)
         session = create_session(config.tls.ca_file if config.tls else None)
         await stack.enter_async_context(session)
-        urls = [coordinator.url for coordinator in config.coordinators]
+        urls, nodes = config.coordinator_urls, config.storage_nodes
         coordinator = CoordinatorClient(urls, operator_token=pool.operator_token, session=session)
-        nodes = [StorageNode(node.name, node.url) for node in config.storage]
         peers = StorageClient(nodes, operator_token=pool.operator_token, session=session)
-        context = NodeContext(pool, name, store, coordinator, peers)
+        context = NodeContext(pool, StorageNode(name, addresses.url), store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)
         server = StorageServer(context)
-        async with service.serve_application(server.create_application(), listen, config.tls):
-            logger.info("%s serves %d blobs on %s", name, store.blob_count, listen)
+        async with service.serve_application(
+            server.create_application(), addresses.listen, config.tls
+        ):
+            logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()
 
 

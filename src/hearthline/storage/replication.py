@@ -11,7 +11,7 @@ import msgspec
 
 from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import find_relay_parent
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
@@ -25,10 +25,11 @@ _SLOW_COPY_FACTOR = 3
 
 
 class ReplicaRequest(msgspec.Struct, frozen=True):
-    """Asks a node to hold a verified, fsynced copy of `blob`, pulled from its holders if needed."""
+    """Asks a node to hold a verified, fsynced copy of `blob`, pulled from `source` if needed."""
 
     blob: BlobRef
     location: Location
+    source: StorageNode  # with its URL, since it may have left the pool
 
 
 class Replicator:
@@ -67,7 +68,7 @@ class Replicator:
         self, name: str, blob: BlobRef, location: Location, timeout_s: float | None = None
     ) -> None:
         """Have the node `name` store the local `blob` durably."""
-        request = ReplicaRequest(BlobRef(blob.digest, blob.size, (self._context.name,)), location)
+        request = ReplicaRequest(blob, location, self._context.node)
         await self._context.peers.send_request(
             name,
             "POST",
@@ -79,10 +80,12 @@ class Replicator:
 
     async def store_replica(self, request: ReplicaRequest) -> None:
         """Serve another node's `request_replica`."""
-        blob, store = request.blob, self._context.store
+        blob, source, store = request.blob, request.source, self._context.store
+        if source.name not in self._context.peers.urls:
+            self._context.peers.departed_urls[source.name] = source.url
         if not await store.retain_blob(blob.digest, request.location):
             await self._run_once(
-                request, lambda: self._pull_blob(blob, request.location, blob.holders)
+                request, lambda: self._pull_blob(blob, request.location, [source.name])
             )
         await store.sync_blob(blob.digest)
 

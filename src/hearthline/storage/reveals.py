@@ -1,6 +1,7 @@
 """Resumable uploads of reveals, from the precheck to the logged receipt."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 
@@ -50,7 +51,8 @@ class Upload:
         self.sketch_builder = SketchBuilder(context.sketch_key)
         self.checksum_builder = ChecksumBuilder(context.sketch_key)
         self.created_s = time.monotonic()
-        self._reader: StreamReader | None = None
+        self._request_scope: asyncio.Timeout | None = None
+        self._interruption_reason = ""
         builders = (self.sketch_builder, self.checksum_builder)
 
         def add_block(block: NDArray[np.int16]) -> None:
@@ -61,18 +63,30 @@ class Upload:
 
     def interrupt_request(self, reason: str) -> None:
         """Fail the request that is sending this upload, if any, with a retryable refusal."""
-        if self._reader is not None:
-            self._reader.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
-            self._reader = None
+        if self._request_scope is not None:
+            self._request_scope.reschedule(0)
+            self._request_scope, self._interruption_reason = None, reason
 
     async def receive_body(self, reader: StreamReader, offset: int, clock: ArrivalClock) -> None:
         """Read the bytes from `offset` on. `clock` runs only while the sender is awaited."""
         self.interrupt_request("a newer request resumed this upload")
-        self._reader = reader
+        self._request_scope = scope = asyncio.timeout(None)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with scope:
+                    await self._append_chunks(reader, offset, clock)
+            if self._request_scope is not scope:
+                raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
+        finally:
+            if self._request_scope is scope:
+                self._request_scope = None
+
+    async def _append_chunks(self, reader: StreamReader, offset: int, clock: ArrivalClock) -> None:
+        scope = self._request_scope
         clock.start()
         async for chunk in read_chunks(reader, self.message.body.size - offset):
             clock.stop()
-            if self._reader is not reader:
+            if self._request_scope is not scope:  # interrupted, and not cancelled yet
                 break
             new_bytes = chunk[self.file.size - offset :]
             offset += len(chunk)
@@ -81,8 +95,6 @@ class Upload:
             await self.file.drain()
             clock.start()
         clock.stop()
-        if self._reader is not reader:
-            raise RefusedError(ErrorCode.UNAVAILABLE, "the upload was resumed elsewhere or dropped")
 
 
 class RevealReceiver:
@@ -134,9 +146,9 @@ class RevealReceiver:
             with self._precheck_limit.acquire_slot():
                 outcome = await wait_for_coordinator(context.coordinator.check_reveal(message))
             check_outcome(outcome)
+            check_content_length(request, max(0, message.body.size - offset))
             if outcome.receipt is not None:
                 return outcome.receipt
-            check_content_length(request, max(0, message.body.size - offset))
             if key not in self._finishing:
                 upload = await self._receive_upload(request, message, offset, clock)
                 task = self._start_finishing(upload, clock)

@@ -21,6 +21,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.disk import Disk, PartialFile
 
+_WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _LOCATION_PATTERN = re.compile("(sum|relayed|update|permanent)-([0-9]+)")
 
@@ -133,7 +134,13 @@ class BlobStore:
                 sync_path(self._root)
                 self._synced_locations.add(location)
 
-        await self.disk.run_operation(sync_paths, is_slow=True)
+        try:
+            await self.disk.run_operation(sync_paths, is_slow=True)
+        except RefusedError as error:
+            # After a failed writeback the cached pages still verify, and a second fsync succeeds.
+            if isinstance(error.__cause__, OSError) and error.__cause__.errno in _WRITEBACK_ERRORS:
+                await self.remove_blob(digest, location)
+            raise
 
     async def verify_blob(self, digest: Digest) -> bool:
         """Return whether the file of `digest` is intact. A corrupt one is removed."""

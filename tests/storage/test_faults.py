@@ -1,0 +1,133 @@
+import asyncio
+import resource
+
+import pytest
+
+from hearthline.pool.config import build_local_config
+from hearthline.protocol.errors import RefusedError
+from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
+
+
+async def wait_for_deadline(cluster, offset_ms):
+    """Return the first status whose time is `offset_ms` or more past the reveal deadline."""
+    return await cluster.wait_for_status(
+        lambda status: status.now_ms >= status.reveal_deadline_ms + offset_ms
+    )
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
+    submissions = await cluster.open_reveal_window(24)
+    await cluster.upload_reveals(submissions[:12])
+    getattr(cluster.processes, fault)("storage-0")
+    await cluster.upload_reveals(submissions[12:])
+    live_names = {"storage-1", "storage-2"}
+    assert all(cluster.list_holders(item.blob) == live_names for item in submissions[12:])
+    reads = [cluster.create_client().fetch_blob(item.blob) for item in submissions]
+    assert await asyncio.gather(*reads) == [item.data for item in submissions]
+    # The open round's reveals regain their write quorum before the round ends.
+    await wait_until(
+        lambda: all(cluster.list_holders(item.blob) >= live_names for item in submissions)
+    )
+
+
+@pytest.mark.parametrize("recovery", ["none", "resume", "restart"])
+async def test_reveal_in_flight_at_the_deadline_survives_the_failure_of_its_node(cluster, recovery):
+    (submission,) = await cluster.open_reveal_window(reveal_window_ms=3000, storage_timeout_ms=6000)
+    name = cluster.rank_nodes(submission.blob)[0]
+    await wait_for_deadline(cluster, -1500)
+    cluster.processes.pause(name)
+    await wait_for_deadline(cluster, -300)
+    upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
+    await wait_for_deadline(cluster, 100)
+    if recovery != "none":
+        getattr(cluster.processes, recovery)(name)
+    await upload
+    header = await cluster.finish_round()
+    assert header.accepted_count == 1
+    assert header.extension_ms > 0
+
+
+async def test_reveal_at_the_deadline_survives_a_paused_coordinator(tmp_path):
+    async with run_cluster(tmp_path, config=build_local_config(3, 3, PARAMETERS)) as cluster:
+        submissions = await cluster.open_reveal_window(12, reveal_window_ms=3000)
+        await wait_for_deadline(cluster, -1000)
+        health = await cluster.coordinator.send_request("/healthz", dict)
+        cluster.processes.pause(health["writer"])
+        await cluster.upload_reveals(submissions)
+        assert (await cluster.finish_round()).reveal_count == 12
+
+
+async def test_time_spent_on_the_precheck_does_not_make_a_reveal_late(single_node_cluster):
+    cluster = single_node_cluster
+    submissions = await cluster.open_reveal_window(
+        reveal_window_ms=3000, outage_threshold_ms=60_000, storage_timeout_ms=8000
+    )
+    cluster.processes.pause("coordinator-0")
+    upload = asyncio.ensure_future(cluster.upload_reveals(submissions))
+    await asyncio.sleep(3.5)
+    cluster.processes.resume("coordinator-0")
+    await upload
+    assert (await cluster.finish_round()).accepted_count == 1
+
+
+async def test_no_receipt_without_a_write_quorum(cluster):
+    (submission,) = await cluster.open_reveal_window()
+    for name in cluster.names[1:]:
+        cluster.processes.kill(name)
+    with pytest.raises(RefusedError, match=r"unavailable.*write quorum"):
+        await cluster.put_message("storage-0", "/v1/reveals", submission.reveal, submission.data)
+    upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
+    status = await cluster.wait_for_status(lambda status: len(status.down_storage_nodes) >= 2)
+    assert status.reveal_count == 0
+    cluster.processes.restart("storage-2")
+    await upload
+    assert cluster.list_holders(submission.blob) == {"storage-0", "storage-2"}
+
+
+async def test_acknowledged_reveals_survive_the_crash_of_all_nodes(cluster):
+    submissions = await cluster.open_reveal_window(60)
+    uploads = [asyncio.ensure_future(cluster.upload_reveals([item])) for item in submissions]
+    await asyncio.wait(uploads, return_when=asyncio.FIRST_COMPLETED)
+    for name in cluster.names:
+        cluster.processes.kill(name)
+    for name in cluster.names:
+        cluster.processes.restart(name)
+    await asyncio.gather(*uploads)
+    assert all(len(cluster.list_holders(item.blob)) >= 2 for item in submissions)
+    assert (await cluster.coordinator.get_status()).reveal_count == 60
+
+
+async def test_node_whose_disk_refuses_writes_is_down_but_still_serves_reads(cluster):
+    stored, refused = await cluster.open_reveal_window(2)
+    client = cluster.create_client("storage-0")
+    await cluster.upload_reveals([stored], client)
+    pid = cluster.processes.get_pid("storage-0")
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    with pytest.raises(RefusedError, match="storage_full: the node's disk is full"):
+        await cluster.put_message("storage-0", "/v1/reveals", refused.reveal, refused.data)
+    await cluster.upload_reveals([refused])
+    assert cluster.list_holders(refused.blob) == {"storage-1", "storage-2"}
+    await cluster.wait_for_status(lambda status: "storage-0" in status.down_storage_nodes)
+    assert await client.fetch_blob(stored.blob) == stored.data
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    await cluster.wait_for_status(lambda status: not status.down_storage_nodes)
+
+
+async def test_slow_upload_that_progresses_is_not_repeated_on_another_node(proxied_cluster):
+    cluster = proxied_cluster
+    (submission,) = await cluster.open_reveal_window(replica_count=1)
+    first_name, *other_names = cluster.rank_nodes(submission.blob)
+    cluster.proxies[first_name].bytes_per_s = len(submission.data) / 4
+    await cluster.upload_reveals([submission])
+    assert cluster.list_holders(submission.blob) == {first_name}
+    assert all(cluster.proxies[name].received_size < 50_000 for name in other_names)
+
+
+async def test_node_that_only_sends_heartbeats_delays_nothing(proxied_cluster):
+    cluster = proxied_cluster
+    submissions = await cluster.open_reveal_window(12)
+    cluster.proxies["storage-0"].is_forwarding.clear()
+    await cluster.upload_reveals(submissions)
+    for submission in submissions:
+        assert cluster.list_holders(submission.blob) == {"storage-1", "storage-2"}

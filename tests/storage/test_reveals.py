@@ -1,0 +1,180 @@
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hearthline.client.storage import UploadState
+from hearthline.protocol import tensors
+from hearthline.protocol.crypto import is_signature_valid
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.records import Phase
+from hearthline.protocol.scoring import ZeroReason
+from hearthline.storage.reveals import MAX_UPLOADS_PER_DIGEST
+from tests.support.storage_cluster import read_raw_response, wait_until
+
+NODE = "storage-0"
+
+
+async def wait_for_offset(cluster, submission, offset, name=NODE):
+    async def has_offset():
+        path = f"/v1/reveals/{cluster.round_number}/{submission.reveal.key}"
+        return (await cluster.client.send_request(name, "GET", path, UploadState)).offset == offset
+
+    await wait_until(has_offset)
+
+
+async def send_prefix(cluster, submission, size, name=NODE):
+    reader, writer = await cluster.open_upload(
+        name, "/v1/reveals", submission.reveal, len(submission.data)
+    )
+    writer.write(submission.data[:size])
+    await wait_for_offset(cluster, submission, size, name)
+    return reader, writer
+
+
+async def test_receipt_means_logged_and_stored_on_exactly_a_write_quorum(cluster):
+    submissions = await cluster.open_reveal_window(12)
+    receipts = [(await cluster.upload_reveals([item]))[0] for item in submissions]
+    for submission, receipt in zip(submissions, receipts, strict=True):
+        assert is_signature_valid(cluster.pool.pool_id, receipt)
+        assert (receipt.body.kind, receipt.body.worker) == ("reveal", submission.reveal.key)
+        assert await cluster.client.fetch_blob(submission.blob) == submission.data
+    assert min(len(cluster.list_holders(item.blob)) for item in submissions) == 2
+    assert (await cluster.coordinator.get_status()).reveal_count == 12
+    for name in cluster.names:
+        assert await cluster.upload_reveals(submissions, cluster.create_client(name)) == receipts
+
+
+async def test_invalid_reveals_are_refused_and_leave_no_trace(single_node_cluster):
+    cluster = single_node_cluster
+    data = cluster.build_update()
+    valid, bad_header, oversized, undersized = await cluster.open_reveal_window(
+        [data, data.replace(b"I16", b"F16", 1), data + b"x", data[:-1]]
+    )
+    stranger = cluster.sign_submission(cluster.round_number, valid.blob, data)
+    cases = [
+        (replace(valid.reveal, signature="0" * 128), data, "bad_signature"),
+        (replace(valid.reveal, key="xyz"), data, "malformed: invalid message"),
+        (stranger.reveal, data, "no_commitment"),
+        (valid.reveal, data[:-1] + b"x", "reveal_mismatch"),
+        (valid.reveal, data + b"x", "too_large: Content-Length"),
+        (valid.reveal, data[:-1], "malformed: Content-Length"),
+        (bad_header.reveal, bad_header.data, "malformed: .* canonical safetensors header"),
+        (oversized.reveal, oversized.data, "too_large"),
+        (undersized.reveal, undersized.data, "malformed"),
+    ]
+    for message, body, expected in cases:
+        with pytest.raises(RefusedError, match=expected):
+            await cluster.client.upload_reveal(message, body)
+    with pytest.raises(RefusedError, match="unsigned"):
+        await cluster.client.send_request(NODE, "PUT", "/v1/reveals", dict, data=data)
+    assert await cluster.read_metric(NODE, "hearthline_storage_blobs") == 0
+    assert await cluster.read_metric(NODE, "hearthline_storage_uploads") == 0
+    await cluster.upload_reveals([valid])
+
+
+async def test_refusals_precede_the_body(single_node_cluster):
+    cluster = single_node_cluster
+    (submission,) = await cluster.open_reveal_window()
+    stranger = cluster.sign_submission(cluster.round_number, submission.blob, submission.data)
+    for message, length, code in [
+        (submission.reveal, 10**15, "too_large"),
+        (stranger.reveal, len(submission.data), "no_commitment"),
+    ]:
+        reader, writer = await cluster.open_upload(NODE, "/v1/reveals", message, length)
+        assert (await read_raw_response(reader))["code"] == code
+        writer.close()
+
+
+@pytest.mark.parametrize("overlap", [0, 777])
+async def test_upload_resumes_while_its_old_connection_is_still_open(single_node_cluster, overlap):
+    cluster = single_node_cluster
+    (submission,) = await cluster.open_reveal_window()
+    reader, writer = await send_prefix(cluster, submission, 70_001)
+    message, data, offset = submission.reveal, submission.data, 70_001 - overlap
+    with pytest.raises(RefusedError, match=r"wrong_offset.* has 70001 bytes"):
+        await cluster.put_message(NODE, "/v1/reveals?offset=70002", message, data[70_002:])
+    receipt = await cluster.put_message(
+        NODE, f"/v1/reveals?offset={offset}", message, data[offset:]
+    )
+    assert receipt["body"]["kind"] == "reveal"
+    assert (await read_raw_response(reader))["code"] == "unavailable"
+    assert cluster.list_holders(submission.blob) == {NODE}
+    writer.close()
+
+
+async def test_client_resumes_after_a_lost_connection(proxied_cluster):
+    cluster = proxied_cluster
+    (submission,) = await cluster.open_reveal_window()
+    proxy = cluster.proxies[NODE]
+    proxy.cut_after_size = len(submission.data) * 3 // 4
+    proxy.bytes_per_s = 200_000
+    await cluster.upload_reveals([submission], cluster.create_client(NODE))
+    assert proxy.cut_after_size is None
+    assert proxy.received_size < 1.3 * len(submission.data)
+
+
+async def test_trickling_and_stalled_uploads_time_out_without_blocking_others(single_node_cluster):
+    cluster = single_node_cluster
+    stalled, trickling, prompt = await cluster.open_reveal_window(3)
+    connections = [await send_prefix(cluster, item, 1000) for item in (stalled, trickling)]
+    responses = asyncio.gather(*(read_raw_response(reader) for reader, _ in connections))
+    await cluster.upload_reveals([prompt])
+    for offset in range(1000, len(trickling.data)):
+        connections[1][1].write(trickling.data[offset : offset + 1])
+        if (await asyncio.wait([responses], timeout=0.2))[0]:
+            break
+    assert [response["code"] for response in await responses] == ["request_timeout"] * 2
+    await cluster.upload_reveals([stalled, trickling])
+
+
+async def test_late_last_byte_is_refused_and_unfinished_upload_does_not_delay_seal(cluster):
+    late, unfinished = await cluster.open_reveal_window(
+        2, reveal_window_ms=4000, drain_timeout_ms=600_000, storage_timeout_ms=5000
+    )
+    late_reader, late_writer = await send_prefix(cluster, late, len(late.data) - 1)
+    unfinished_reader, _writer = await send_prefix(cluster, unfinished, 1000)
+    await cluster.wait_for_status(lambda status: status.phase is Phase.FINAL)
+    late_writer.write(late.data[-1:])
+    for reader, submission in [(late_reader, late), (unfinished_reader, unfinished)]:
+        assert "code" in await read_raw_response(reader)
+        with pytest.raises(RefusedError, match="reveal_late"):
+            await cluster.upload_reveals([submission])
+    assert (await cluster.coordinator.get_header(cluster.round_number)).reveal_count == 0
+    assert await cluster.read_metric(NODE, "hearthline_storage_uploads") == 0
+
+
+async def test_many_copies_of_one_update_spread_over_the_nodes(cluster):
+    submissions = await cluster.open_reveal_window([cluster.build_update()] * 40)
+    first_name = cluster.rank_nodes(submissions[0].blob)[0]
+    connections = [
+        await send_prefix(cluster, submission, 1000, first_name)
+        for submission in submissions[:MAX_UPLOADS_PER_DIGEST]
+    ]
+    last = submissions[-1]
+    with pytest.raises(RefusedError, match="overloaded"):
+        await cluster.put_message(first_name, "/v1/reveals", last.reveal, last.data)
+    receipts = await cluster.upload_reveals(submissions)
+    assert len({receipt.body.update_index for receipt in receipts}) == 40
+    assert len(cluster.list_holders(last.blob)) >= 2
+    for _, writer in connections:
+        writer.close()
+
+
+async def test_scaled_noisy_copy_on_another_node_is_a_duplicate(cluster):
+    original = cluster.build_update()
+    values, proof = tensors.decode_update(cluster.spec, cluster.spec.shard_sequence_count, original)
+    noise = np.random.default_rng(0).integers(-200, 200, len(values), np.int16)
+    copy = tensors.encode_update(cluster.spec, values // 2 + noise, proof)
+    submissions = await cluster.open_reveal_window(
+        [original, copy, cluster.build_update()], reveal_window_ms=4000
+    )
+    indexes = []
+    for submission, name in zip(submissions, cluster.names, strict=True):
+        (receipt,) = await cluster.upload_reveals([submission], cluster.create_client(name))
+        indexes.append(receipt.body.update_index)
+    await cluster.finish_round()
+    updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
+    reasons = {index: item.zero_reason for index, item in enumerate(updates) if item.zero_reason}
+    assert reasons == {max(indexes[:2]): ZeroReason.DUPLICATE}

@@ -1,0 +1,116 @@
+import asyncio
+import errno
+import itertools
+import os
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.sketch import BLOCK_LENGTH
+from hearthline.storage.bodies import VectorParser
+from hearthline.storage.heartbeat import ArrivalClock
+from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
+from tests.support.storage_cluster import wait_until
+
+ROUND_1, ROUND_2 = Location(BlobKind.UPDATE, 1), Location(BlobKind.UPDATE, 2)
+
+
+def open_store(path, reserved_size=0):
+    return BlobStore(path, path / "public", reserved_size)
+
+
+async def add_bytes(store, data, location):
+    with store.disk.create_partial_file(len(data)) as file:
+        file.append(data)
+        return await store.add_file(file, location)
+
+
+async def test_blob_keeps_its_longest_lifetime_across_restarts(tmp_path):
+    store = open_store(tmp_path)
+    blob = await add_bytes(store, b"update", ROUND_1)
+    assert await store.retain_blob(blob.digest, ROUND_2)
+    await add_bytes(store, b"update", ROUND_1)
+    for current in (open_store(tmp_path), store):
+        await current.remove_location(ROUND_1)
+        await current.remove_blob(blob.digest, ROUND_1)
+        assert current.list_blobs(ROUND_2) == [blob]
+        assert current.get_path(blob.digest).read_bytes() == b"update"
+
+
+async def test_second_upload_replaces_only_a_corrupt_copy(tmp_path):
+    store = open_store(tmp_path)
+    path = store.get_path((await add_bytes(store, b"model", PERMANENT)).digest)
+    inode = path.stat().st_ino
+    await asyncio.gather(*(add_bytes(store, b"model", PERMANENT) for _ in range(8)))
+    assert path.stat().st_ino == inode
+    path.write_bytes(b"")
+    await add_bytes(store, b"model", PERMANENT)
+    assert path.read_bytes() == b"model"
+    await wait_until(lambda: not list((tmp_path / "partial").iterdir()))
+
+
+async def test_sync_covers_the_file_and_every_directory_above_it(tmp_path, monkeypatch):
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    store = open_store(tmp_path / "node")
+    blob = await add_bytes(store, b"update", ROUND_1)
+    await store.sync_blob(blob.digest)
+    path = store.get_path(blob.digest)
+    assert synced_inodes == {item.stat().st_ino for item in [path, *path.parents[:4]]}
+
+
+async def test_blob_whose_fsync_failed_is_not_counted_as_a_copy(tmp_path, monkeypatch):
+    def fail_fsync(descriptor):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    store = open_store(tmp_path)
+    blob = await add_bytes(store, b"update", ROUND_1)
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+    with pytest.raises(RefusedError, match="unavailable: the node's disk failed"):
+        await store.sync_blob(blob.digest)
+    assert not await store.retain_blob(blob.digest, ROUND_1)
+
+
+async def test_disk_below_its_reserve_is_full(tmp_path):
+    disk = open_store(tmp_path, reserved_size=2**62).disk
+    with pytest.raises(RefusedError, match=r"storage_full.* are needed"):
+        disk.create_partial_file(2**62)
+    monitor = asyncio.create_task(disk.monitor_health())
+    await wait_until(lambda: disk.error)
+    with pytest.raises(RefusedError, match=r"storage_full.* below the reserve"):
+        disk.create_partial_file(1)
+    monitor.cancel()
+
+
+@settings(deadline=None)
+@given(
+    value_count=st.sampled_from([1, BLOCK_LENGTH - 1, BLOCK_LENGTH, 5 * BLOCK_LENGTH + 1]),
+    dtype=st.sampled_from(["<i2", "<i4", "<i8"]),
+    cuts=st.lists(st.integers(0, 30) | st.integers(0, 40 * BLOCK_LENGTH)),
+)
+def test_blocks_do_not_depend_on_chunk_boundaries(value_count, dtype, cuts):
+    values = np.arange(value_count).astype(dtype)
+    data, blocks = b"header" + values.tobytes() + b"proof", []
+    parser = VectorParser(b"header", dtype, value_count, blocks.append)
+    for start, end in itertools.pairwise([0, *sorted(cuts), None]):
+        parser.parse_chunk(data[start:end])
+    assert all(len(block) == BLOCK_LENGTH for block in blocks[:-1])
+    assert np.array_equal(np.concatenate(blocks), values)
+
+
+def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
+    times_ms = [1000]
+    clock = ArrivalClock(lambda: times_ms[-1])
+    times_ms.append(3000)
+    clock.start()
+    times_ms.append(3040)
+    clock.stop()
+    times_ms.append(9000)
+    assert clock.read_ms() == 1040
+    times_ms.append(500)
+    assert clock.read_ms() == 500
+    times_ms.append(9000)
+    assert clock.read_ms() == 500

@@ -1,0 +1,293 @@
+"""Real coordinator and storage processes of a pool without a model.
+
+The caller acts as the workers and as the only validator, whose measurements are fabricated.
+"""
+
+import asyncio
+import contextlib
+import inspect
+import os
+from dataclasses import dataclass
+
+import aiohttp
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from nacl.signing import SigningKey
+
+from hearthline.bench.coalition.knowledge import build_typical_measurement
+from hearthline.bench.simulation import world
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
+from hearthline.client.storage import MESSAGE_HEADER, StorageClient
+from hearthline.local.pool import LocalPool
+from hearthline.pool.config import build_local_config, write_config
+from hearthline.pool.directory import PoolDirectory, derive_signing_key
+from hearthline.pool.files import write_to_store
+from hearthline.protocol import entries, tasks, tensors
+from hearthline.protocol.crypto import Signed, compute_digest, get_public_key, sign_message
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef, TensorSpec
+from hearthline.protocol.merge import compute_weighted_sum
+from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Phase
+
+SECRET = bytes(range(32))
+VALIDATOR_KEY = SigningKey(bytes(32))
+PARAMETERS = Parameters(
+    commit_window_ms=500,
+    reveal_window_ms=600_000,
+    max_ticket_bits=0,
+    stake_delay_rounds=0,
+    task_timeout_ms=600_000,
+)
+
+
+@dataclass
+class Submission:
+    signing_key: SigningKey
+    commit: Signed[Commit]
+    reveal: Signed[Reveal]
+    data: bytes
+
+    @property
+    def blob(self):
+        return BlobRef(self.reveal.body.digest, self.reveal.body.size)
+
+
+async def wait_until(predicate, timeout_s=120):
+    """Return the first truthy result of `predicate`, which may be asynchronous."""
+    async with asyncio.timeout(timeout_s):
+        while True:
+            result = predicate()
+            if result := (await result if inspect.isawaitable(result) else result):
+                return result
+            await asyncio.sleep(0.02)
+
+
+def create_pool_directory(path, config, value_count):
+    spec = replace(world.SPEC, layout=(TensorSpec("adapter", (value_count,)),))
+    adapter = np.random.default_rng(0).standard_normal(value_count, np.float32)
+    genesis = world.build_genesis(0, config.parameters)
+    genesis = replace(
+        genesis,
+        pool_key=get_public_key(derive_signing_key(SECRET)),
+        model=spec,
+        initial_model=write_to_store(tensors.encode_model(spec, adapter), path / "public"),
+        data=replace(genesis.data, held_out_digest=write_to_store(b"-", path / "held-out").digest),
+    )
+    (path / "genesis.json").write_bytes(msgspec.json.encode(genesis))
+    (path / "secret").write_text(SECRET.hex())
+    write_config(path / "pool.toml", config)
+    return PoolDirectory(path)
+
+
+@contextlib.asynccontextmanager
+async def run_cluster(path, storage_count=3, value_count=100_000, config=None):
+    config = config or build_local_config(1, storage_count, PARAMETERS)
+    pool = create_pool_directory(path, config, value_count)
+    with LocalPool(pool) as processes:
+        processes.start_servers()
+        async with create_session() as session:
+            cluster = StorageCluster(pool, processes, session)
+            deposit = entries.RegisterValidator(
+                get_public_key(VALIDATOR_KEY), PARAMETERS.minimum_stake, "deposit"
+            )
+            await cluster.wait_until_healthy(*cluster.names)
+            await cluster.coordinator.append_entries([entries.SetPaused(True), deposit])
+            yield cluster
+        for name in processes.names:
+            assert '"exception"' not in (log := processes.get_log_path(name).read_text()), log
+
+
+class StorageCluster:
+    def __init__(self, pool, processes, session):
+        self.pool = pool
+        self.spec = pool.genesis.model
+        self.processes = processes
+        self.session = session
+        self.names = [node.name for node in pool.config.storage]
+        self.coordinator = CoordinatorClient(
+            processes.urls, operator_token=pool.operator_token, session=session
+        )
+        self.client = self.create_client()
+        self._rng = np.random.default_rng(1)
+
+    def create_client(self, *names, **options):
+        """Return a client that knows only the nodes `names`, by default all."""
+        nodes = [node for node in self.pool.config.storage_nodes if not names or node.name in names]
+        return StorageClient(nodes, session=self.session, **options)
+
+    def rank_nodes(self, blob):
+        return self.client.placement.rank_nodes(blob.digest)
+
+    def find_files(self, name, blob):
+        return list(self.pool.get_node_directory(name).glob(f"blobs-v1/*/{blob.digest}"))
+
+    def list_holders(self, blob):
+        """Return the nodes whose data directory has an intact file of `blob`."""
+        holders = set()
+        for name in self.names:
+            with contextlib.suppress(FileNotFoundError):
+                digests = [
+                    compute_digest(path.read_bytes()) for path in self.find_files(name, blob)
+                ]
+                holders.update([name] * (blob.digest in digests))
+        return holders
+
+    async def read_metric(self, name, metric):
+        async with self.session.get(f"{self.client.urls[name]}/metrics") as response:
+            lines = (await response.text()).splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+
+    async def wait_until_healthy(self, *names):
+        async def is_healthy(name):
+            self.processes.check_exit_codes()
+            with contextlib.suppress(aiohttp.ClientError, RefusedError):
+                return (await self.client.send_request(name, "GET", "/healthz", dict))[
+                    "is_connected"
+                ]
+
+        for name in names:
+            await wait_until(lambda name=name: is_healthy(name))
+
+    async def wait_for_status(self, predicate):
+        async def get_matching_status():
+            status = await self.coordinator.get_status()
+            return status if predicate(status) else None
+
+        return await wait_until(get_matching_status)
+
+    def build_update(self):
+        values = self._rng.integers(-3000, 3000, self.spec.value_count, np.int16)
+        proof_size = self.spec.sequence_length * tensors.PROOF_BYTES_PER_TOKEN
+        proof = np.zeros((self.spec.shard_sequence_count, proof_size), np.uint8)
+        return tensors.encode_update(self.spec, values, proof)
+
+    def sign_submission(self, round_number, model, data):
+        signing_key, pool_id = SigningKey.generate(), self.pool.pool_id
+        reveal = Reveal(round_number, compute_digest(data), len(data), os.urandom(32).hex())
+        commitment = compute_commitment(pool_id, model.digest, get_public_key(signing_key), reveal)
+        commit = Commit(round_number, commitment, self.spec.shard_sequence_count, 0)
+        messages = [sign_message(signing_key, pool_id, body) for body in (commit, reveal)]
+        return Submission(signing_key, *messages, data)
+
+    async def abandon_round(self):
+        status = await self.coordinator.get_status()
+        await self.coordinator.append_entries([entries.SkipRounds(status.round_number + 1)])
+        return status
+
+    async def open_reveal_window(self, updates=1, **overrides):
+        """Commit `updates` (files, or their count) in a new round and wait for its reveal phase."""
+        if isinstance(updates, int):
+            updates = [self.build_update() for _ in range(updates)]
+        parameters = replace(PARAMETERS, **overrides)
+        while True:
+            status = await self.abandon_round()
+            self.round_number = max(status.round_number, getattr(self, "round_number", 0)) + 1
+            submissions = [
+                self.sign_submission(self.round_number, status.model, data) for data in updates
+            ]
+            await self.coordinator.append_entries(
+                [entries.SetParameters(parameters), entries.SetPaused(False)]
+            )
+            await self.wait_for_status(lambda status: status.round_number == self.round_number)
+            await self.coordinator.append_entries([entries.SetPaused(True)])
+            if await self._submit_commits(submissions):
+                await self.wait_for_status(lambda status: status.phase is not Phase.COMMIT)
+                return submissions
+            parameters = replace(parameters, commit_window_ms=2 * parameters.commit_window_ms)
+
+    async def _submit_commits(self, submissions):
+        """Return False if the machine was too slow for the commit window."""
+        results = await asyncio.gather(
+            *(self.coordinator.submit_commit(item.commit) for item in submissions),
+            return_exceptions=True,
+        )
+        errors = [result for result in results if isinstance(result, Exception)]
+        assert all(error.code is ErrorCode.COMMIT_LATE for error in errors), errors
+        return not errors
+
+    async def upload_reveals(self, submissions, client=None):
+        client = client or self.client
+        return await asyncio.gather(
+            *(client.upload_reveal(item.reveal, item.data) for item in submissions)
+        )
+
+    async def put_message(self, name, path, message, data):
+        """Send one upload request, without failover."""
+        headers = {MESSAGE_HEADER: msgspec.json.encode(message).decode()}
+        return await self.client.send_request(name, "PUT", path, dict, headers=headers, data=data)
+
+    async def open_upload(self, name, path, message, content_length):
+        """Send only the head of an upload request, and return the connection's streams."""
+        host, port = self.client.urls[name].removeprefix("http://").split(":")
+        reader, writer = await asyncio.open_connection(host, port)
+        writer.write(
+            f"PUT {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {content_length}\r\n"
+            f"{MESSAGE_HEADER}: {msgspec.json.encode(message).decode()}\r\n\r\n".encode()
+        )
+        return reader, writer
+
+    def sign_sum(self, task, data):
+        claim = SumClaim(
+            self.round_number, task.task_id, compute_digest(data), len(data), task.divisor
+        )
+        return sign_message(VALIDATOR_KEY, self.pool.pool_id, claim)
+
+    async def compute_sum(self, task):
+        files = await asyncio.gather(*map(self.client.fetch_blob, task.inputs))
+        count = self.spec.shard_sequence_count
+        vectors = [tensors.decode_update(self.spec, count, data)[0] for data in files]
+        return compute_weighted_sum(self.spec.value_count, zip(vectors, task.weights, strict=True))
+
+    async def answer_tasks(self):
+        """Report scores and losses until the round is final; yield each sum task to the caller."""
+        number, cursor, is_finished = self.round_number, 0, False
+        opening = await self.coordinator.get_opening(number)
+        rules = (await self.coordinator.get_challenge(number)).rules
+        measurement = tuple(build_typical_measurement(opening.reference, rules))
+        while not is_finished:
+            feed = await self.coordinator.get_feed(number, get_public_key(VALIDATOR_KEY), cursor)
+            cursor, is_finished = cursor + len(feed.events), feed.is_finished
+            for event in feed.events:
+                match event:
+                    case tasks.ScoreTask():
+                        await self._submit_report(event, (measurement,) * len(event.update_indexes))
+                    case tasks.StepTask() | tasks.EvaluationTask():
+                        await self._submit_report(event, ((world.compute_true_loss(event),),))
+                    case tasks.SumTask():
+                        yield event
+
+    async def _submit_report(self, task, rows):
+        report = Report(self.round_number, task.task_id, rows, 0)
+        await self.coordinator.submit_report(sign_message(VALIDATOR_KEY, self.pool.pool_id, report))
+
+    async def finish_round(self):
+        """Answer all tasks correctly and return the round's header."""
+        async for task in self.answer_tasks():
+            data = tensors.encode_sum(await self.compute_sum(task))
+            await self.client.upload_sum(self.sign_sum(task, data), data)
+        return await self.coordinator.get_header(self.round_number, wait=True)
+
+    async def reveal_before_seal(self, update_count, **overrides):
+        """Reveal `update_count` updates in a window that is as short as the machine allows."""
+        window_ms = 1000
+        while True:
+            submissions = await self.open_reveal_window(
+                update_count, reveal_window_ms=window_ms, **overrides
+            )
+            try:
+                await self.upload_reveals(submissions)
+                return submissions
+            except RefusedError as error:
+                assert error.code is ErrorCode.REVEAL_LATE and window_ms < 30_000
+                window_ms *= 2
+
+
+async def read_raw_response(reader):
+    """Return the decoded JSON body of the HTTP response on `reader`."""
+    head = (await reader.readuntil(b"\r\n\r\n")).lower()
+    size = int(head.split(b"content-length:")[1].split(b"\r\n")[0])
+    return msgspec.json.decode(await reader.readexactly(size))

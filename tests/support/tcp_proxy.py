@@ -1,0 +1,59 @@
+"""A loopback TCP proxy that can throttle, stall or cut the connections to one server."""
+
+import asyncio
+import contextlib
+import time
+
+
+class TcpProxy:
+    """Forwards `port` to `target_port`. Each direction of all connections shares `bytes_per_s`."""
+
+    def __init__(self, port, target_port):
+        self.bytes_per_s = None
+        self.cut_after_size = None  # the next connection that sends this many bytes is closed
+        self.received_size = 0  # from clients
+        self.is_forwarding = asyncio.Event()
+        self.is_forwarding.set()
+        self._port = port
+        self._target_port = target_port
+        self._busy_until_s = {True: 0.0, False: 0.0}
+        self._tasks = set()
+
+    async def __aenter__(self):
+        self._server = await asyncio.start_server(self._serve_connection, "127.0.0.1", self._port)
+        return self
+
+    async def __aexit__(self, *_):
+        self._server.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _serve_connection(self, reader, writer):
+        self._tasks.add(asyncio.current_task())
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            target_reader, target_writer = await asyncio.open_connection(
+                "127.0.0.1", self._target_port
+            )
+            await asyncio.gather(
+                self._forward_bytes(reader, target_writer, True),
+                self._forward_bytes(target_reader, writer, False),
+            )
+
+    async def _forward_bytes(self, reader, writer, is_from_client):
+        size = 0
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while chunk := await reader.read(16_384):
+                await self.is_forwarding.wait()
+                if self.bytes_per_s:
+                    start_s = max(self._busy_until_s[is_from_client], time.monotonic())
+                    self._busy_until_s[is_from_client] = start_s + len(chunk) / self.bytes_per_s
+                    await asyncio.sleep(self._busy_until_s[is_from_client] - time.monotonic())
+                writer.write(chunk)
+                await writer.drain()
+                if is_from_client:
+                    size += len(chunk)
+                    self.received_size += len(chunk)
+                    if self.cut_after_size is not None and size >= self.cut_after_size:
+                        self.cut_after_size = None
+                        return
