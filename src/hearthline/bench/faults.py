@@ -3,12 +3,15 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
+from hearthline.bench.chaos.actions import FaultActions
+from hearthline.bench.chaos.convergence import check_convergence
 from hearthline.bench.history import FaultInjected, Recorder
 from hearthline.bench.plan import MachineContext, RunPlan
-from hearthline.bench.scenario import Anchor, Fault
+from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
@@ -16,7 +19,6 @@ from hearthline.local.processes import ProcessGroup
 from hearthline.pool.config import PoolConfig
 from hearthline.protocol.records import Phase
 
-LEADER = "leader"
 # A fault without a duration ends this long after the deadline, in case the round needs the node.
 _MAX_OVERTIME_S = 300.0
 _LEADER_LOOKUP_LEAD_S = 0.5  # all machines name the leader before one of them kills it
@@ -84,41 +86,61 @@ class FaultInjector:
         group: ProcessGroup,
         stopped_names: set[str],
     ) -> None:
-        self._stopped_names = stopped_names
         self._context = context
         self._watcher = watcher
         self._group = group
         self._recorder = Recorder(context)
+        self._actions = FaultActions(context, group, stopped_names)
+        self._coordinator_names = [node.name for node in context.pool.config.coordinators]
+        self._leader_lookups: dict[tuple[int, Anchor, float], asyncio.Task[str]] = {}
+        self._unfinished_count = 0
 
     async def run_fault(self, fault: Fault) -> None:
         """Wait for the moment of `fault`, then inject and undo it if its target runs here."""
+        self._unfinished_count += 1
+        disk_copies = await self._copy_disks(fault) if fault.action == "old_disk" else {}
         name = await self._resolve_target(fault)
         await self._watcher.wait_for_anchor(fault.round_number, fault.anchor, fault.offset_s)
+        await asyncio.sleep(fault.delay_s)
         is_over = self._watcher.has_reached(fault.round_number, Phase.FINAL)
-        if not self._group.is_running(name) or (is_over and fault.duration_s is None):
-            return
-        now_ms = self._watcher.coordinator.now_ms()
-        self._recorder.record_event(FaultInjected(fault.round_number, fault.action, name, now_ms))
-        if fault.action == "pause":
-            self._group.pause(name)
-            await self._wait_for_end(fault)
-            self._group.resume(name)
-        else:
-            self._stopped_names.add(name)
-            self._group.kill(name)
-            await self._wait_for_end(fault)
-            self._group.restart(name)
-            self._stopped_names.discard(name)
+        if name in self._group.names and not (is_over and fault.duration_s is None):
+            async with self._actions.apply_action(fault.action, name, disk_copies.get(name)):
+                now_ms = self._watcher.coordinator.now_ms()
+                event = FaultInjected(fault.round_number, fault.action, name, now_ms)
+                self._recorder.record_event(event)
+                await self._wait_for_end(fault)
+        self._unfinished_count -= 1
+
+    async def check_recovery(self) -> None:
+        """On a single machine, let the explicit faults end and check that the pool converges."""
+        plan = self._context.plan
+        if plan.scenario.faults and len(plan.machines) == 1:
+            while self._unfinished_count:
+                await asyncio.sleep(0.1)
+            names = set(filter(self._group.is_running, self._group.names))
+            await check_convergence(self._context, self._watcher.coordinator, names)
+
+    async def _copy_disks(self, fault: Fault) -> dict[str, Path]:
+        """Copy the disk of each possible target when the round before that of `fault` opens."""
+        await self._watcher.wait_for_phase(max(1, fault.round_number - 1), Phase.COMMIT)
+        names = self._coordinator_names if fault.target.startswith(LEADER) else [fault.target]
+        local_names = [name for name in names if name in self._group.names]
+        return {name: await self._actions.copy_disk(name) for name in local_names}
 
     async def _resolve_target(self, fault: Fault) -> str:
+        """Return the target's name. Faults with the same moment agree on the leader."""
         prefix, _, rank = fault.target.partition("+")
         if prefix != LEADER or not self._context.share.coordinators:
             return fault.target
         is_deadline = fault.anchor.endswith("deadline")
         offset_s = fault.offset_s - _LEADER_LOOKUP_LEAD_S if is_deadline else 0.0
-        await self._watcher.wait_for_anchor(fault.round_number, fault.anchor, offset_s)
-        names = [coordinator.name for coordinator in self._context.pool.config.coordinators]
-        leader_index = names.index(await fetch_leader_name(self._watcher.coordinator))
+        moment = (fault.round_number, fault.anchor, offset_s)
+        await self._watcher.wait_for_anchor(*moment)
+        if moment not in self._leader_lookups:
+            lookup = fetch_leader_name(self._watcher.coordinator)
+            self._leader_lookups[moment] = asyncio.create_task(lookup)
+        names = self._coordinator_names
+        leader_index = names.index(await self._leader_lookups[moment])
         return names[(leader_index + int(rank or 0)) % len(names)]
 
     async def _wait_for_end(self, fault: Fault) -> None:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from hearthline.bench.chaos.hosts import open_process_group
 from hearthline.bench.control import RunControl
 from hearthline.bench.faults import FaultInjector, build_fault_schedule, fetch_leader_name
 from hearthline.bench.history import (
@@ -71,7 +72,7 @@ def run_machine(
         raise HearthlineError(f"index is {index}, expected 0 to {count - 1}")
     _claim_data_directory(context)
     _raise_open_file_limit()
-    with LocalPool(context.pool, context.data_directory / "logs") as group:
+    with open_process_group(context) as group:
         machine = _Machine(context, group, output_directory, report_progress)
         if not run_until_signal(machine.run_share(start_time_s)):
             raise KeyboardInterrupt
@@ -191,6 +192,7 @@ class _Machine:
             await control.reach_barrier("ready", await self._wait_until_ready())
             await watcher.wait_for_phase(self._plan.scenario.rounds, Phase.FINAL)
             await self._run_audits()
+            await injector.check_recovery()
             if len(self._plan.machines) > 1:
                 await self._serve_other_machines(control)
             for task in tasks:

@@ -9,9 +9,8 @@ from pathlib import Path
 
 import msgspec
 
-from hearthline.bench.faults import LEADER
 from hearthline.bench.plan import PLAN_FILE, REFERENCE_COUNT, RunPlan, assign_machines
-from hearthline.bench.scenario import Scenario
+from hearthline.bench.scenario import LEADER, Scenario
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import load_behavior
 from hearthline.model.network import set_thread_count
@@ -122,6 +121,8 @@ def _check_fault_targets(plan: RunPlan, config: PoolConfig) -> None:
             f"crash_storage_nodes ({scenario.crash_storage_nodes}) exceeds "
             f"storage_nodes ({len(config.storage)})"
         )
+    if scenario.needs_virtual_hosts and len(plan.machines) > 1:
+        raise HearthlineError("network, power, disk and clock faults need a run on one machine")
     names = {LEADER, *(f"{LEADER}+{rank}" for rank in range(scenario.coordinators))}
     names |= {node.name for node in config.coordinators} | {node.name for node in config.storage}
     names |= {f"reference-{index}" for index in range(REFERENCE_COUNT)}

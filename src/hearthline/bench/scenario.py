@@ -3,7 +3,7 @@
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta
@@ -17,6 +17,30 @@ Positive = Annotated[int, Meta(ge=1)]
 NonNegative = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=86_400)]
 Anchor = Literal["opened", "commit_deadline", "reveal_deadline", "sealed", "scored", "final"]
+CoordinatorCount = Literal[1, 3, 5]
+# These actions need virtual hosts: one Linux machine, and root.
+HostAction = Literal[
+    "isolate",
+    "partition",
+    "partition_inbound",
+    "partition_outbound",
+    "power_loss",
+    "full_disk",
+    "slow_disk",
+    "clock_step",
+]
+Action = Literal[
+    "kill",
+    "pause",
+    "empty_disk",
+    "old_disk",
+    "destroy",
+    "corrupt_blobs",
+    "delete_blobs",
+    HostAction,
+]
+
+LEADER = "leader"
 
 
 class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -24,13 +48,14 @@ class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 
 class Fault(_Section, frozen=True, kw_only=True):
-    """Kill and restart, or pause and resume, one node at an offset from an event of a round."""
+    """An action on one node, at an offset from an event of a round."""
 
-    action: Literal["kill", "pause"]
+    action: Action
     target: str  # a node name, "leader", or "leader+N" for the Nth coordinator after the leader
     round_number: Positive
     anchor: Anchor = "reveal_deadline"
     offset_s: float = 0.0
+    delay_s: Seconds = 0.0  # real time between naming the target at that offset and the action
     duration_s: Seconds | None = None  # None: until the round is final
 
     def __post_init__(self) -> None:
@@ -62,7 +87,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     workers: Positive = 24
     validators: Positive = 8
-    coordinators: Literal[1, 3, 5] = 1
+    coordinators: CoordinatorCount = 1
     storage_nodes: Annotated[int, Meta(ge=1, le=1000)] | None = None  # None: 1 per machine, or 3
     rounds: Positive = 3
     seed: NonNegative = 0
@@ -105,6 +130,11 @@ class Scenario(_Section, frozen=True, kw_only=True):
         if last_round > self.rounds:
             raise ValueError(f"a fault is in round {last_round}, but rounds is {self.rounds}")
         self.build_parameters()
+
+    @property
+    def needs_virtual_hosts(self) -> bool:
+        """Whether a fault acts on a node's network, file system or clock."""
+        return any(fault.action in get_args(HostAction) for fault in self.faults)
 
     @property
     def attacker_count(self) -> int:

@@ -119,7 +119,7 @@ class EtcdLauncher:
             "--logger=zap",
             *(f"--{name}={value}" for name, value in options.items()),
             cwd=directory,
-            env={name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
+            env={key: value for key, value in os.environ.items() if not _is_etcd_setting(key)},
             stdin=asyncio.subprocess.DEVNULL,
             stderr=stderr,
             preexec_fn=set_parent_death_signal if sys.platform == "linux" else None,
@@ -133,6 +133,11 @@ class EtcdLauncher:
             await process.communicate()
             for socket_path in directory.glob("localhost:*"):
                 socket_path.unlink()
+
+
+def _is_etcd_setting(variable: str) -> bool:
+    """Return whether `variable` would override an option, or send peer traffic to a proxy."""
+    return variable.startswith("ETCD_") or variable.upper().endswith("_PROXY")
 
 
 def find_binary(binary: str) -> str:

@@ -1,0 +1,67 @@
+"""Run seeded random fault scenarios and check each history. Needs Linux and root.
+
+Each run appends one line to OUTPUT/results.jsonl. A failed run keeps its logs in OUTPUT/SEED.
+"""
+
+import argparse
+import json
+import multiprocessing
+import shutil
+import sys
+import time
+from collections import Counter
+from functools import partial
+from pathlib import Path
+
+from hearthline.bench.chaos.episodes import draw_scenario
+from hearthline.bench.history import FaultInjected, RevealAttempt, read_history
+from hearthline.bench.runner import run_benchmark
+
+
+def run_seed(output_directory: Path, seed: int) -> dict:
+    scenario, directory = draw_scenario(seed), output_directory / str(seed)
+    result = {"seed": seed, "coordinators": scenario.coordinators, "faults": {}, "reveals": {}}
+    start_s = time.monotonic()
+    try:
+        result["violations"] = run_benchmark(scenario, work_directory=directory)["violations"]
+        history = read_history([directory / "output"])
+    except Exception as error:
+        result["violations"] = [f"run/failure: {error!r}"]
+    else:
+        faults = history.select_events(FaultInjected)
+        result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
+        result["reveals"] = Counter(
+            reveal.outcome
+            for reveal in history.select_events(RevealAttempt)
+            if reveal.worker_index < history.plan.honest_worker_count
+        )
+    disposable_directory = directory / "data" / "hosts" if result["violations"] else directory
+    shutil.rmtree(disposable_directory, ignore_errors=True)
+    return result | {"duration_s": round(time.monotonic() - start_s)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output", type=Path)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--runs", type=int, default=200)
+    parser.add_argument("--jobs", type=int, default=2, help="concurrent runs")
+    options = parser.parse_args()
+    options.output.mkdir(parents=True)
+    seeds = range(options.first_seed, options.first_seed + options.runs)
+    faults, reveals, failed_seeds = Counter(), Counter(), []
+    with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
+        for result in pool.imap_unordered(partial(run_seed, options.output), seeds):
+            with (options.output / "results.jsonl").open("a") as file:
+                print(json.dumps(result), file=file)
+            print(f"seed {result['seed']}: {result['violations'] or 'passed'}", flush=True)
+            faults.update(result["faults"])
+            reveals.update(result["reveals"])
+            failed_seeds += [result["seed"]] if result["violations"] else []
+    summary = {"failed_seeds": failed_seeds, "faults": faults, "honest_reveals": reveals}
+    print(json.dumps(summary, indent=2, sort_keys=True))
+    sys.exit(bool(failed_seeds))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""Network, disk and clock faults on one machine, and randomized fault scenarios."""

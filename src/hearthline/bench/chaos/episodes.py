@@ -1,0 +1,164 @@
+"""Seeded random scenarios. An episode is a group of faults that start from one moment."""
+
+import random
+from collections.abc import Sequence
+from typing import NamedTuple, get_args
+
+from hearthline.bench.plan import REFERENCE_COUNT
+from hearthline.bench.scenario import (
+    LEADER,
+    Action,
+    Anchor,
+    CoordinatorCount,
+    Fault,
+    Placement,
+    Scenario,
+)
+from hearthline.bench.tampering import TAMPERINGS
+
+_FAULT_ROUND_COUNT = 3  # one more round follows, which needs the pool to have recovered
+_STORAGE_COUNT = 4
+_VALIDATOR_COUNT = 7
+_DURATION_RANGE_S = (0.2, 6.0)
+_NETWORK_ACTIONS: tuple[Action, ...] = (
+    "isolate",
+    "partition",
+    "partition_inbound",
+    "partition_outbound",
+)
+_TRANSIENT_ACTIONS: tuple[Action, ...] = (
+    "kill",
+    "pause",
+    "power_loss",
+    "full_disk",
+    "slow_disk",
+    "clock_step",
+    *_NETWORK_ACTIONS,
+)
+_DISK_LOSSES: tuple[Action, ...] = ("empty_disk", "old_disk")
+_BLOB_LOSSES: tuple[Action, ...] = (*_DISK_LOSSES, "corrupt_blobs", "delete_blobs", "destroy")
+_OFFSET_RANGES_S: dict[Anchor, tuple[float, float]] = {
+    "opened": (0.0, 1.5),
+    "commit_deadline": (-0.5, 1.0),
+    "reveal_deadline": (-0.7, 0.05),  # the reveal burst
+    "sealed": (0.0, 0.1),
+    "scored": (0.0, 0.3),
+    "final": (0.0, 0.1),
+}
+
+
+class Step(NamedTuple):
+    """One fault of an episode."""
+
+    action: Action
+    target: str
+    duration_s: float
+    delay_s: float = 0.0
+
+
+def schedule_episode(
+    steps: Sequence[Step], round_number: int, anchor: Anchor, offset_s: float = 0.0
+) -> list[Fault]:
+    """Return the faults of `steps`, which start from `offset_s` after `anchor`."""
+    return [
+        Fault(round_number=round_number, anchor=anchor, offset_s=offset_s, **step._asdict())
+        for step in steps
+    ]
+
+
+def build_rollback_episode(disk_loss: Action, coordinator_count: int) -> list[Step]:
+    """Return the faults under which an unsupervised etcd cluster loses acknowledged writes.
+
+    A minority misses some writes. Then the majority that has them crashes, and one of its members
+    returns first, without those writes, to form a quorum with the minority.
+    """
+    lagging_ranks = range(coordinator_count // 2 + 1, coordinator_count)
+    intact_ranks = [0, *range(2, lagging_ranks.start)]
+    return [
+        *(Step("isolate", f"{LEADER}+{rank}", 2.0) for rank in lagging_ranks),
+        *(Step("kill", f"{LEADER}+{rank}", 6.0, delay_s=1.0) for rank in intact_ranks),
+        Step(disk_loss, f"{LEADER}+1", 0.5, delay_s=1.0),
+    ]
+
+
+def build_fault_scenario(
+    faults: Sequence[Fault], coordinator_count: CoordinatorCount, seed: int = 0
+) -> Scenario:
+    """Return a small pool under load, with protocol violators, that suffers `faults`."""
+    return Scenario(
+        model="tiny",
+        seed=seed,
+        workers=32,
+        validators=_VALIDATOR_COUNT,
+        coordinators=coordinator_count,
+        storage_nodes=_STORAGE_COUNT,
+        rounds=max(fault.round_number for fault in faults) + 1,
+        reveal_window_s=3.0,
+        attackers=0.25,
+        attacker_mix=dict.fromkeys(TAMPERINGS, 1.0),
+        faults=tuple(faults),
+        stall_timeout_s=120.0,
+        placement=Placement(generators_per_machine=2),
+    )
+
+
+def draw_scenario(seed: int) -> Scenario:
+    """Return a scenario in which each round but the last has one episode for each role.
+
+    Disks are lost within the pool's assumptions: once per run for a minority of coordinators, and
+    once for one storage node.
+    """
+    rng = random.Random(seed)
+    coordinator_count = rng.choices(get_args(CoordinatorCount), weights=(1, 5, 4))[0]
+    rounds = range(1, _FAULT_ROUND_COUNT + 1)
+    coordinator_loss_round, storage_loss_round = rng.choices(rounds, k=2)
+    faults = []
+    for round_number in rounds:
+        for steps in (
+            _draw_coordinator_episode(
+                rng, coordinator_count, round_number == coordinator_loss_round
+            ),
+            _draw_storage_episode(rng, round_number == storage_loss_round),
+            _draw_steps(rng, "validator-", _VALIDATOR_COUNT, rng.choice((1, 2, 5))),
+            _draw_steps(rng, "reference-", REFERENCE_COUNT, 1),
+        ):
+            anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
+            offset_s = rng.uniform(*_OFFSET_RANGES_S[anchor])
+            faults += schedule_episode(steps, round_number, anchor, offset_s)
+    return build_fault_scenario(faults, coordinator_count, seed)
+
+
+def _draw_steps(
+    rng: random.Random,
+    prefix: str,
+    node_count: int,
+    target_count: int,
+    actions: Sequence[Action] = _TRANSIENT_ACTIONS,
+) -> list[Step]:
+    """Draw faults for `target_count` nodes; half of the time, all suffer the same action."""
+    if rng.random() < 0.5:
+        actions = [rng.choice(actions)]
+    return [
+        Step(rng.choice(actions), f"{prefix}{index}", rng.uniform(*_DURATION_RANGE_S))
+        for index in rng.sample(range(node_count), target_count)
+    ]
+
+
+def _draw_coordinator_episode(rng: random.Random, count: int, loses_disks: bool) -> list[Step]:
+    prefix, minority = f"{LEADER}+", count // 2
+    crash_of_all = _draw_steps(rng, prefix, count, count, ("kill", "power_loss"))
+    if loses_disks and minority:
+        losses = [
+            step._replace(action=rng.choice(_DISK_LOSSES)) for step in crash_of_all[:minority]
+        ]
+        rollback = build_rollback_episode(rng.choice(_DISK_LOSSES), count)
+        return rng.choice([losses, losses + crash_of_all[minority:], rollback])
+    leader_fault = _draw_steps(rng, prefix, 1, 1)
+    subset_faults = _draw_steps(rng, prefix, count, rng.randint(1, count))
+    return rng.choices([leader_fault, subset_faults, crash_of_all], weights=(3, 4, 1))[0]
+
+
+def _draw_storage_episode(rng: random.Random, loses_blobs: bool) -> list[Step]:
+    if loses_blobs:
+        return _draw_steps(rng, "storage-", _STORAGE_COUNT, 1, _BLOB_LOSSES)
+    return _draw_steps(rng, "storage-", _STORAGE_COUNT, rng.choice((1, 1, 2, _STORAGE_COUNT)))

@@ -1,0 +1,83 @@
+"""A bridge with one network namespace per node, whose links can drop packets in one direction."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from ipaddress import IPv4Address
+from pathlib import Path
+
+from hearthline.bench.chaos.namespaces import run_command
+
+CLIENTS = "clients"  # the namespace of the caller, which holds the bridge
+_FIRST_ADDRESS = IPv4Address("198.18.0.1")  # reserved for benchmarks by RFC 2544
+
+Link = tuple[str, str]  # source and destination
+
+
+class VirtualNetwork:
+    """Connects `names` and `CLIENTS`. Create it inside `isolate_thread`."""
+
+    def __init__(self, directory: Path, names: Sequence[str]) -> None:
+        self._directory = directory
+        self._indexes = {name: index for index, name in enumerate([CLIENTS, *names])}
+        self._cut_counts: Counter[Link] = Counter()
+        self._configure_host(CLIENTS, "link add eth0 type bridge")
+        for name in names:
+            path, port = self.get_namespace_path(name), f"port{self._indexes[name]}"
+            path.touch()
+            run_command("unshare", f"--net={path}", "true")
+            add_link = f"link add {port} type veth peer name eth0 netns '{path}'"
+            self._run_ip(CLIENTS, [add_link, f"link set {port} master eth0 up"])
+            self._configure_host(name)
+
+    @property
+    def host_names(self) -> list[str]:
+        """`CLIENTS` and the names of the nodes."""
+        return list(self._indexes)
+
+    def get_address(self, name: str) -> IPv4Address:
+        """Return the IP address of host `name`."""
+        return _FIRST_ADDRESS + self._indexes[name]
+
+    def get_namespace_path(self, name: str) -> Path:
+        """Return the file to which the network namespace of node `name` is bound."""
+        return self._directory / f"{name}.net"
+
+    @contextmanager
+    def cut_links(self, links: Sequence[Link]) -> Iterator[None]:
+        """Silently drop all packets on `links` while the context is open. Cuts may overlap."""
+        self._cut_counts.update(links)
+        self._update_links(links)
+        try:
+            yield
+        finally:
+            self._cut_counts.subtract(links)
+            self._update_links(links)
+
+    def _configure_host(self, name: str, *first_commands: str) -> None:
+        commands = [
+            *first_commands,
+            "link set lo up",
+            f"link set eth0 address {self._get_mac_address(name)} up",
+            f"address add {self.get_address(name)}/16 dev eth0",
+        ]
+        self._run_ip(name, commands)
+        self._update_links([(name, other) for other in self._indexes if other != name])
+
+    def _update_links(self, links: Sequence[Link]) -> None:
+        """A cut link sends to a MAC address that no host has, so the sender sees no error."""
+        for name in {source for source, _ in links}:
+            commands = [
+                f"neighbor replace {self.get_address(destination)} dev eth0 nud permanent lladdr "
+                + self._get_mac_address(destination, self._cut_counts[name, destination] > 0)
+                for source, destination in links
+                if source == name
+            ]
+            self._run_ip(name, commands)
+
+    def _get_mac_address(self, name: str, is_cut: bool = False) -> str:
+        return (bytes([2, is_cut]) + self.get_address(name).packed).hex(":")
+
+    def _run_ip(self, name: str, commands: list[str]) -> None:
+        prefix = () if name == CLIENTS else ("nsenter", f"--net={self.get_namespace_path(name)}")
+        run_command(*prefix, "ip", "-batch", "-", input_text="\n".join(commands))
