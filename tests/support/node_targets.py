@@ -1,6 +1,7 @@
 """Functions that tests run as nodes of a ProcessGroup."""
 
 import asyncio
+import random
 import subprocess
 import time
 
@@ -27,3 +28,13 @@ def own_group(directory):
     with ProcessGroup(directory) as group:
         group.start("inner", f"{__name__}:run_with_child", {"directory": directory})
         time.sleep(600)
+
+
+async def run_worker_with_wrong_clock(**options):
+    """Run a worker whose wall clock jumps by up to a year in either direction at every read."""
+    from hearthline.worker.node import run_worker
+
+    start_s, year_s = time.time(), 365 * 86_400
+    time.time = lambda: start_s + random.uniform(-year_s, year_s)
+    time.time_ns = lambda: int(time.time() * 1e9)
+    await run_worker(**options)

@@ -21,6 +21,7 @@ from hearthline.worker.state import PendingSubmission, RoundOutcome
 # Bytes that were corrupted in transit are refused with these codes, and sent again.
 _CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
 _MAX_UPLOAD_ATTEMPTS = 3
+_RECEIPT_TIMEOUT_S = 2.0  # after the round's end, for the receipt of an earlier upload
 
 _logger = logging.getLogger(__name__)
 
@@ -83,6 +84,7 @@ class Delivery:
         round_end = asyncio.create_task(self._connection.wait_for_round_end(self._round_number))
         try:
             await asyncio.wait([upload, round_end], return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([upload], timeout=_RECEIPT_TIMEOUT_S)
             if upload.done():
                 self._store_receipt(upload.result())
         finally:

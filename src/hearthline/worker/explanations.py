@@ -21,6 +21,8 @@ def describe_limit(
     reason: ZeroReason, measurement: Measurement, rules: ScoringRules, sequence_count: int
 ) -> str:
     """Return the values of `measurement` that `reason` refers to, beside their limits."""
+    if measurement.norm == 0:
+        return "The update is all zeros: training did not change the adapter."
     min_score = rules.min_score * sequence_count // rules.shard_sequence_count
     proof_limits = [("hidden_agreement", "minimum", rules.min_hidden_agreement, RATIO_SCALE)]
     if rules.has_gradient_challenge:

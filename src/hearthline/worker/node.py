@@ -15,6 +15,7 @@ from hearthline.model.training import train_update
 from hearthline.protocol.crypto import Digest
 from hearthline.service import serve_application
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
+from hearthline.worker.connection import RETRY_DELAY_S
 from hearthline.worker.monitoring import WorkerMonitor
 from hearthline.worker.round import StepTimer, TrainingRound
 
@@ -52,7 +53,13 @@ async def run_worker(
         outcome_count = 0
         while outcome_count != round_count:
             monitor.record_activity("waiting")
-            outcome = await worker.resume_submission() or await _run_round(worker, network, monitor)
+            try:
+                outcome = await worker.resume_submission()
+                outcome = outcome or await _run_round(worker, network, monitor)
+            except OSError as error:
+                _logger.warning("cannot use the disk; retrying: %s", error)
+                await asyncio.sleep(RETRY_DELAY_S)
+                continue
             monitor.record_outcome(outcome, (await worker.get_account()).balance)
             outcome_count += 1
 

@@ -1,0 +1,47 @@
+import subprocess
+import sys
+
+import pytest
+from typer.main import get_command
+from typer.testing import CliRunner
+
+from hearthline.cli.main import app
+from hearthline.cli.output import split_urls
+from tests.support.live_pool import run_command
+
+
+def test_help_imports_no_heavy_library():
+    command = [sys.executable, "-X", "importtime", "-m", "hearthline", "--help"]
+    log = subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    modules = {line.rpartition("|")[2].strip() for line in log.splitlines()}
+    assert "typer" in modules
+    assert not modules & {"torch", "transformers", "numpy", "aiohttp", "pyarrow"}
+
+
+@pytest.mark.parametrize("name", sorted(get_command(app).commands))
+def test_every_command_has_help(name):
+    result = CliRunner().invoke(app, [name, "--help"])
+    assert result.exit_code == 0
+    assert "Usage:" in result.output
+
+
+def test_urls_may_have_spaces_and_trailing_separators():
+    assert split_urls(" http://a:1/, https://b ,") == ["http://a:1", "https://b"]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "exit_code", "expected"),
+    [
+        (["status", "pool"], 2, "must start with http://"),
+        (["worker", "pool"], 2, "must start with http://"),
+        (["worker", "http://"], 2, "must start with http://"),
+        (["worker", "http://pool:port"], 2, "not a valid URL"),
+        (["rewards", "pool", "--key", "abc"], 2, "64 hexadecimal digits"),
+        (["rewards", "pool"], 1, "cannot read key file"),
+        (["up", "absent"], 1, "not a pool directory"),
+    ],
+)
+def test_invalid_input_names_its_cause(tmp_path, arguments, exit_code, expected):
+    result = run_command(*arguments, exit_code=exit_code, XDG_DATA_HOME=str(tmp_path))
+    assert expected in result.stderr
+    assert not any(tmp_path.iterdir())
