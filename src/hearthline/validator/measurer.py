@@ -14,6 +14,7 @@ from hearthline.protocol.tasks import UpdateRevealed
 from hearthline.protocol.tensors import Buffer
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
+from hearthline.validator.usage import append_line
 
 MAX_BATCH_SIZE = 8
 
@@ -51,8 +52,7 @@ class MeasurementFile:
     def append_measurements(self, measurements: dict[int, Measurement]) -> None:
         """Append `measurements`. They can be recomputed, so the file is not fsynced."""
         batch = _SavedBatch(measurements, self._compute_checksum(measurements))
-        with self._path.open("ab") as file:
-            file.write(msgspec.json.encode(batch) + b"\n")
+        append_line(self._path, batch)
 
     def _compute_checksum(self, measurements: dict[int, Measurement]) -> Digest:
         return hash_tagged("saved-measurements", self._seed_digest, measurements)

@@ -127,6 +127,6 @@ async def _serve_rounds(
             else:
                 _logger.info("key %s has no active stake in round %d", context.key, number)
             served_number = number
-        except* RefusedError as errors:
+        except* (RefusedError, OSError) as errors:
             _logger.warning("restarting round %d after: %s", number, errors.exceptions[0])
             await asyncio.sleep(RETRY_DELAY_S)

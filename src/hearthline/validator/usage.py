@@ -1,14 +1,27 @@
 """A validator's resource use per round, as a file of JSON lines and as metrics."""
 
 import contextlib
+import logging
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 from prometheus_client import CollectorRegistry, Gauge
 
 from hearthline.validator.context import ValidatorContext
+
+_logger = logging.getLogger(__name__)
+
+
+def append_line(path: Path, value: msgspec.Struct) -> None:
+    """Append `value` as a JSON line, if possible: a validator keeps working on a full disk."""
+    try:
+        with path.open("ab") as file:
+            file.write(msgspec.json.encode(value) + b"\n")
+    except OSError as error:
+        _logger.warning("cannot append to %s: %s", path, error)
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -50,7 +63,6 @@ class UsageRecorder:
             storage.byte_count - byte_count,
             time.process_time() - cpu_s,
         )
-        with (self._context.directory / "usage.jsonl").open("ab") as file:
-            file.write(msgspec.json.encode(usage) + b"\n")
+        append_line(self._context.directory / "usage.jsonl", usage)
         for quantity in ("round_number", "evaluation_count", "byte_count", "cpu_s"):
             self._gauge.labels(quantity).set(getattr(usage, quantity))
