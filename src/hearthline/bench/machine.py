@@ -44,7 +44,7 @@ _VALIDATOR_READY_TEXT = b"self-test passed"
 class Progress(NamedTuple):
     """One step of a run. `status` is set once the pool answers, `header` when a round is final."""
 
-    message: str
+    message: str  # empty when only `status` is new, once a second
     status: Status | None = None
     header: RoundHeader | None = None
 
@@ -278,6 +278,7 @@ class _Machine:
                 offset_s = round(time.monotonic() - deadline_s)
                 sample = self._sampler.sample_machine(status.round_number, offset_s)
                 self._recorder.record_event(sample)
+                self._report_message("")
                 if position != (status.round_number, status.phase):
                     position = (status.round_number, status.phase)
                     progress_time_s = max(time.monotonic(), deadline_s)

@@ -158,7 +158,8 @@ def _print_message(message: str) -> None:
 
 
 def _print_progress(progress: "Progress") -> None:
-    _print_message(progress.message)
+    if progress.message:
+        _print_message(progress.message)
 
 
 def _emit_report(report: dict[str, Any], path: Path | None, is_json: bool) -> None:

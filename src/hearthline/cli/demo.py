@@ -6,8 +6,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.output import ExitCode, JsonOption, escape_text, print_json, print_table
+from hearthline.cli.output import ExitCode, JsonOption, print_json, print_table
 from hearthline.cli.progress import open_progress_line
+from hearthline.cli.status import describe_progress
 
 if TYPE_CHECKING:
     from hearthline.bench.machine import Progress
@@ -15,7 +16,7 @@ if TYPE_CHECKING:
 
 HONEST_COUNT = 2  # beside the pool's three reference workers
 ATTACKERS = ("noise", "sign-flip", "replay", "stolen-commitment")
-VALIDATOR_COUNT = 4
+VALIDATOR_COUNT = 3
 
 
 def run_demo(
@@ -50,6 +51,7 @@ def run_demo(
         model=model,
         seed=seed,
         scoring="bounded",
+        parameters={"step_candidates": [1000, 2000]},  # each costs every validator an evaluation
         reveal_window_s=6.0,
         audit_fraction=0.0,
         placement=Placement(generators_per_machine=2),
@@ -57,10 +59,17 @@ def run_demo(
     with open_progress_line(stderr=True) as show_progress:
 
         def report_progress(progress: "Progress") -> None:
-            if progress.header is None:
-                show_progress(progress.message, progress.message)
-            else:
-                print(escape_text(progress.message), file=sys.stderr)
+            message, status, header = progress
+            if header is not None:
+                print(message, file=sys.stderr)
+            elif status is None:
+                show_progress(message, message)
+            elif status.round_number == 0:
+                show_progress("start", "Starting the nodes; validators run their self-test")
+            elif status.phase != "final":
+                show_progress((status.round_number, status.phase), describe_progress(status))
+            elif status.round_number == rounds:
+                show_progress("verify", "Recomputing every round from its public record")
 
         report = run_benchmark(scenario, report_progress, work_directory)
     (print_json if as_json else _print_report)(report)

@@ -26,6 +26,12 @@ def describe_round(status: "Status") -> str:
     return f"round {status.round_number}, {status.phase} phase, {timing}; {counts}"
 
 
+def describe_progress(status: "Status") -> str:
+    """Return `describe_round`, and what the round is waiting for."""
+    delay = f"; waiting for {status.waiting_for}" if status.waiting_for else ""
+    return describe_round(status) + delay
+
+
 def _describe_header(header: "RoundHeader") -> str:
     from hearthline.protocol.scoring import LOSS_SCALE
 

@@ -10,7 +10,7 @@ import typer
 from hearthline.cli.nodes import PoolArgument
 from hearthline.cli.output import JsonOption, escape_text, print_fields, print_json
 from hearthline.cli.progress import open_progress_line
-from hearthline.cli.status import describe_round
+from hearthline.cli.status import describe_progress
 
 if TYPE_CHECKING:
     from hearthline.local.supervisor import Supervisor
@@ -66,5 +66,4 @@ async def _print_changes(supervisor: "Supervisor") -> None:
             if status is None:
                 show_progress(None, "waiting for a quorum of coordinators")
                 continue
-            delay = f"; waiting for {status.waiting_for}" if status.waiting_for else ""
-            show_progress((status.round_number, status.phase), describe_round(status) + delay)
+            show_progress((status.round_number, status.phase), describe_progress(status))
