@@ -26,7 +26,7 @@ from hearthline.bench.history import (
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.watcher import PoolWatcher, watch_pool
-from hearthline.local.pool import MODEL_NICENESS, LocalPool
+from hearthline.local.pool import LocalPool
 from hearthline.local.signals import run_until_signal
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
@@ -109,6 +109,7 @@ class _Machine:
         self._plan = plan = context.plan
         self._share = context.share
         self._group = group
+        group.set_model_process_count(plan.scenario.validators + len(self._share.references))
         self._output_directory = output_directory
         self._report_progress = report_progress
         self._recorder = Recorder(context)
@@ -172,7 +173,8 @@ class _Machine:
     def _start_validator(self, index: int, round_number: int) -> None:
         name = self._plan.get_validator_name(index, round_number)
         arguments = {"validator_index": index, "round_number": round_number}
-        self._start_client(name, "validators:run_planned_validator", MODEL_NICENESS, **arguments)
+        niceness = self._group.model_niceness
+        self._start_client(name, "validators:run_planned_validator", niceness, **arguments)
 
     async def _run_rounds(self, watcher: PoolWatcher, start_time_s: float) -> None:
         control = RunControl(self._context, watcher, self._report_message)

@@ -53,7 +53,7 @@ class ForkServer:
         with server_end:
             source = f"from {__name__} import serve_requests; serve_requests({server_end.fileno()})"
             self._process = subprocess.Popen(
-                [sys.executable, "-c", source],
+                [sys.executable, "-P", "-c", source],  # -P: no imports from the working directory
                 env=os.environ
                 | _SINGLE_THREAD_ENVIRONMENT
                 | {"PYTHONPATH": os.pathsep.join(sys.path)},

@@ -5,8 +5,10 @@ from pathlib import Path
 from hearthline.local.processes import ProcessGroup
 from hearthline.pool.directory import PoolDirectory
 
-# Model passes must not starve the coordinators and storage nodes that share their cores.
-MODEL_NICENESS = 10
+# Many model processes would starve the coordinators and storage nodes that share their cores. A few
+# keep the normal priority, because any other program on the machine would starve them in turn.
+_MAX_NORMAL_PRIORITY_COUNT = 8
+_MODEL_NICENESS = 10
 
 
 class LocalPool(ProcessGroup):
@@ -15,22 +17,29 @@ class LocalPool(ProcessGroup):
     def __init__(self, pool: PoolDirectory, log_directory: Path | None = None) -> None:
         super().__init__(log_directory or pool.path / "logs")
         self.pool = pool
+        self.model_niceness = 0
 
     @property
     def urls(self) -> list[str]:
         """The URLs of the coordinators."""
         return list(self.pool.config.coordinator_urls)
 
+    def set_model_process_count(self, count: int) -> None:
+        """Set `model_niceness` for a machine that will run `count` validators and workers."""
+        self.model_niceness = _MODEL_NICENESS if count > _MAX_NORMAL_PRIORITY_COUNT else 0
+
     def start_all(self, worker_count: int = 0) -> None:
         """Start the servers, the pool's validators and references, and `worker_count` workers."""
+        validators = self.pool.list_node_names("validator")
+        workers = self.pool.list_node_names("reference")
+        workers += [f"worker-{index}" for index in range(worker_count)]
+        self.set_model_process_count(len(validators) + len(workers))
         self.preload_torch()
         self.start_servers()
-        for name in self.pool.list_node_names("validator"):
+        for name in validators:
             self.start_validator(name)
-        for name in self.pool.list_node_names("reference"):
+        for name in workers:
             self.start_worker(name)
-        for index in range(worker_count):
-            self.start_worker(f"worker-{index}")
 
     def start_servers(self) -> None:
         """Start every coordinator and storage node of the configuration."""
@@ -64,4 +73,4 @@ class LocalPool(ProcessGroup):
             "directory": self.pool.get_node_directory(name),
             "cache_directory": self.pool.public_directory,
         }
-        self.start(name, target, defaults | options, uses_torch=True, niceness=MODEL_NICENESS)
+        self.start(name, target, defaults | options, uses_torch=True, niceness=self.model_niceness)

@@ -11,6 +11,7 @@ from hearthline.client.assets import AssetCache, get_default_cache_directory
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.model.network import Network, set_thread_count
+from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.errors import RefusedError
@@ -46,6 +47,7 @@ async def run_validator(
     key = get_public_key(signing_key)
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))
     async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(lock_directory(directory))
         coordinator = await stack.enter_async_context(CoordinatorClient(urls))
         pool = await coordinator.get_pool()
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes))
