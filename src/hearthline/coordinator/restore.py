@@ -11,7 +11,7 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.schema import Changes, write_changes
 from hearthline.pool.directory import PoolDirectory
-from hearthline.protocol.entries import Batch, SetPaused, SkipRounds
+from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds
 
 
 def rebase_database(pool: PoolDirectory, path: Path, next_round_number: int) -> int:
@@ -30,6 +30,7 @@ def rebase_database(pool: PoolDirectory, path: Path, next_round_number: int) -> 
         was_paused = state.is_paused
         skip = SkipRounds(max(next_round_number, state.next_round_number))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
+        state.process_operator_entry(SetStorageNodes(pool.config.storage_nodes))
         state.is_paused = was_paused
         machine_state = machine.get_checkpoint()
         assert machine_state is not None

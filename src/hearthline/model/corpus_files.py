@@ -47,6 +47,8 @@ def list_data_files(paths: Sequence[Path]) -> list[Path]:
     for path in paths:
         if not path.exists():
             raise HearthlineError(f"data path {path} does not exist")
+        if path.is_file() and not path.stat().st_size:
+            raise HearthlineError(f"data file {path} is empty")
         found = [
             child
             for child in sorted(path.rglob("*"))

@@ -146,11 +146,14 @@ async def _check_removal(
             f"removing {', '.join(sorted(removed_names))} could lose a blob that has only {quorum} "
             "acknowledged copies; add the new nodes first, then remove one node at a time"
         )
-    if busy_names := [name for name, report in reports.items() if report.pending_repair_count]:
-        raise RefusedError(
-            ErrorCode.UNAVAILABLE,
-            f"repairs are pending on {', '.join(busy_names)}; remove a running node after they end",
-        )
+    for name in sorted(storage.urls):
+        report = reports.get(name)
+        if report.pending_repair_count if report else name not in removed_names:
+            raise RefusedError(
+                ErrorCode.UNAVAILABLE,
+                f"{name} {'has pending repairs' if report else 'does not answer'}; a running node "
+                "can be removed only when the other nodes have their copies",
+            )
 
 
 async def fetch_storage_reports(

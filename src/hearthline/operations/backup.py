@@ -74,7 +74,7 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
             commit_window_ms=state.parameters.commit_window_ms,
             files={
                 child.relative_to(path).as_posix(): files.compute_blob_ref(child).digest
-                for child in sorted(filter(Path.is_file, path.rglob("*")))
+                for child in sorted(filter(Path.is_file, path.rglob("[!.]*")))
             },
         )
         write_manifest(path, manifest)

@@ -122,6 +122,7 @@ def _install_databases(
     with TemporaryDirectory(dir=pool_path) as name:
         directory = Path(name)
         copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
+        copy_file(pool_path / CONFIG_FILE, directory / CONFIG_FILE)
         for file_name in (SECRET_FILE, DATABASE_FILE_NAME):
             copy_file(backup_path / file_name, directory / file_name)
         path = directory / DATABASE_FILE_NAME

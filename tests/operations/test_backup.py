@@ -1,0 +1,82 @@
+import shutil
+
+import pytest
+
+from hearthline.local.pool import LocalPool
+from hearthline.operations.backup import read_manifest
+from hearthline.operations.restore import compute_round_bound
+from hearthline.pool.config import build_local_config, write_config
+from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.errors import HearthlineError
+from tests.support.operations import call_pool, invoke_json, run_round, run_training_round
+from tests.support.pools import build_test_parameters, create_tiny_pool
+
+
+def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(tmp_path):
+    pool, backup_path = create_tiny_pool(tmp_path / "old", validator_count=1), tmp_path / "backup"
+    with LocalPool(pool) as nodes:
+        nodes.start_all()
+        saved = run_training_round(pool).header
+        balances = invoke_json("balances", nodes.urls[0])
+        invoke_json("pool", "set", pool.path, "round_reward=12345")
+        manifest = invoke_json("pool", "backup", pool.path, backup_path)
+        lost = run_training_round(pool)
+    assert manifest["final_round_number"] == saved.round_number
+    shutil.rmtree(pool.path)
+
+    write_config(tmp_path / "new" / "pool.toml", build_local_config(3, 1, pool.config.parameters))
+    next_round = invoke_json("pool", "restore", tmp_path / "new", backup_path)["next_round_number"]
+    assert next_round > lost.header.round_number
+    pool = PoolDirectory(tmp_path / "new")
+    with LocalPool(pool) as nodes:
+        nodes.start_all()
+        call_pool(pool, lambda connection: connection.coordinator.get_status())
+        url = ",".join(nodes.urls)
+        assert invoke_json("balances", url) == balances
+        assert run_training_round(pool).body.opening.parameters.round_reward == 12345
+        body = call_pool(
+            pool, lambda connection: connection.coordinator.get_record(next_round)
+        ).body
+        assert body.opening.model.digest == saved.model.digest
+        verdicts = invoke_json("verify", url, "--first-round", saved.round_number + 1)
+        assert verdicts[0]["round_number"] == next_round
+
+        async def list_batches(connection):
+            numbers = [verdict["round_number"] for verdict in verdicts]
+            records = [await connection.coordinator.get_record(number) for number in numbers]
+            return [batch for record in records for batch in record.body.batches.values()]
+
+        assert min(call_pool(pool, list_batches)) > max(lost.body.batches.values())
+
+
+def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):
+    parameters = build_test_parameters(commit_window_ms=2000, reveal_window_ms=100)
+    pool = create_tiny_pool(tmp_path / "pool", parameters=parameters, validator_count=1)
+    backup_path, node_directory = tmp_path / "backup", pool.get_node_directory("coordinator-0")
+    command = ("pool", "restore", pool.path, backup_path)
+    with LocalPool(pool) as nodes:
+        nodes.start_servers()
+        call_pool(pool, lambda connection: connection.coordinator.get_header(1, wait=True))
+        invoke_json("pool", "backup", pool.path, backup_path)  # while a round is open
+        with pytest.raises(HearthlineError, match="is running"):
+            invoke_json("pool", "restore", tmp_path / "other", backup_path)
+        last_round = run_round(pool).header.round_number
+    with pytest.raises(HearthlineError, match="may be newer than the backup"):
+        invoke_json(*command)
+    with pytest.raises(HearthlineError, match="not a pool directory"):
+        PoolDirectory(backup_path)
+    with pytest.raises(HearthlineError, match="clock is earlier"):
+        compute_round_bound(read_manifest(backup_path), pool.config, now_ms=0)
+
+    for _ in range(2):
+        shutil.rmtree(node_directory)
+        assert invoke_json(*command)["next_round_number"] > last_round
+        with LocalPool(pool) as nodes:
+            nodes.start_servers()
+            last_round = run_round(pool).header.round_number
+            verdicts = invoke_json("verify", nodes.urls[0], "--first-round=1", "--records-only")
+            assert verdicts[-1]["round_number"] == last_round
+
+    (backup_path / "coordinator.db").write_bytes(b"")
+    with pytest.raises(HearthlineError, match=r"coordinator\.db is missing or modified"):
+        invoke_json(*command)

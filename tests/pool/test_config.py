@@ -1,0 +1,105 @@
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from hearthline.pool import config_editing
+from hearthline.pool.config import (
+    CoordinatorConfig,
+    EtcdConfig,
+    TlsConfig,
+    build_local_config,
+    read_config,
+    write_config,
+)
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
+
+
+@pytest.fixture
+def path(tmp_path):
+    write_config(tmp_path / "pool.toml", build_local_config(3, 2))
+    return tmp_path / "pool.toml"
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 5])
+def test_written_config_reads_back_equal(tmp_path, coordinator_count):
+    parameters = Parameters(reference_workers=("a" * 64, "b" * 64), step_candidates=(7,))
+    config = build_local_config(coordinator_count, 2, parameters)
+    write_config(tmp_path / "pool.toml", config)
+    assert read_config(tmp_path / "pool.toml") == config
+
+
+def test_every_setting_has_a_comment(path):
+    lines = path.read_text().splitlines()
+    uncommented = [
+        line
+        for index, line in enumerate(lines)
+        if " = " in line and not line.startswith("#") and not lines[index - 1].startswith("#")
+    ]
+    assert uncommented == ["format_version = 1"]
+
+
+def test_every_node_setting_is_documented():
+    text = (Path(__file__).parents[2] / "docs/configuration.md").read_text()
+    for struct_type in (CoordinatorConfig, TlsConfig, EtcdConfig):
+        assert [name for name in struct_type.__struct_fields__ if f"`{name}`" not in text] == []
+
+
+def test_byte_order_mark_and_crlf_change_nothing(path):
+    expected = read_config(path)
+    path.write_bytes(path.read_text().replace("\n", "\r\n").encode("utf-8-sig"))
+    assert read_config(path) == expected
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("\njury_size", "\njurysize", "rename it to `jury_size`"),
+        ("\njury_size =", '\njury_size = "9" #', "got `str` - at `parameters.jury_size`"),
+        ("\nquorum_size =", "\nquorum_size = 60 #", "exceeds committee_size"),
+        ("format_version = 1", "format_version = 2", "format_version"),
+        ("format_version = 1", "jury_size = 9", "move it to the table"),
+        ('"storage-1"', '"storage-0"', "2 nodes have name 'storage-0'"),
+        ('"storage-1"', '"../x"', r"storage\[1\].name"),
+        ('\nurl = "http://', '\nurl = "', "expected http://HOST:PORT"),
+        ('listen = "127.0.0.1:', 'listen = "', "expected HOST:PORT"),
+        ("\nsupervisor_url", "\n# supervisor_url", "supervisor_url of coordinator-0"),
+        ("\n[parameters]", "\n[parameters", "not valid TOML.*line"),
+    ],
+)
+def test_invalid_config_names_the_file_and_the_cause(path, old, new, message):
+    path.write_text(path.read_text().replace(old, new, 1))
+    with pytest.raises(HearthlineError, match=f"pool.toml.*{message}"):
+        read_config(path)
+
+
+def test_tls_paths_are_relative_to_the_file(path):
+    write_config(path, msgspec.structs.replace(read_config(path), tls=TlsConfig("a.pem", "/b.pem")))
+    assert read_config(path).tls == TlsConfig(str(path.parent / "a.pem"), "/b.pem")
+
+
+def test_edits_keep_comments_and_other_settings(path):
+    path.write_text(path.read_text().replace("\njury_size", "\n# agreed in March\njury_size"))
+    original = read_config(path)
+    node = config_editing.build_storage_config("added", "https://storage.example:7500/")
+    assignments = ["jury_size = 9", "scoring.mode=exact", "step_candidates=[1, 2]"]
+    config_editing.add_node(path, node)
+    config_editing.add_node(path, node)
+    config_editing.remove_node(path, "storage", "storage-0")
+    config_editing.write_parameters(path, assignments)
+    parameters = config_editing.override_parameters(original.parameters, assignments)
+    assert (parameters.jury_size, parameters.step_candidates) == (9, (1, 2))
+    assert (node.url, node.listen) == ("https://storage.example:7500", "0.0.0.0:7500")
+    assert read_config(path) == msgspec.structs.replace(
+        original, storage=(original.storage[1], node), parameters=parameters
+    )
+    assert "# agreed in March" in path.read_text()
+
+
+@pytest.mark.parametrize("assignment", ["jury_size=0", "jury_size", "jury=3", "a.b=1"])
+def test_invalid_edit_leaves_the_file_unchanged(path, assignment):
+    original = path.read_bytes()
+    with pytest.raises(HearthlineError):
+        config_editing.write_parameters(path, ["grace_ms=5", assignment])
+    assert path.read_bytes() == original

@@ -1,0 +1,37 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from hearthline.pool.files import fill_empty_directory
+from hearthline.pool.keys import load_or_create_key
+from hearthline.protocol.errors import HearthlineError
+
+
+def test_concurrent_callers_get_one_private_key(tmp_path):
+    path = tmp_path / "node" / "key"
+    with ThreadPoolExecutor(8) as executor:
+        keys = set(map(bytes, executor.map(load_or_create_key, [path] * 8)))
+    assert len(keys) == 1
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert list(path.parent.iterdir()) == [path]
+
+
+def test_invalid_key_file_is_not_replaced(tmp_path):
+    (tmp_path / "key").write_text("abc")
+    with pytest.raises(HearthlineError, match="64 hexadecimal digits"):
+        load_or_create_key(tmp_path / "key")
+    assert (tmp_path / "key").read_text() == "abc"
+
+
+def test_nonempty_directory_is_refused_and_kept(tmp_path):
+    (tmp_path / "notes").write_text("x")
+    with pytest.raises(HearthlineError, match="not an empty"), fill_empty_directory(tmp_path):
+        pass
+    assert [path.name for path in tmp_path.iterdir()] == ["notes"]
+
+
+def test_interrupt_removes_the_new_directory(tmp_path):
+    with pytest.raises(KeyboardInterrupt), fill_empty_directory(tmp_path / "new"):
+        (tmp_path / "new" / "a" / "b").mkdir(parents=True)
+        raise KeyboardInterrupt
+    assert not any(tmp_path.iterdir())
