@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Train a preset's base model: a byte-level Llama, on part of the Python standard library."""
+"""Train a preset's base model: a byte-level Llama, on the reference manual that Python ships."""
 
 import argparse
 from pathlib import Path
@@ -9,14 +9,14 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 from transformers import LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
-from hearthline.model.standard_library import list_pretraining_files
+from hearthline.model.standard_library import read_pretraining_documents
 
 PRESET_DIRECTORY = Path(__file__).parents[1] / "src/hearthline/model/presets"
 END_OF_TEXT_ID = 255  # this byte never occurs in UTF-8
 SEQUENCE_LENGTH = 128
 BATCH_SIZE = 32
 # Name: (hidden size, intermediate size, layers, attention heads, steps, learning rate).
-SHAPES = {"stand-in": (256, 704, 4, 4, 1500, 1.5e-3), "tiny": (64, 128, 2, 2, 500, 4e-3)}
+SHAPES = {"stand-in": (256, 704, 4, 4, 400, 1.5e-3), "tiny": (64, 128, 2, 2, 500, 4e-3)}
 
 
 def build_tokenizer() -> PreTrainedTokenizerFast:
@@ -32,7 +32,7 @@ def train_model(preset: str) -> LlamaForCausalLM:
     """Train the base model of `preset` from a fixed seed."""
     hidden_size, intermediate_size, layer_count, head_count, step_count, rate = SHAPES[preset]
     torch.manual_seed(0)
-    text = bytes([END_OF_TEXT_ID]).join(path.read_bytes() for path in list_pretraining_files())
+    text = bytes([END_OF_TEXT_ID]).join(map(str.encode, read_pretraining_documents()))
     windows = torch.frombuffer(bytearray(text), dtype=torch.uint8).unfold(0, SEQUENCE_LENGTH, 1)
     config = LlamaConfig(
         vocab_size=256,

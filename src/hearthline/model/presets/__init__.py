@@ -28,9 +28,7 @@ class ModelOptions(msgspec.Struct, frozen=True, kw_only=True):
 
 PRESETS = {
     "stand-in": ModelOptions(rank=56, alpha=56, learning_rate=2e-4),
-    "tiny": ModelOptions(
-        rank=16, alpha=16, sequence_length=64, shard_sequence_count=64, learning_rate=1e-3
-    ),
+    "tiny": ModelOptions(rank=16, alpha=16, sequence_length=64, learning_rate=3e-4),
 }
 
 
