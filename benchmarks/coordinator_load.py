@@ -8,6 +8,8 @@ import argparse
 import asyncio
 import json
 import resource
+import socket
+import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -47,6 +49,16 @@ def encode_request(path, message=None, token=""):
     ).encode() + body
 
 
+async def exchange_request(reader, writer, request):
+    while True:
+        writer.write(request)
+        head = await reader.readuntil(b"\r\n\r\n")
+        body = await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
+        if not head.startswith(b"HTTP/1.1 503"):
+            return body
+        await asyncio.sleep(0.25)
+
+
 async def send_requests(urls, requests, connection_count, expected, reconnects=False):
     """Send pre-encoded `requests`; a full HTTP client would be slower than the server."""
     pending, latencies = iter(requests), []
@@ -57,10 +69,8 @@ async def send_requests(urls, requests, connection_count, expected, reconnects=F
             start_time = time.monotonic()
             if writer is None or writer.is_closing():
                 reader, writer = await asyncio.open_connection(url.host, url.port)
-            writer.write(request)
-            head = await reader.readuntil(b"\r\n\r\n")
-            body = await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
-            assert head.startswith(b"HTTP/1.1 200") and expected in body, body
+            body = await exchange_request(reader, writer, request)
+            assert expected in body, body
             latencies.append(time.monotonic() - start_time)
             if reconnects:
                 writer.close()
@@ -88,9 +98,7 @@ async def run_waiting_workers(urls, worker_count):
         reader, writer = await asyncio.open_connection(url.host, url.port, local_addr=source)
         body = b"null"
         while body == b"null":
-            writer.write(request)
-            head = await reader.readuntil(b"\r\n\r\n")
-            body = await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
+            body = await exchange_request(reader, writer, request)
         writer.close()
         assert b"body_digest" in body, body
 
@@ -164,12 +172,33 @@ class RoundDriver:
             await asyncio.sleep(0.02)
             self.report["model_to_all_headers_ms"] = round((time.monotonic() - model_time) * 1000)
 
+    def append_heartbeat(self):
+        """Use a blocking socket, so that the load on this event loop is not part of the latency."""
+        url, token = URL(self.urls[0]), self.cluster.pool.operator_token
+        request = encode_request("/internal/v1/entries", [entries.HeartbeatEntry("", 0)], token)
+        while True:
+            with socket.create_connection((url.host, url.port)) as connection:
+                connection.sendall(request)
+                if connection.recv(4096).startswith(b"HTTP/1.1 200"):
+                    return
+
     async def run_round(self):
         number, keys = await self.submit_updates()
         await self.finalize_round(number, keys[0])
         paths = ("/v1/status", f"/v1/rounds/{number}/opening", f"/v1/rounds/{number}/updates/{{}}")
         requests = [encode_request(path.format(key)) for key in keys for path in paths]
-        await self.measure_rate("reads", len(requests), requests, 500, b"round_number")
+        reads = asyncio.create_task(
+            self.measure_rate(
+                "reads", len(requests), requests, self.arguments.readers, b"round_number"
+            )
+        )
+        latencies = []
+        while not reads.done():
+            start_time = time.monotonic()
+            await asyncio.to_thread(self.append_heartbeat)
+            latencies.append(round((time.monotonic() - start_time) * 1000))
+            await asyncio.sleep(0.05)
+        self.report["append_during_reads_ms"] = [statistics.median(latencies), max(latencies)]
         record = await self.cluster.client.get_record(number)
         assert compute_body_digest(record.body) == record.header.body_digest
         assert record.header.accepted_count == len(keys) - len(keys) // 5
@@ -202,6 +231,7 @@ def main():
     parser.add_argument("--validators", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--reveals-per-request", type=int, default=4)
+    parser.add_argument("--readers", type=int, default=4000, help="concurrent reads after a round")
     parser.add_argument("--reconnect", action="store_true", help="one connection per commit")
     parser.add_argument("--waiting-workers", action="store_true", help="one long poll per worker")
     with tempfile.TemporaryDirectory() as directory:

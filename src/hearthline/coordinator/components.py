@@ -1,8 +1,10 @@
 """The parts of one running coordinator."""
 
+from typing import Literal
+
 from msgspec import Raw
 
-from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.concurrency import AdmissionQueue, TaskCache
 from hearthline.coordinator.follower import Follower
 from hearthline.coordinator.held_out_store import HeldOutStore
 from hearthline.coordinator.intake import Intake
@@ -11,6 +13,8 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
+
+Caller = Literal["operator", "validator", "public"]
 
 
 class Coordinator:
@@ -29,3 +33,8 @@ class Coordinator:
         self.response_cache = TaskCache[Raw](capacity=16)
         self.bulk_cache = TaskCache[bytes](capacity=2)
         self.bulk_response_count = 0
+        self.admission_queues: dict[Caller, AdmissionQueue] = {
+            "operator": AdmissionQueue(requests_per_iteration=16),
+            "validator": AdmissionQueue(requests_per_iteration=16),
+            "public": AdmissionQueue(requests_per_iteration=8),
+        }

@@ -8,9 +8,15 @@ from typing import Any, TypeVar, get_type_hints
 
 from aiohttp import web
 
-from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.components import Caller, Coordinator
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.service import encode_response, read_message, read_parameters, require_operator
+from hearthline.service import (
+    encode_response,
+    is_operator,
+    read_message,
+    read_parameters,
+    require_operator,
+)
 
 Function = Callable[..., Awaitable[Any]]
 FunctionT = TypeVar("FunctionT", bound=Function)
@@ -34,6 +40,7 @@ class Endpoint:
     response_type: Any
     max_size: int
     is_bulk: bool
+    caller: Caller  # selects the admission queue of a request without the operator token
 
     @cached_property
     def argument_types(self) -> dict[str, Any]:
@@ -51,6 +58,11 @@ class Endpoint:
         """Authorize and parse `request`, call `function` and encode its result."""
         if self.is_internal:
             require_operator(request, coordinator.pool.operator_token)
+        has_token = self.is_internal or is_operator(request, coordinator.pool.operator_token)
+        queue = coordinator.admission_queues["operator" if has_token else self.caller]
+        await queue.wait_for_admission()
+        if request.transport is None:
+            raise RefusedError(ErrorCode.REQUEST_TIMEOUT, "the client closed the connection")
         types = self.argument_types
         arguments: dict[str, object] = {"request": request} if "request" in types else {}
         if "parameters" in types:
@@ -102,11 +114,12 @@ class EndpointTable(list[Endpoint]):
         *,
         max_size: int = 4096,
         is_bulk: bool = False,
+        caller: Caller = "public",
     ) -> Callable[[FunctionT], FunctionT]:
         """Return a decorator that registers a function. `max_size` limits the request body."""
 
         def register_function(function: FunctionT) -> FunctionT:
-            self.append(Endpoint(method, path, function, response_type, max_size, is_bulk))
+            self.append(Endpoint(method, path, function, response_type, max_size, is_bulk, caller))
             return function
 
         return register_function

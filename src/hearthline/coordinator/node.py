@@ -3,17 +3,20 @@
 import asyncio
 import logging
 from contextlib import AsyncExitStack, closing, suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 
 from hearthline.client.failover import create_session
 from hearthline.coordinator import internal_api, ledger_api, queries, round_api, submission_api
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.follower import RETRY_DELAY_S
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
+from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.factory import open_log
@@ -71,7 +74,18 @@ def build_application(coordinator: Coordinator) -> web.Application:
     for endpoint in ENDPOINTS:
         handler = partial(endpoint.handle_request, coordinator)
         application.router.add_route(endpoint.method, endpoint.path, handler)
+    application.router.add_get("/openapi.json", _send_openapi)
+    add_dashboard_routes(application)
     return application
+
+
+@cache
+def _encode_openapi() -> bytes:
+    return msgspec.json.encode(build_openapi(ENDPOINTS))
+
+
+async def _send_openapi(request: web.Request) -> web.Response:
+    return web.Response(body=_encode_openapi(), content_type="application/json")
 
 
 async def run_background_tasks(coordinator: Coordinator, log: Log, peers: Peers) -> None:

@@ -164,7 +164,7 @@ async def get_header(coordinator: Coordinator, parameters: _HeaderQuery) -> Roun
     return (await _get_summary(coordinator, number)).header
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed)
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed, caller="validator")
 async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
     """Get a validator's events from index `cursor` on, waiting up to `wait_ms` for one."""
     replica, arrival_time = coordinator.replica, time.monotonic()
@@ -202,14 +202,18 @@ async def get_opening(coordinator: Coordinator, parameters: _RoundQuery) -> Raw:
     return await coordinator.response_cache.get_value(("opening", number), encode_opening)
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/challenge", RoundChallenge)
+@ENDPOINTS.add_endpoint(
+    "GET", "/v1/rounds/{round_number}/challenge", RoundChallenge, caller="validator"
+)
 async def get_challenge(coordinator: Coordinator, parameters: _RoundQuery) -> RoundChallenge:
     """Get the seed and scoring rules that a round discloses when its commits close."""
     number = parameters.round_number
     return await _get_disclosed(coordinator, number, "challenge", lambda item: item.challenge)
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/batches/{purpose}", HeldOutBatch)
+@ENDPOINTS.add_endpoint(
+    "GET", "/v1/rounds/{round_number}/batches/{purpose}", HeldOutBatch, caller="validator"
+)
 async def get_batch(coordinator: Coordinator, parameters: _BatchQuery) -> Raw:
     """Get a disclosed held-out batch with its Merkle proof."""
     number, purpose = parameters.round_number, parameters.purpose

@@ -18,7 +18,9 @@ async def submit_commit(coordinator: Coordinator, message: Signed[Commit]) -> Si
     return await coordinator.intake.submit_commit(message)
 
 
-@ENDPOINTS.add_endpoint("POST", "/v1/reports", Accepted, max_size=MAX_REPORT_SIZE)
+@ENDPOINTS.add_endpoint(
+    "POST", "/v1/reports", Accepted, max_size=MAX_REPORT_SIZE, caller="validator"
+)
 async def submit_report(coordinator: Coordinator, message: Signed[Report]) -> Accepted:
     """Answer a score, step or evaluation task."""
     await coordinator.intake.submit_report(message)

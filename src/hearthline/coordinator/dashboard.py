@@ -1,0 +1,26 @@
+"""Routes of the dashboard's static files."""
+
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+
+_STATIC_DIRECTORY = Path(__file__).with_name("static")
+_CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+def add_dashboard_routes(application: web.Application) -> None:
+    """Serve the dashboard at `/` and its scripts and styles under `/static/`."""
+    for path in _STATIC_DIRECTORY.iterdir():
+        route = "/" if path.name == "index.html" else f"/static/{path.name}"
+        handler = partial(_send_file, path.read_bytes(), _CONTENT_TYPES[path.suffix])
+        application.router.add_get(route, handler)
+
+
+async def _send_file(body: bytes, content_type: str, request: web.Request) -> web.Response:
+    return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)

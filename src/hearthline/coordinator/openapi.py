@@ -1,0 +1,177 @@
+"""The OpenAPI 3.1 description of the public endpoints, generated from the message Structs."""
+
+import inspect
+from collections.abc import Iterable
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from hearthline.client.storage import MESSAGE_HEADER, UploadState
+from hearthline.coordinator.endpoints import Endpoint
+from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
+from hearthline.protocol.errors import Refusal
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.messages import Receipt, Reveal, SumClaim
+
+Json = dict[str, Any]
+
+_DESCRIPTION = (
+    "Send operations tagged `coordinator` to any coordinator, and operations tagged `storage` to "
+    "any storage node. `GET /v1/pool` lists the URLs of both."
+)
+
+
+class _Operation(NamedTuple):
+    method: str
+    path: str
+    name: str
+    summary: str
+    response_type: Any
+    parameters: dict[str, Any]  # name -> type
+    body_type: Any = None
+    header_type: Any = None
+    required_parameters: tuple[str, ...] = ()
+    role: str = "storage"
+
+
+# Roles do not import each other, so a test compares this list with a storage node's routes.
+_STORAGE_OPERATIONS = (
+    _Operation(
+        "PUT",
+        "/v1/reveals",
+        "upload_reveal",
+        "Upload an update from byte `offset` on. Content-Length is required.",
+        Signed[Receipt],
+        {"offset": Count},
+        bytes,
+        Signed[Reveal],
+    ),
+    _Operation(
+        "GET",
+        "/v1/reveals/{round_number}/{worker}",
+        "get_upload_state",
+        "Get the offset at which an interrupted upload resumes on this node.",
+        UploadState,
+        {"round_number": Count, "worker": PublicKey},
+    ),
+    _Operation(
+        "PUT", "/v1/sums", "upload_sum", "Answer a sum task.", BlobRef, {}, bytes, Signed[SumClaim]
+    ),
+    _Operation(
+        "GET",
+        "/v1/blobs/{digest}",
+        "download_blob",
+        "Download a blob. Range requests are supported.",
+        bytes,
+        {
+            "digest": Digest,
+            "size": Annotated[Count, Meta(description="Lets any node relay a model or mean.")],
+            "holders": Annotated[str, Meta(description="`BlobRef.holders`, joined by commas.")],
+        },
+    ),
+    _Operation(
+        "PUT",
+        "/v1/blobs/{digest}",
+        "restore_blob",
+        "Upload a lost update of `worker`, model of `round_number` or public file again.",
+        BlobRef,
+        {"digest": Digest, "round_number": Count, "worker": PublicKey},
+        bytes,
+    ),
+    _Operation(
+        "POST",
+        "/v1/blobs/{digest}/scrub",
+        "scrub_blob",
+        "Ask the node to check a copy whose digest did not match.",
+        type(None),
+        {"digest": Digest},
+    ),
+)
+
+
+def build_openapi(endpoints: Iterable[Endpoint]) -> Json:
+    """Return the description of the public `endpoints` and of storage nodes' public routes."""
+    builder = _OperationBuilder()
+    operations = [_convert_endpoint(item) for item in endpoints if not item.is_internal]
+    paths: Json = {}
+    for operation in (*operations, *_STORAGE_OPERATIONS):
+        methods = paths.setdefault(operation.path, {})
+        methods[operation.method.lower()] = builder.describe_operation(operation)
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Hearthline", "version": "1", "description": _DESCRIPTION},
+        "paths": paths,
+        "components": {"schemas": dict(sorted(builder.components.items()))},
+    }
+
+
+def _convert_endpoint(endpoint: Endpoint) -> _Operation:
+    parameter_type = endpoint.argument_types.get("parameters")
+    fields = msgspec.structs.fields(parameter_type) if parameter_type else ()
+    return _Operation(
+        endpoint.method,
+        endpoint.path,
+        endpoint.function.__name__,
+        inspect.getdoc(endpoint.function) or "",
+        endpoint.response_type,
+        {field.name: field.type for field in fields},
+        body_type=endpoint.argument_types.get("message"),
+        required_parameters=tuple(field.name for field in fields if field.required),
+        role="coordinator",
+    )
+
+
+class _OperationBuilder:
+    """Describes operations and collects the schemas that they refer to."""
+
+    def __init__(self) -> None:
+        self.components: Json = {}
+
+    def describe_operation(self, operation: _Operation) -> Json:
+        description = {
+            "operationId": operation.name,
+            "summary": operation.summary,
+            "tags": [operation.role],
+            "parameters": self._describe_parameters(operation),
+            "responses": {
+                "200": {
+                    "description": "Success",
+                    **self._describe_content(operation.response_type),
+                },
+                "default": {"description": "Refusal", **self._describe_content(Refusal)},
+            },
+        }
+        if operation.body_type is not None:
+            content = self._describe_content(operation.body_type)
+            description["requestBody"] = {"required": True, **content}
+        return description
+
+    def _describe_parameters(self, operation: _Operation) -> list[Json]:
+        parameters = []
+        for name, value_type in operation.parameters.items():
+            is_in_path = f"{{{name}}}" in operation.path
+            parameters.append(
+                {
+                    "name": name,
+                    "in": "path" if is_in_path else "query",
+                    "required": is_in_path or name in operation.required_parameters,
+                    "schema": self._build_schema(value_type),
+                }
+            )
+        if operation.header_type is not None:
+            content = self._describe_content(operation.header_type)
+            parameters.append({"name": MESSAGE_HEADER, "in": "header", "required": True, **content})
+        return parameters
+
+    def _describe_content(self, value_type: Any) -> Json:
+        if value_type is bytes:
+            return {"content": {"application/octet-stream": {}}}
+        return {"content": {"application/json": {"schema": self._build_schema(value_type)}}}
+
+    def _build_schema(self, value_type: Any) -> Json:
+        (schema,), components = msgspec.json.schema_components(
+            [value_type], ref_template="#/components/schemas/{name}"
+        )
+        self.components |= components
+        return schema
