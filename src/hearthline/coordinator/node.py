@@ -24,7 +24,7 @@ from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
-from hearthline.protocol.entries import SetStorageNodes
+from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
@@ -108,9 +108,12 @@ async def run_background_tasks(coordinator: Coordinator, log: Log, peers: Peers)
 
 
 async def _register_storage_nodes(coordinator: Coordinator) -> None:
-    """Log the configured storage nodes if the pool has none yet."""
+    """Log the configured parameters and storage nodes if the pool has no storage nodes yet."""
+    parameters = SetParameters(coordinator.pool.config.parameters, is_initial=True)
     nodes = tuple(StorageNode(node.name, node.url) for node in coordinator.pool.config.storage)
     while not coordinator.replica.machine.pool.storage_nodes:
         await asyncio.sleep(RETRY_DELAY_S)
         with suppress(RefusedError):
-            await coordinator.writer.propose_entries([SetStorageNodes(nodes, is_initial=True)])
+            await coordinator.writer.propose_entries(
+                [parameters, SetStorageNodes(nodes, is_initial=True)]
+            )

@@ -151,7 +151,10 @@ def calibrate_model(
     exponent = math.floor(math.log2(_TYPICAL_MAX_VALUE / largest))
     network.spec = msgspec.structs.replace(network.spec, scale_exponent=exponent)
     reference = _measure_reference(network, adapter, differences, batch)
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)  # a validator's default
     start_s = time.monotonic()
     network.compute_loss(adapter, batch)
     evaluation_time_ms = math.ceil(1000 * (time.monotonic() - start_s))
+    torch.set_num_threads(thread_count)
     return Calibration(network.spec, adapter, reference, evaluation_time_ms, network)

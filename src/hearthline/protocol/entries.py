@@ -88,6 +88,7 @@ class SetParameters(_Entry, frozen=True):
     """Replace the parameters from the next round on."""
 
     parameters: Parameters
+    is_initial: bool = False  # ignored when the pool already has storage nodes
 
 
 class SetPaused(_Entry, frozen=True):

@@ -97,7 +97,8 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Apply one of the operator's entries."""
         match entry:
             case entries.SetParameters():
-                self.parameters = entry.parameters
+                if not (entry.is_initial and self.storage_nodes):
+                    self.parameters = entry.parameters
             case entries.SetPaused():
                 self.is_paused = entry.is_paused
             case entries.SetStorageNodes():
