@@ -28,6 +28,8 @@ def run_seed(output_directory: Path, seed: int) -> dict:
     except Exception as error:
         result["violations"] = [f"run/failure: {error!r}"]
     else:
+        headers = [final.header for final in history.final_rounds.values()]
+        result["accepted_count"] = sum(header.accepted_count for header in headers)
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
         result["reveals"] = Counter(

@@ -123,6 +123,9 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
     quorum = compute_score_quorum(final.parameters, final.validator_count)
     for result in history.select_events(ResultRead, number):
         if not (result.weight or result.reward):
+            if result.digest and result.scorer_count < quorum and result.zero_reason != "duplicate":
+                message = f"no quorum scored the reveal of worker {result.worker_index}"
+                yield Violation("P4/reveal-unscored", message)
             continue
         subject = f"the accepted update of worker {result.worker_index}"
         if not result.is_reveal_matching:
@@ -200,7 +203,11 @@ def _check_headers(history: History) -> Iterator[Violation]:
         if header.previous_digest != digests[previous.round_number]:
             message = f"round {header.round_number} does not extend round {previous.round_number}"
             yield Violation("P4/broken-chain", message)
-    for read in history.select_events(HeaderRead):
+    probe_reads = [
+        HeaderRead("a probe", final.header.round_number, compute_header_digest(final.header))
+        for final in history.select_events(FinalRound)
+    ]
+    for read in history.select_events(HeaderRead) + probe_reads:
         subject = f"round {read.round_number} read from {read.source}"
         if read.digest is None:
             yield Violation("P4/final-round-missing", f"{subject} is missing after it was final")

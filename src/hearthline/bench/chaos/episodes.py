@@ -87,6 +87,8 @@ def build_fault_scenario(
     """Return a small pool under load, with protocol violators, that suffers `faults`."""
     return Scenario(
         model="tiny",
+        init={"batch_sequence_count": 16, "shard_sequence_count": 16},
+        scoring="bounded",
         seed=seed,
         workers=32,
         validators=_VALIDATOR_COUNT,
@@ -98,7 +100,7 @@ def build_fault_scenario(
         attacker_mix=dict.fromkeys(TAMPERINGS, 1.0),
         faults=tuple(faults),
         stall_timeout_s=120.0,
-        placement=Placement(generators_per_machine=2),
+        placement=Placement(generators_per_machine=1),
     )
 
 

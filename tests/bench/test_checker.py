@@ -1,0 +1,123 @@
+import pytest
+from msgspec.structs import replace
+
+from hearthline.bench import history as events
+from hearthline.bench.checker import MAX_CLOCK_SKEW_MS, check_history
+from hearthline.bench.history import History
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Phase
+from tests.support.histories import REWARD, build_valid_history
+
+WORKER = {"round_number": 1, "worker_index": 0}
+STALE_STATUS = {"round_number": 1, "phase": Phase.FINAL, "model": "1" * 12}
+
+
+def find_rules(kind, selector, changes):
+    """Return the rules that break when `changes` are applied; None deletes the events."""
+    history = build_valid_history()
+    selected = [
+        event
+        for event in history.select_events(kind)
+        if all(getattr(event, name) == value for name, value in selector.items())
+    ]
+    assert selected
+    kept = [event for event in history.events if event not in selected]
+    changed = [] if changes is None else [replace(event, **changes) for event in selected]
+    return {violation.rule for violation in check_history(History(history.plan, kept + changed))}
+
+
+def test_valid_history_has_no_violation():
+    assert check_history(build_valid_history()) == []
+
+
+@pytest.mark.parametrize(
+    ("expected_rule", "kind", "selector", "changes"),
+    [
+        ("P1/invalid-acknowledged", events.CommitAttempt, WORKER, {"is_valid": False}),
+        ("P1/invalid-acknowledged", events.RevealAttempt, WORKER, {"is_valid": False}),
+        ("P1/late-acknowledged", events.CommitAttempt, WORKER, {"sent_pool_ms": 1001}),
+        ("P1/late-acknowledged", events.RevealAttempt, WORKER, {"scheduled_pool_ms": 2001}),
+        ("P1/mismatch-accepted", events.ResultRead, WORKER, {"is_reveal_matching": False}),
+        ("P1/no-quorum", events.ResultRead, WORKER, {"scorer_count": 3}),
+        ("P1/refused-accepted", events.CommitAttempt, WORKER, {"outcome": "commit_late"}),
+        ("P1/refused-accepted", events.RevealAttempt, WORKER, {"outcome": "reveal_late"}),
+        ("P1/refused-accepted", events.RevealAttempt, WORKER, None),
+        ("P2/header-changed", events.HeaderRead, {"round_number": 1}, {"digest": "f" * 12}),
+        ("P2/model-changed", events.StatusRead, {"start_ms": 2020}, {"model": "f" * 12}),
+        ("P2/model-changed", events.StatusRead, {"start_ms": 9000}, {"model": "1" * 12}),
+        ("P2/not-reproducible", events.Verification, {}, {"errors": ["model differs"]}),
+        ("P3/acknowledged-lost", events.ResultRead, WORKER, {"commitment": "other"}),
+        ("P3/acknowledged-lost", events.ResultRead, WORKER, {"digest": "other"}),
+        ("P3/index-reused", events.CommitAttempt, WORKER, {"update_index": 1}),
+        ("P3/overpaid", events.FinalRound, {}, {"parameters": Parameters(round_reward=669)}),
+        ("P3/paid-twice", events.BalanceRead, {"worker_index": 0}, {"earned": 3 * REWARD}),
+        ("P3/reward-lost", events.BalanceRead, {"worker_index": -1}, {"earned": REWARD}),
+        ("P4/final-round-missing", events.HeaderRead, {"round_number": 1}, {"digest": None}),
+        ("P4/stale-read", events.StatusRead, {"start_ms": 2020}, STALE_STATUS),
+        ("P4/stale-read", events.StatusRead, {"machine_index": 1}, STALE_STATUS),
+        ("P4/reveal-unscored", events.ResultRead, {"worker_index": 3}, {"scorer_count": 3}),
+        ("P4/partial-round", events.ResultRead, WORKER, {"weight": 0}),
+        ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "copier"}),
+        ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "stolen-commitment"}),
+        ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"conviction": "lied"}),
+        ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"slashed": 1}),
+        ("disputes/wrong-measurement", events.Recomputation, {}, {"errors": ["score differs"]}),
+        ("run/incomplete", events.BalanceRead, {"worker_index": 0}, None),
+        ("run/incomplete", events.CommitAttempt, WORKER, None),
+        ("run/incomplete", events.FinalRound, {}, None),
+        ("run/incomplete", events.Recomputation, {"round_number": 2}, None),
+        ("run/incomplete", events.ResultRead, {"worker_index": 3}, None),
+        ("run/incomplete", events.ValidatorOutcome, {"validator_index": 7}, None),
+        ("run/incomplete", events.Verification, {"round_number": 2}, None),
+    ],
+)
+def test_corrupted_event_breaks_one_rule(expected_rule, kind, selector, changes):
+    assert find_rules(kind, selector, changes) == {expected_rule}
+
+
+@pytest.mark.parametrize(
+    ("expected_rule", "changes"),
+    [
+        ("P4/broken-chain", {"previous_digest": "f" * 64}),
+        ("P4/partial-round", {"commit_count": 6}),
+        ("P4/partial-round", {"reveal_count": 8}),
+        ("P4/partial-round", {"worker_reward": 5 * REWARD}),
+        ("disputes/too-many-juries", {"jury_count": 2}),
+    ],
+)
+def test_corrupted_header_breaks_rule(expected_rule, changes):
+    header = build_valid_history().final_rounds[2].header
+    rules = find_rules(
+        events.FinalRound, {"header": header}, {"header": replace(header, **changes)}
+    )
+    assert rules == {expected_rule, "P2/header-changed"}
+
+
+def test_probes_with_different_headers_break_p2():
+    history = build_valid_history()
+    final = history.final_rounds[2]
+    forked = replace(final, header=replace(final.header, step=2000))
+    violations = check_history(History(history.plan, [forked, *history.events]))
+    assert [violation.rule for violation in violations] == ["P2/header-changed"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "selector", "changes"),
+    [
+        pytest.param(events.RevealAttempt, WORKER, {"outcome": events.UNANSWERED}, id="lost-reply"),
+        pytest.param(
+            events.StatusRead,
+            {"start_ms": 2020},
+            STALE_STATUS | {"start_ms": 2005},
+            id="concurrent",
+        ),
+        pytest.param(
+            events.StatusRead,
+            {"machine_index": 1},
+            STALE_STATUS | {"start_ms": 2010 + MAX_CLOCK_SKEW_MS},
+            id="within-clock-skew",
+        ),
+    ],
+)
+def test_permitted_outcome_is_no_violation(kind, selector, changes):
+    assert find_rules(kind, selector, changes) == set()
