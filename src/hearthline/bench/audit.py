@@ -12,6 +12,7 @@ from hearthline.model.scorer import RoundScorer
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import UpdateResult
 from hearthline.protocol.scoring import Measurement
@@ -59,7 +60,11 @@ async def recompute_measurements(
     for result in results:
         if result.reveal is None or result.measurement is None:
             continue
-        data = await fetch_update(watcher.storage, result.reveal)
+        try:
+            data = await fetch_update(watcher.storage, result.reveal)
+        except RefusedError as error:
+            errors.append(f"the update of {result.commit.key} cannot be fetched: {error}")
+            continue
         update = (result.commit.key, result.commit.body.sequence_count, data)
         (measurement,) = await asyncio.to_thread(scorer.measure_updates, [update])
         update_count += 1

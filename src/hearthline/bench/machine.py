@@ -1,28 +1,20 @@
 """Runs one machine's share of a run, from its first process to its output files."""
 
 import asyncio
-import lzma
 import resource
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from hearthline.bench.chaos.hosts import open_process_group
 from hearthline.bench.control import RunControl
 from hearthline.bench.faults import FaultInjector, build_fault_schedule, fetch_leader_name
 from hearthline.bench.history import (
-    Event,
     Failure,
-    MachineOutput,
     Recorder,
-    ValidatorUsage,
-    read_complete_lines,
-    read_recorded_events,
-    write_output,
 )
+from hearthline.bench.outputs import read_tail, write_history, write_log_tails
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.watcher import PoolWatcher, watch_pool
@@ -32,8 +24,6 @@ from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase, RoundHeader, Status
 
-LOGS_FILE = "logs.txt.xz"
-_MAX_LOG_BYTES = 400_000  # of all processes together, before compression
 _POLL_INTERVAL_S = 0.2
 _SAMPLE_INTERVAL_S = 1.0
 _MAX_OPEN_FILES = 65_536
@@ -154,10 +144,6 @@ class _Machine:
             directory = self._context.create_key_directory(name)
             cache_directory = self._context.cache_directory
             self._group.start_worker(name, directory=directory, cache_directory=cache_directory)
-        for index in self._share.generators:
-            self._start_client(
-                f"generator-{index}", "generator:run_generator", generator_index=index
-            )
         for index in self._share.probes:
             self._start_client(f"probe-{index}", "probe:run_probe", probe_index=index)
 
@@ -191,7 +177,7 @@ class _Machine:
             coroutines.append(control.operate_pool(start_time_s))
         async with asyncio.TaskGroup() as task_group:
             tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
-            await control.reach_barrier("ready", await self._wait_until_ready())
+            await control.reach_barrier("ready", await self._start_generators())
             await watcher.wait_for_phase(self._plan.scenario.rounds, Phase.FINAL)
             await self._run_audits()
             await injector.check_recovery()
@@ -200,15 +186,21 @@ class _Machine:
             for task in tasks:
                 task.cancel()
 
-    async def _wait_until_ready(self) -> int:
-        """Return the longest training time, in ms, of this machine's load generators."""
-        names = [name for name in self._group.names if name.startswith("validator")]
+    async def _start_generators(self) -> int:
+        """Start the load generators, and return the longest training time in ms that they measure.
+
+        They start after the validators' self-tests, which would inflate that time.
+        """
+        names = [name for name in self._group.names if name.startswith(("validator", "colluder"))]
         log_paths = [self._group.get_log_path(name) for name in names]
-        paths = [self._context.get_estimate_path(index) for index in self._share.generators]
-        await _poll_until(lambda: all(path.exists() for path in paths))
         await _poll_until(
             lambda: all(p.exists() and _VALIDATOR_READY_TEXT in p.read_bytes() for p in log_paths)
         )
+        for index in self._share.generators:
+            name = f"generator-{index}"
+            self._start_client(name, "generator:run_generator", generator_index=index)
+        paths = [self._context.get_estimate_path(index) for index in self._share.generators]
+        await _poll_until(lambda: all(path.exists() for path in paths))
         self._report_message(f"machine {self._context.machine_index} is ready")
         return max([1, *(int(path.read_text()) for path in paths)])
 
@@ -298,7 +290,7 @@ class _Machine:
             if name in self._stopped_names or (is_client and exit_code == 0):
                 continue
             self._stopped_names.add(name)
-            tail = _read_tail(self._group.get_log_path(name), 1500).decode(errors="replace")
+            tail = read_tail(self._group.get_log_path(name), 1500).decode(errors="replace")
             message = f"{name} exited with code {exit_code}; its log ends:\n{tail}"
             if is_client or self._watcher is None or self._watcher.status.round_number == 0:
                 raise HearthlineError(message)
@@ -312,35 +304,8 @@ class _Machine:
         self._report_progress(Progress(message, self._watcher.status if self._watcher else None))
 
     def _write_output(self) -> None:
-        events = read_recorded_events(self._context.history_directory)
-        events += [*self._sampler.summarize_roles(), *_read_validator_usage(self._context)]
-        index = self._context.machine_index
-        output = MachineOutput(plan=self._plan, machine_index=index, events=events)
-        write_output(self._output_directory, output)
-        names = self._group.names
-        logs = b"".join(
-            f"\n==> {name} <==\n".encode()
-            + _read_tail(self._group.get_log_path(name), _MAX_LOG_BYTES // len(names))
-            for name in names
-        )
-        write_atomically(self._output_directory / LOGS_FILE, lzma.compress(logs))
-
-
-def _read_validator_usage(context: MachineContext) -> list[Event]:
-    events: list[Event] = []
-    for index in context.share.validators:
-        path = context.data_directory / context.plan.get_validator_name(index, 1) / "usage.jsonl"
-        if index < context.plan.honest_validator_count and path.exists():
-            for line in msgspec.json.Decoder().decode_lines(read_complete_lines(path)):
-                counters = (line["evaluation_count"], line["byte_count"], round(line["cpu_s"], 3))
-                events.append(ValidatorUsage(line["round_number"], index, *counters))
-    return events
-
-
-def _read_tail(path: Path, byte_count: int) -> bytes:
-    with path.open("a+b") as file:  # a process that was just forked has no log yet
-        file.seek(max(0, file.tell() - byte_count))
-        return file.read(byte_count)
+        write_history(self._context, self._output_directory, self._sampler.summarize_roles())
+        write_log_tails(self._group, self._output_directory)
 
 
 async def _poll_until(condition: Callable[[], bool]) -> None:

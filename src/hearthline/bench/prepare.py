@@ -34,7 +34,9 @@ def prepare_run(
     plan = RunPlan(run_id=secrets.token_hex(8), scenario=scenario, machines=machines)
     storage_count = sum(len(machine.storage_nodes) for machine in machines)
     config = (
-        _build_config(plan) if hosts else build_local_config(scenario.coordinators, storage_count)
+        build_host_config(plan)
+        if hosts
+        else build_local_config(scenario.coordinators, storage_count)
     )
     _check_behaviors(scenario)
     _check_fault_targets(plan, config)
@@ -72,7 +74,7 @@ def _build_model_options(scenario: Scenario) -> ModelOptions:
         raise HearthlineError(f"init: {error}") from error
 
 
-def _build_config(plan: RunPlan) -> PoolConfig:
+def build_host_config(plan: RunPlan) -> PoolConfig:
     """Give every node its own ports, so that several hosts may be one machine."""
     ports = count(plan.scenario.placement.base_port)
 

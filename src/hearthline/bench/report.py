@@ -1,7 +1,7 @@
 """Builds the JSON report from a merged history."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from statistics import fmean
 from typing import Any
 
@@ -26,6 +26,7 @@ from hearthline.bench.history import (
     ValidatorUsage,
 )
 from hearthline.bench.tampering import TAMPERINGS
+from hearthline.bench.workers.behavior import HONEST
 from hearthline.protocol.records import Phase
 
 Report = dict[str, Any]
@@ -96,8 +97,8 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "jury_count": header.jury_count,
         **_summarize_submissions(history, final),
         **_summarize_validators(history, number),
-        "behaviors": _summarize_behaviors(history, number, "behavior"),
-        "labels": _summarize_behaviors(history, number, "label"),
+        "behaviors": _summarize_behaviors(history, number, _get_behavior_name),
+        "labels": _summarize_behaviors(history, number, lambda commit: commit.label),
         "deadline_to_result_s": _compute_percentiles_s(fetch.result_ms for fetch in fetches),
         "deadline_to_model_s": _compute_percentiles_s(fetch.model_ms for fetch in fetches),
         "deadline_to_next_round_s": _compute_percentiles_s(fetch.opening_ms for fetch in fetches),
@@ -134,9 +135,12 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
     burst_latency = _compute_percentiles_s(reveal.latency_ms for reveal in burst)
     commit_outcomes = Counter(commit.outcome for commit in commits.values())
     reveal_outcomes = Counter(reveal.outcome for reveal in reveals)
+    sent_times_ms = [commit.sent_pool_ms for commit in commits.values() if commit.commitment]
+    last_ms = max(sent_times_ms, default=final.header.timeline_ms["commit_deadline"])
     return {
         "commit_outcomes": dict(commit_outcomes),
         "missed_commit_count": len(commits) - commit_outcomes[ACKNOWLEDGED],
+        "unused_commit_window_s": (final.header.timeline_ms["commit_deadline"] - last_ms) / 1000,
         "commit_ack_s": _compute_percentiles_s(
             commit.latency_ms for commit in commits.values() if commit.outcome == ACKNOWLEDGED
         ),
@@ -182,10 +186,18 @@ def _summarize_validators(history: History, round_number: int) -> Report:
     }
 
 
-def _summarize_behaviors(history: History, round_number: int, field: str) -> Report:
-    """Group the round's results by the commit attempt's `field`."""
+def _get_behavior_name(commit: CommitAttempt) -> str:
+    """Separate an attacker's honest updates, such as the original that it clones."""
+    is_original = commit.label == HONEST and commit.behavior != HONEST
+    return f"{commit.behavior}/{HONEST}" if is_original else commit.behavior
+
+
+def _summarize_behaviors(
+    history: History, round_number: int, get_name: Callable[[CommitAttempt], str]
+) -> Report:
+    """Group the round's results by `get_name` of their commit attempts."""
     names = {
-        commit.worker_index: getattr(commit, field)
+        commit.worker_index: get_name(commit)
         for commit in history.select_events(CommitAttempt, round_number)
     }
     refusals: dict[str, Counter[str]] = defaultdict(Counter)

@@ -8,6 +8,7 @@ from hearthline.bench.machine import Progress, ProgressCallback, run_machine
 from hearthline.bench.prepare import prepare_run
 from hearthline.bench.report import Report, build_report
 from hearthline.bench.scenario import Scenario
+from hearthline.protocol.errors import HearthlineError
 
 
 def run_benchmark(
@@ -24,5 +25,10 @@ def run_benchmark(
         directory = work_directory or Path(temporary_directory)
         run, data, output = (directory / name for name in ("run", "data", "output"))
         prepare_run(run, scenario, (), lambda message: report_progress(Progress(message)))
-        run_machine(run, 0, data, output, report_progress)
+        try:
+            run_machine(run, 0, data, output, report_progress)
+        except HearthlineError:
+            # With a final round to report, the failure is one of the report's violations.
+            if not output.exists() or not read_history([output]).final_rounds:
+                raise
         return build_report(read_history([output]))

@@ -129,6 +129,8 @@ class Scenario(_Section, frozen=True, kw_only=True):
         last_round = max([self.crash_round or 1, *(fault.round_number for fault in self.faults)])
         if last_round > self.rounds:
             raise ValueError(f"a fault is in round {last_round}, but rounds is {self.rounds}")
+        if reserved := self.parameters.keys() & {"reference_workers", "stake_delay_rounds"}:
+            raise ValueError(f"parameters.{min(reserved)} is set by the benchmark")
         self.build_parameters()
 
     @property

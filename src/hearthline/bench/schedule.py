@@ -39,7 +39,7 @@ def compute_reveal_schedule(
     margin_ms = compute_last_send_margin_ms(reveal_window_ms)
     progress = np.sqrt(rng.random(burst_count))
     burst = burst_ms - progress / progress.max(initial=1e-9) * (burst_ms - margin_ms)
-    early = rng.uniform(burst_ms, reveal_window_ms - margin_ms, scenario.workers - burst_count)
+    early = rng.uniform(burst_ms + 1, reveal_window_ms - margin_ms, scenario.workers - burst_count)
 
     weights = np.ones(scenario.workers)
     machines = [machine for machine in plan.machines if machine.generators]

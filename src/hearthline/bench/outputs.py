@@ -1,0 +1,59 @@
+"""Collects one machine's output files from its data directory."""
+
+import lzma
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from hearthline.bench.history import (
+    Event,
+    MachineOutput,
+    ValidatorUsage,
+    read_complete_lines,
+    read_recorded_events,
+    write_output,
+)
+from hearthline.bench.plan import MachineContext
+from hearthline.local.processes import ProcessGroup
+from hearthline.pool.files import write_atomically
+
+LOGS_FILE = "logs.txt.xz"
+_MAX_LOG_BYTES = 400_000  # of all processes together, before compression
+
+
+def write_history(
+    context: MachineContext, output_directory: Path, extra_events: Iterable[Event]
+) -> None:
+    """Write the events that the machine's processes have recorded, and `extra_events`."""
+    events = read_recorded_events(context.history_directory)
+    events += [*extra_events, *_read_validator_usage(context)]
+    output = MachineOutput(plan=context.plan, machine_index=context.machine_index, events=events)
+    write_output(output_directory, output)
+
+
+def write_log_tails(group: ProcessGroup, output_directory: Path) -> None:
+    """Write the end of each process's log."""
+    logs = b"".join(
+        f"\n==> {name} <==\n".encode()
+        + read_tail(group.get_log_path(name), _MAX_LOG_BYTES // len(group.names))
+        for name in group.names
+    )
+    write_atomically(output_directory / LOGS_FILE, lzma.compress(logs))
+
+
+def _read_validator_usage(context: MachineContext) -> list[Event]:
+    events: list[Event] = []
+    for index in context.share.validators:
+        path = context.data_directory / context.plan.get_validator_name(index, 1) / "usage.jsonl"
+        if index < context.plan.honest_validator_count and path.exists():
+            for line in msgspec.json.Decoder().decode_lines(read_complete_lines(path)):
+                counters = (line["evaluation_count"], line["byte_count"], round(line["cpu_s"], 3))
+                events.append(ValidatorUsage(line["round_number"], index, *counters))
+    return events
+
+
+def read_tail(path: Path, byte_count: int) -> bytes:
+    with path.open("a+b") as file:  # a process that was just forked has no log yet
+        file.seek(max(0, file.tell() - byte_count))
+        return file.read(byte_count)

@@ -1,0 +1,139 @@
+"""Scenario files, and the placement and schedules that follow from them."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from hearthline.bench.faults import build_fault_schedule
+from hearthline.bench.prepare import build_host_config, prepare_run
+from hearthline.bench.scenario import Placement, read_scenario
+from hearthline.bench.schedule import compute_reveal_schedule
+from hearthline.protocol.errors import HearthlineError
+from tests.support.histories import build_plan
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "benchmarks" / "scenarios"
+DEDICATED = Placement(
+    dedicated_coordinators=True, dedicated_storage_nodes=1, generators_per_machine=8
+)
+
+
+@pytest.fixture(scope="module")
+def storm():
+    sizes = {"workers": 20_000, "validators": 400, "coordinators": 5}
+    return build_plan(120, **sizes, attackers=0.2, colluding=0.15, paused=0.05, placement=DEDICATED)
+
+
+@pytest.mark.parametrize(
+    "path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda path: path.name
+)
+def test_shipped_scenario_admits_all_its_workers(path):
+    scenario = read_scenario(path, {})
+    assert scenario.build_parameters().max_workers >= scenario.workers + 3
+
+
+def test_options_override_file_with_byte_order_mark(tmp_path):
+    text = "workers = 5\r\nrounds = 2\r\n[parameters]\r\ngrace_ms = 9\r\nscoring.min_z = 7\r\n"
+    (path := tmp_path / "scenario.toml").write_bytes(text.encode("utf-8-sig"))
+    scenario = read_scenario(path, {"workers": 6, "rounds": None, "scoring": "bounded"})
+    parameters = scenario.build_parameters()
+    assert (scenario.workers, scenario.rounds, parameters.grace_ms) == (6, 2, 9)
+    assert (parameters.scoring.min_z, parameters.scoring.mode) == (7, "bounded")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ("worker = 5", "unknown field `worker`"),
+        ("workers = ", "Invalid value"),
+        ("attackers = 20", "attackers"),
+        ("coordinators = 2", "coordinators"),
+        ("colluding = 0.7\npaused = 0.7", "exceeds 1"),
+        ("crash_coordinators = 2", "exceeds coordinators"),
+        ("crash_storage_nodes = 4", "exceeds storage_nodes"),
+        ("crash_round = 4", "rounds is 3"),
+        ("reveal_window_s = 0", "reveal_window_ms"),
+        ("parameters.grace = 1", "unknown field `grace`"),
+        ("parameters.stake_delay_rounds = 2", "stake_delay_rounds"),
+        ("init.rnak = 4", "rnak"),
+        ("init.rank = 'high'", "rank"),
+        ("attacker_mix.nosie = 1", "nosie"),
+        ("coalition.strategy = 'unknown'", "unknown validator strategy"),
+        ("coalition.factory = 'missing:build'", "cannot load factory"),
+        ("faults = [{action = 'kill', target = 'storage-9', round_number = 1}]", "storage-9"),
+    ],
+)
+def test_invalid_scenario_is_refused_before_any_file_is_left(tmp_path, text, expected_message):
+    (path := tmp_path / "scenario.toml").write_text(text)
+    with pytest.raises(HearthlineError) as error:
+        prepare_run(tmp_path / "run", read_scenario(path, {}), (), print)
+    assert expected_message in str(error.value).replace(str(path), "")
+    assert not (tmp_path / "run").exists()
+
+
+def test_dedicated_machines_run_one_server_only(storm):
+    servers = [(share.coordinators, share.storage_nodes) for share in storm.machines[:6]]
+    assert servers == [([index], []) for index in range(5)] + [([], [0])]
+    for share in storm.machines[:6]:
+        assert not (share.validators or share.generators or share.probes or share.has_operator)
+    assert {len(share.validators) for share in storm.machines[6:]} == {3, 4}
+    assert max(len(share.verified_rounds) for share in storm.machines) == 1
+
+
+def test_too_few_hosts_are_refused():
+    with pytest.raises(HearthlineError, match="at least 7 hosts; got 6"):
+        build_plan(6, coordinators=5, placement=DEDICATED)
+
+
+def test_servers_on_named_hosts_listen_on_all_interfaces(storm):
+    config = build_host_config(storm)
+    addresses = {tuple(node.listen.split(":")) for node in config.coordinators + config.storage}
+    assert len(addresses) == 120
+    assert all(host == "0.0.0.0" and int(port) < 16_384 for host, port in addresses)
+    assert config.storage[0].url.startswith("http://host-5:")
+
+
+@pytest.mark.parametrize(("workers", "attackers"), [(1, 0), (5, 1), (97, 0.3), (1000, 0.2)])
+def test_generators_host_every_key_once(workers, attackers):
+    plan = build_plan(7, workers=workers, attackers=attackers)
+    hosted = [
+        plan.get_worker_indexes(index) for share in plan.machines for index in share.generators
+    ]
+    assert sorted(index for indexes in hosted for index in indexes) == list(range(workers))
+    assert max(map(len, hosted)) - min(map(len, hosted)) <= 1
+
+
+def test_colluders_are_replaced_in_every_round(storm):
+    first, second = (set(storm.derive_validator_keys(number)) for number in (1, 2))
+    assert (len(first), len(second), len(first & second)) == (400, 400, 340)
+
+
+def test_burst_rises_linearly_until_one_second_before_deadline(storm):
+    lead_times_ms = compute_reveal_schedule(storm, 1, 120_000)
+    assert (lead_times_ms.min(), lead_times_ms.max() <= 120_000) == (1000, True)
+    counts, _ = np.histogram(lead_times_ms, bins=3, range=(1000, 30_000))
+    assert counts.sum() == pytest.approx(14_000, abs=2)
+    assert counts / 14_000 == pytest.approx([5 / 9, 3 / 9, 1 / 9], abs=0.02)
+
+
+def test_last_reveals_are_uneven_across_machines(storm):
+    is_last = compute_reveal_schedule(storm, 1, 120_000) <= 5000
+    counts = [
+        sum(is_last[storm.get_worker_indexes(index)].sum() for index in share.generators)
+        for share in storm.machines[6:]
+    ]
+    assert max(counts) > 2 * np.mean(counts)
+
+
+@pytest.mark.parametrize("burst", [0, 1])
+def test_burst_may_hold_no_key_or_every_key(burst):
+    lead_times_ms = compute_reveal_schedule(build_plan(burst=burst), 1, 8000)
+    assert np.mean(lead_times_ms <= 2000) == burst
+
+
+def test_fresh_honest_validators_are_paused_in_every_round(storm):
+    faults = build_fault_schedule(storm, build_host_config(storm))
+    first, second = ({f.target for f in faults if f.round_number == number} for number in (1, 2))
+    assert len(first) == len(second) == 20 and first != second
+    assert all(name.startswith("validator-") for name in first)
+    assert {"reveal_deadline", "sealed", "scored"} <= {fault.anchor for fault in faults}

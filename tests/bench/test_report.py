@@ -1,0 +1,90 @@
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from hearthline.bench import history as events
+from hearthline.bench.history import History, MachineOutput, read_history, write_output
+from hearthline.bench.report import MAX_VIOLATIONS_PER_RULE, build_report
+from hearthline.protocol.errors import HearthlineError
+from tests.support.histories import ATTACKER_INDEX, REWARD, build_plan, build_valid_history
+
+
+def test_report_summarizes_written_output(tmp_path):
+    history = build_valid_history()
+    output = MachineOutput(plan=history.plan, machine_index=0, events=history.events)
+    write_output(tmp_path / "machine", output)
+    report = build_report(read_history([tmp_path]))
+    summary = report["rounds"][0]
+    expected = {
+        "deadline_to_final_s": 1.2,  # the slower probe
+        "original_deadline_to_final_s": 1.7,
+        "timeline_ms": {"commit_deadline": -1000, "reveal_deadline": 0, "final": 800},
+        "reveal_ack_p99_s": 0.3,  # the slowest reveal is outside the burst
+        "max_evaluations_per_validator": 36.0,
+        "max_bytes_per_validator": 1000,
+        "max_cpu_s_per_validator": 1.5,
+        "jury_count": 1,
+        "colluder_count": 1,
+        "honest_convicted_count": 0,
+        "held_out_loss_drop": 0.25,
+    }
+    assert (report["violations"], report["warnings"]) == ([], [])
+    assert {name: summary[name] for name in expected} == expected
+    assert summary["behaviors"]["honest"]["reward"] == 3 * REWARD
+    assert summary["behaviors"]["noise"]["zero_reasons"] == {"not_significant": 1}
+    pay = {name: (row["count"], row["mean_reward"]) for name, row in summary["validators"].items()}
+    assert pay == {"honest": (6, 10), "paused": (1, 10), "colluding": (1, 0)}
+
+
+@pytest.mark.parametrize(
+    ("kind", "outcome", "field"),
+    [
+        (events.CommitAttempt, events.NOT_TRAINED, "missed_commit_count"),
+        (events.RevealAttempt, "reveal_late", "timely_reveal_refused_count"),
+    ],
+)
+def test_lost_load_is_a_warning(kind, outcome, field):
+    history = build_valid_history()
+    changed = [
+        replace(event, outcome=outcome)
+        if isinstance(event, kind) and event.worker_index == ATTACKER_INDEX
+        else event
+        for event in history.events
+    ]
+    report = build_report(History(history.plan, changed))
+    assert [summary[field] for summary in report["rounds"]] == [1, 1]
+    assert len(report["warnings"]) == 2
+
+
+def test_repeated_violations_are_counted():
+    history = build_valid_history()
+    failures = [events.Failure("crash")] * (MAX_VIOLATIONS_PER_RULE + 5)
+    violations = build_report(History(history.plan, history.events + failures))["violations"]
+    assert violations == ["run/failure: crash"] * MAX_VIOLATIONS_PER_RULE + ["run/failure: 5 more"]
+
+
+def test_missing_machine_output_is_a_violation(tmp_path):
+    write_output(tmp_path, MachineOutput(plan=build_plan(2), machine_index=0, events=[]))
+    violations = build_report(read_history([tmp_path]))["violations"]
+    assert "run/failure: machine 1 has no output" in violations
+
+
+def test_outputs_of_different_runs_are_refused(tmp_path):
+    for index, run_id in enumerate(["first", "second"]):
+        plan = replace(build_plan(2), run_id=run_id)
+        write_output(tmp_path / run_id, MachineOutput(plan=plan, machine_index=index, events=[]))
+    with pytest.raises(HearthlineError, match="2 runs, expected 1"):
+        read_history([tmp_path])
+
+
+def test_corrupt_output_is_refused(tmp_path):
+    (tmp_path / events.OUTPUT_FILE).write_bytes(b"truncated")
+    with pytest.raises(HearthlineError, match="cannot read"):
+        read_history([tmp_path])
+
+
+@pytest.mark.parametrize("tail", [b'["Failure","to', b"\0\0\0\n"])
+def test_tail_torn_by_power_loss_is_skipped(tmp_path, tail):
+    event = events.Failure("complete")
+    (tmp_path / "process.jsonl").write_bytes(msgspec.json.encode(event) + b"\n" + tail)
+    assert events.read_recorded_events(tmp_path) == [event]
