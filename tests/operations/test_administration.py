@@ -8,6 +8,7 @@ from hearthline.local.pool import LocalPool
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.pool.config import find_free_ports, read_config
+from hearthline.pool.config_editing import write_parameters
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.liveness import wait_until
 from tests.support.operations import call_pool, invoke_json, run_round, run_training_round
@@ -36,6 +37,23 @@ def nodes(tmp_path):
         wait_for_storage(pool, "storage-0")
         invoke_json("pool", "pause", pool.path, "--wait")
         yield nodes
+
+
+def test_config_is_adopted_at_the_first_start_only(tmp_path):
+    pool = create_tiny_pool(tmp_path, data=FILES[:15])
+    for reward in (7, 8):
+        write_parameters(pool.config_path, [f"round_reward={reward}"])
+        with LocalPool(pool) as nodes:
+            nodes.start_servers()
+            wait_until(
+                lambda: (
+                    call_pool(
+                        pool, lambda connection: connection.coordinator.get_pool()
+                    ).storage_nodes
+                )
+            )
+            parameters = call_pool(pool, lambda connection: connection.coordinator.get_parameters())
+            assert parameters.round_reward == 7
 
 
 def test_parameters_and_validators_change_at_a_round_boundary(nodes):

@@ -20,8 +20,8 @@ from hearthline.protocol.parameters import Parameters
 # node's port.
 _LOCAL_PORTS = range(10_000, 32_000)
 _HEADING = """Hearthline pool configuration.
-Nodes read their addresses at startup. Changes to [parameters] and [[storage]] take effect only
-after `hearthline pool apply` on the running pool."""
+Nodes read their addresses at startup. Once the pool has started, changes to [parameters] and
+[[storage]] take effect only after `hearthline pool apply`."""
 
 _Name = Annotated[
     str, Meta(description="Unique node name.", pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")
