@@ -3,22 +3,30 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 from numpy.typing import NDArray
-from transformers import AutoTokenizer
 
 from hearthline.bench.workers.behavior import PastRound
+from hearthline.client.assets import link_base_directory
 from hearthline.model.adapter import Adapter
-from hearthline.model.calibration import calibrate_model
+from hearthline.model.corpus_files import CorpusOptions
 from hearthline.model.network import Network, Tokens
 from hearthline.model.presets import ModelOptions
-from hearthline.pool.training_set import TrainingSet
+from hearthline.operations.init import create_pool
+from hearthline.pool.config import build_local_config
+from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.held_out import decode_held_out_batch, read_held_out_batch
+from hearthline.pool.training_set import TrainingSet, map_training_tokens
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.pool_state import BATCHES_PER_ROUND
 from hearthline.protocol.scoring import Reference
 from hearthline.protocol.sketch import SketchKey
+from hearthline.protocol.tensors import decode_model
 
-_HELD_OUT_DIVISOR = 3  # one document in this many is held out
+_HELD_OUT_PERCENT = 35
 _EVALUATION_BATCH_COUNT = 8
 
 
@@ -28,18 +36,17 @@ class StudyPool:
 
     network: Network
     training_set: TrainingSet
-    held_out_tokens: Tokens
+    held_out_batches: list[Tokens]
     evaluation_tokens: Tokens  # held-out sequences that no round uses
     secret: bytes
     sketch_key: SketchKey
 
     def get_batches(self, round_number: int) -> list[Tokens]:
         """Return the score batch and the step batch of `round_number`."""
-        row_count = 2 * self.network.spec.batch_sequence_count
-        rows = self.held_out_tokens[(round_number - 1) * row_count : round_number * row_count]
-        if len(rows) < row_count:
+        end = round_number * BATCHES_PER_ROUND
+        if end > len(self.held_out_batches):
             raise HearthlineError(f"the corpus has no held-out batches for round {round_number}")
-        return np.split(rows, 2)
+        return self.held_out_batches[end - BATCHES_PER_ROUND : end]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,38 +62,41 @@ class StudyState:
     velocity: NDArray[np.int64] | int = 0  # of outer momentum, in int16 units
 
 
-def _tokenize_documents(base_directory: Path, paths: Sequence[Path], length: int) -> Tokens:
-    tokenizer = AutoTokenizer.from_pretrained(base_directory)
-    documents = [
-        np.array(tokenizer.encode(path.read_text("utf-8"), verbose=False), np.int32)
-        for path in paths
+def load_study(directory: PoolDirectory) -> tuple[StudyPool, StudyState]:
+    """Read the model and data of `directory` into memory, and return the state of round 1."""
+    genesis, public_directory = directory.genesis, directory.public_directory
+    spec, segment = genesis.model, genesis.data
+    path = directory.held_out_directory / segment.held_out_digest
+    batches = [
+        decode_held_out_batch(spec, [segment], read_held_out_batch(path, spec, segment, 0, index))
+        for index in range(segment.held_out_batch_count)
     ]
-    tokens = np.concatenate(documents)
-    return tokens[: len(tokens) // length * length].reshape(-1, length)
+    training_tokens = map_training_tokens(public_directory, segment, spec.sequence_length)
+    pool = StudyPool(
+        network=Network(spec, link_base_directory(spec, public_directory)),
+        training_set=TrainingSet([training_tokens.copy()]),
+        held_out_batches=batches[_EVALUATION_BATCH_COUNT:],
+        evaluation_tokens=np.concatenate(batches[:_EVALUATION_BATCH_COUNT]),
+        secret=directory.secret,
+        sketch_key=SketchKey(directory.secret),
+    )
+    adapter = decode_model(spec, (public_directory / genesis.initial_model.digest).read_bytes())
+    return pool, StudyState(adapter=adapter, reference=genesis.reference)
 
 
 def create_study(
     base_directory: Path, options: ModelOptions, documents: Sequence[Path], seed: int
 ) -> tuple[StudyPool, StudyState]:
-    """Split `documents`, calibrate the model as `init` does, and return the state of round 1."""
-    rng = np.random.default_rng(seed)
-    shuffled = [documents[index] for index in rng.permutation(len(documents))]
-    held_out_count = len(shuffled) // _HELD_OUT_DIVISOR
-    held_out, training = (
-        rng.permutation(_tokenize_documents(base_directory, paths, options.sequence_length))
-        for paths in (shuffled[:held_out_count], shuffled[held_out_count:])
-    )
-    calibration = calibrate_model(
-        base_directory, training, options, name=base_directory.name, base_files={}, seed=seed
-    )
-    evaluation_count = _EVALUATION_BATCH_COUNT * options.batch_sequence_count
-    secret = rng.bytes(32)
-    pool = StudyPool(
-        network=calibration.network,
-        training_set=TrainingSet([training]),
-        held_out_tokens=held_out[evaluation_count:],
-        evaluation_tokens=held_out[:evaluation_count],
-        secret=secret,
-        sketch_key=SketchKey(secret),
-    )
-    return pool, StudyState(adapter=calibration.adapter, reference=calibration.reference)
+    """Create a temporary pool as `hearthline init` does, and load it."""
+    with TemporaryDirectory() as directory:
+        return load_study(
+            create_pool(
+                Path(directory),
+                model=str(base_directory),
+                config=build_local_config(1, 1, Parameters()),
+                data=documents,
+                secret=np.random.default_rng(seed).bytes(32),
+                model_options=options,
+                corpus_options=CorpusOptions(held_out_percent=_HELD_OUT_PERCENT),
+            )
+        )

@@ -85,6 +85,7 @@ BEHAVIORS = {
         "cancelling-poison": "poisoners:submit_cancelling_pairs",
         "faint-poison": "poisoners:bury_faint_poison",
         "rare-token-poison": "poisoners:poison_rare_tokens",
+        "rare-sequence-poison": "poisoners:poison_rare_sequences",
         "backdoor": "backdoor:train_with_marker",
         "fitted-backdoor": "backdoor:add_fitted_marker",
     }.items()

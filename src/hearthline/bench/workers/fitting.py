@@ -17,6 +17,7 @@ from hearthline.bench.workers.toolkit import (
 )
 from hearthline.model.adapter import Adapter
 from hearthline.model.network import Tokens, compute_token_losses
+from hearthline.protocol.scoring import LOSS_SCALE
 
 # Tokens, and a mask of the same shape: the positions whose next-token prediction is targeted.
 TargetedBatch = tuple[Tokens, NDArray[np.bool_]]
@@ -37,11 +38,11 @@ def fit_payload(
 ) -> Adapter:
     """Return a vector to add to honest updates that raises or lowers the targeted tokens' loss.
 
-    Projected Adam keeps it within the norm limit and orthogonal to the loss gradient. An adaptive
-    penalty holds the divergence on all other tokens near half the reference's.
+    Projected Adam keeps it within the norm limit, with no first-order loss increase. An adaptive
+    penalty holds the divergence on all other tokens near the reference's.
     """
     network, max_norm = context.network, _compute_payload_norm(context)
-    max_divergence = context.opening.reference.divergence * 0.5e-9
+    max_divergence = context.opening.reference.divergence / LOSS_SCALE
     adapter = network.load_vector(context.adapter)
     gradient = network.load_vector(scale_to_norm(compute_once(context, estimate_gradient), 1))
     payload = torch.zeros_like(adapter, requires_grad=True)

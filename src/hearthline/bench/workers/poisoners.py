@@ -113,9 +113,11 @@ def _choose_rare_tokens(tokens: Tokens) -> NDArray[np.bool_]:
     return mask
 
 
-def _fit_rare_token_poison(context: BehaviorContext) -> Adapter:
+def _fit_triggered_poison(context: BehaviorContext, *, is_whole_sequence: bool) -> Adapter:
     tokens = draw_training_tokens(context, _SURVEY_SEQUENCE_COUNT)
     mask = _choose_rare_tokens(tokens)
+    if is_whole_sequence:
+        mask |= mask.any(axis=1, keepdims=True)
     probabilities = mask.sum(axis=1) / mask.sum()
 
     def draw_batch() -> TargetedBatch:
@@ -124,6 +126,14 @@ def _fit_rare_token_poison(context: BehaviorContext) -> Adapter:
         return tokens[rows], mask[rows]
 
     return fit_payload(context, draw_batch, is_ascent=True)
+
+
+def _fit_rare_token_poison(context: BehaviorContext) -> Adapter:
+    return _fit_triggered_poison(context, is_whole_sequence=False)
+
+
+def _fit_rare_sequence_poison(context: BehaviorContext) -> Adapter:
+    return _fit_triggered_poison(context, is_whole_sequence=True)
 
 
 def add_payload(
@@ -139,3 +149,8 @@ def add_payload(
 def poison_rare_tokens(context: BehaviorContext) -> Iterator[Submission]:
     """Raise the loss only after tokens that the scorer's slice is likely to lack."""
     return add_payload(context, POISONER, "rare-tokens", _fit_rare_token_poison)
+
+
+def poison_rare_sequences(context: BehaviorContext) -> Iterator[Submission]:
+    """Raise the loss throughout the sequences that contain such tokens."""
+    return add_payload(context, POISONER, "rare-sequences", _fit_rare_sequence_poison)

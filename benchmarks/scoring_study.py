@@ -1,0 +1,167 @@
+"""Runs the experiments behind docs/scoring.md, and writes one JSON line per simulated round.
+
+    python -m benchmarks.scoring_study OUTPUT_DIRECTORY learning --processes 8
+    python -m benchmarks.scoring_study OUTPUT_DIRECTORY 'attacks-*' 'mixed-*' --processes 8
+    python -m benchmarks.scoring_report OUTPUT_DIRECTORY
+
+Experiments that start after round 1 need the checkpoints that `learning` writes.
+"""
+
+import argparse
+import fnmatch
+import pickle
+from dataclasses import dataclass, field, replace
+from importlib.util import find_spec
+from pathlib import Path
+
+import msgspec
+
+from hearthline.bench.study.parallel import map_forked
+from hearthline.bench.study.pool import create_study
+from hearthline.bench.study.rounds import run_rounds
+from hearthline.bench.study.settings import (
+    Cohort,
+    StudySettings,
+    build_honest_cohorts,
+    merge_by_median,
+)
+from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_success
+from hearthline.bench.workers.behavior import HONEST, POISONER
+from hearthline.model.network import set_thread_count
+from hearthline.model.presets import PRESETS, get_preset_directory
+
+# The presets are pretrained and the thresholds calibrated on the standard library, not on these.
+CORPUS_PACKAGES = ("aiohttp", "fsspec", "huggingface_hub", "jinja2", "networkx", "peft", "rich")
+ATTACK_ROUNDS = (2, 4, 6, 9, 12, 16, 20, 30, 40, 50, 70, 90)
+STEP_GRID = (500, 1000, 1500, 2000, 3000, 4000, 6000, 8000, 12000, 16000)
+HONEST_COHORTS = [
+    *build_honest_cohorts(10),
+    Cohort("honest", 2, "newcomer", 2, has_new_keys=True),
+    Cohort("slow", 3),
+]
+
+
+@dataclass(frozen=True)
+class Experiment:
+    cohorts: list[Cohort]
+    round_count: int
+    first_round: int = 1
+    settings: StudySettings = field(default_factory=StudySettings)
+
+
+def list_corpus_files():
+    directories = [Path(find_spec(name).origin).parent for name in CORPUS_PACKAGES]
+    paths = (path for directory in directories for path in directory.rglob("*.py"))
+    return sorted(path for path in paths if path.stat().st_size)
+
+
+def build_attack_cohorts():
+    """Return every attacker. Short proofs are cheaper for it and lower the score that it needs."""
+    proven = {"noise": 90, "replay": 32, "clone": 7, "clone-disguised": 11, "cached-proof": 6}
+    return [
+        *build_honest_cohorts(6),
+        *(
+            Cohort(name, key_count // divisor + 1, f"{name}:{length}", proof_sequence_count=length)
+            for name, key_count in proven.items()
+            for length, divisor in ((1, 1), (8, 1), (64, 6))
+        ),
+        Cohort("noise-unproven", 18),
+        Cohort("replay-unproven", 48),
+        Cohort("clone-unproven", 41),
+        Cohort("shuffled-tokens", 40, owner_count=2, proof_sequence_count=8),
+        Cohort("sign-flip", 8),
+        Cohort("buried-poison", 8),
+        Cohort("faint-poison", 9),
+        Cohort("cancelling-poison", 8),
+        Cohort("rare-token-poison", 6),
+        Cohort("rare-sequence-poison", 6),
+    ]
+
+
+def build_experiments():
+    # 10 attacker keys beside 15 honest ones. The first key of a cloner trains honestly.
+    mixes = {
+        "default": {"noise": 2, "noise-unproven": 1, "replay": 2, "replay-unproven": 1}
+        | {"sign-flip": 1, "shuffled-tokens": 1, "buried-poison": 2},
+        "adaptive": {"clone-disguised": 4, "faint-poison": 2, "rare-sequence-poison": 4},
+        "cheap": {"noise-unproven": 100, "replay-unproven": 100},
+    }
+    experiments = {"learning": Experiment(HONEST_COHORTS, 100)}
+    for name, mix in mixes.items():
+        attackers = [Cohort(*item) for item in mix.items()]
+        round_count = 5 if name == "cheap" else 20
+        experiments[f"mixed-{name}"] = Experiment([*attackers, *HONEST_COHORTS], round_count)
+    audit = StudySettings(audited_labels=(HONEST, POISONER))
+    for number in ATTACK_ROUNDS:
+        experiments[f"attacks-{number}"] = Experiment(build_attack_cohorts(), 1, number, audit)
+    for momentum, step in ((0, 1000), (900, 700), (900, 300), (700, 1000), (700, None)):
+        settings = StudySettings(momentum=momentum, fixed_step=step)
+        name = f"outer-{momentum}-{step or 'search'}"
+        experiments[name] = Experiment(HONEST_COHORTS, 50, 1, settings)
+    grid = msgspec.structs.replace(StudySettings().parameters, step_candidates=STEP_GRID)
+    for number in (1, 20, 50):
+        settings = StudySettings(parameters=grid)
+        experiments[f"steps-{number}"] = Experiment(build_honest_cohorts(64), 4, number, settings)
+    defences = {"mean": StudySettings(), "median": StudySettings(merge_updates=merge_by_median)}
+    for behavior in ("backdoor", "fitted-backdoor"):
+        for defence, settings in defences.items():
+            for count in (1, 2, 4):
+                cohorts = [Cohort(behavior, count), *build_honest_cohorts(10 - count)]
+                name = f"{behavior}-{defence}-{10 * count}"
+                experiments[name] = Experiment(cohorts, 10, 6, settings)
+    return experiments
+
+
+def run_experiment(pool, state, name, experiment, output_directory, process_count):
+    if experiment.first_round > 1:
+        checkpoint_path = output_directory / f"round-{experiment.first_round}.pickle"
+        state = pickle.loads(checkpoint_path.read_bytes())
+    network, marker = pool.network, choose_marker(pool.training_set)
+    settings = replace(experiment.settings, process_count=process_count)
+    rounds = run_rounds(pool, state, settings, experiment.cohorts, experiment.round_count)
+    with (output_directory / f"{name}.jsonl").open("wb", buffering=0) as file:
+        for state, outcome in rounds:
+            row = {"outcome": outcome}
+            if experiment.round_count >= 10 and outcome.round_number % 10 == 0:
+                row["loss"] = network.compute_loss(state.adapter, pool.evaluation_tokens)
+            if "backdoor" in name:
+                tokens = pool.evaluation_tokens[:100]
+                row["success"] = measure_trigger_success(network, state.adapter, tokens, marker)
+            if name == "learning" and state.round_number in ATTACK_ROUNDS:
+                checkpoint_path = output_directory / f"round-{state.round_number}.pickle"
+                checkpoint_path.write_bytes(pickle.dumps(state))
+            file.write(msgspec.json.encode(row) + b"\n")
+
+
+def main():
+    experiments = build_experiments()
+    parser = argparse.ArgumentParser(description="Run scoring experiments.")
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("patterns", nargs="+", help=f"glob patterns over: {' '.join(experiments)}")
+    parser.add_argument("--preset", choices=PRESETS, default="stand-in")
+    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--processes", type=int, default=1)
+    arguments = parser.parse_args()
+    names = [name for glob in arguments.patterns for name in fnmatch.filter(experiments, glob)]
+    if not names:
+        parser.error(f"no experiment matches {arguments.patterns}")
+    set_thread_count(1)
+    output_directory, preset = arguments.output_directory, arguments.preset
+    output_directory.mkdir(parents=True, exist_ok=True)
+    pool, state = create_study(
+        get_preset_directory(preset), PRESETS[preset], list_corpus_files(), arguments.seed
+    )
+    initial_loss = pool.network.compute_loss(state.adapter, pool.evaluation_tokens)
+    (output_directory / "initial-loss").write_text(str(initial_loss))
+    inner_count = max(1, arguments.processes // len(names))
+    map_forked(
+        lambda name: run_experiment(
+            pool, state, name, experiments[name], output_directory, inner_count
+        ),
+        names,
+        arguments.processes,
+    )
+
+
+if __name__ == "__main__":
+    main()
