@@ -6,15 +6,16 @@ from hearthline.protocol.sketch import BLOCK_LENGTH, SketchKey
 from tests.support.sketches import compute_checksum, compute_sketch
 
 KEY = SketchKey(b"secret")
-LENGTH = 6 * BLOCK_LENGTH + 123
+LENGTH = 3 * BLOCK_LENGTH + 123
 SUPPORTS = {
     "dense": np.arange(LENGTH),
     "two_values": np.array([5, 6]),
     "ten_values": np.arange(10) * 977,
     "one_column": np.arange(0, LENGTH, BLOCK_LENGTH),
     "stride_1024": np.arange(0, LENGTH, 1024),
+    "stride_8192": np.arange(0, LENGTH, 8192),
     "one_run": np.arange(40_000, 40_064),
-    "last_block": np.arange(6 * BLOCK_LENGTH, LENGTH),
+    "last_block": np.arange(3 * BLOCK_LENGTH, LENGTH),
 }
 
 
@@ -88,6 +89,7 @@ def test_checksum_is_exact_at_the_limits_of_each_type(dtype):
         {7: 1, 7 + BLOCK_LENGTH: -1},
         {7: 1, 8: -1, 7 + BLOCK_LENGTH: -1, 8 + BLOCK_LENGTH: 1},
         {7: 2**16, 8: -1},
+        {7: 1, 7 + 4096: -1},
     ],
 )
 def test_checksum_detects_structured_differences(changes):

@@ -2,6 +2,7 @@ import shutil
 
 import pytest
 
+from hearthline.pool.files import write_to_store
 from hearthline.protocol.entries import SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.node import run_storage
@@ -126,3 +127,16 @@ async def test_unknown_name_and_occupied_directory_are_reported(single_node_clus
         await run_storage(single_node_cluster.pool, "x")
     with pytest.raises(HearthlineError, match="another node is running"):
         await run_storage(single_node_cluster.pool, "storage-0")
+
+
+async def test_public_file_of_one_node_is_copied_to_the_others(cluster):
+    blob = write_to_store(b"tokens", cluster.pool.public_directory)
+    cluster.processes.restart("storage-0")  # only this node scans the directory again
+    await wait_until(lambda: cluster.list_holders(blob) == {"storage-1", "storage-2"})
+
+    async def are_repairs_done():
+        return await cluster.read_metric("storage-0", "hearthline_storage_repairs") == 0
+
+    await wait_until(are_repairs_done)
+    cluster.processes.kill("storage-0")
+    assert await cluster.client.fetch_blob(blob) == b"tokens"

@@ -103,7 +103,7 @@ class StorageServer:
             ("uploads", "Reveals started and not logged.", lambda: self._reveals.upload_count),
             ("pulled_bytes", "Bytes pulled from peers.", lambda: self._context.peers.byte_count),
             ("corrupt_blobs", "Corrupt files found.", lambda: self._scrubber.corrupt_count),
-            ("repairs", "Directories to compare.", lambda: len(self._repairer.pending_locations)),
+            ("repairs", "Directories to compare.", self._repairer.count_pending_repairs),
         ]
         for name, description, get_value in gauges:
             gauge = Gauge(f"hearthline_storage_{name}", description, registry=registry)
@@ -137,7 +137,7 @@ class StorageServer:
             "is_connected": self._heartbeats.is_connected,
             "blob_count": store.blob_count,
             "free_bytes": store.disk.free_size,
-            "pending_repair_count": len(self._repairer.pending_locations),
+            "pending_repair_count": self._repairer.count_pending_repairs(),
         }
 
     async def _put_reveal(self, request: web.Request) -> web.Response:

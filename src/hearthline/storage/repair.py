@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 import aiohttp
 import msgspec
@@ -52,8 +52,16 @@ class Repairer:
         self._context = context
         self._replicator = replicator
         self._is_open_round_degraded = False
+        self._is_repairing = False
         self._idle_from_s = 0.0
         self._unsent_notices: set[tuple[str, LossNotice]] = set()
+
+    def count_pending_repairs(self) -> int:
+        """Return how many locations of final rounds may still lack copies."""
+        return self._is_repairing + sum(
+            location.round_number <= self._context.final_round_number
+            for location in self.pending_locations
+        )
 
     def is_expired(self, location: Location) -> bool:
         """Return whether the blobs of `location` are due for deletion."""
@@ -158,16 +166,19 @@ class Repairer:
             if location.round_number > context.final_round_number:
                 continue
             self.pending_locations.discard(location)
-            if location.kind < BlobKind.UPDATE:
-                continue
-            copy_count = context.parameters.replica_count
-            if not (
-                await self._copy_location(location, copy_count, self.is_pool_idle)
-                and await self._remove_surplus(location)
-            ):
+            if location.kind >= BlobKind.UPDATE and not await self._repair_location(location):
                 self.pending_locations.add(location)
                 is_complete = False
         return is_complete
+
+    async def _repair_location(self, location: Location) -> bool:
+        self._is_repairing = True
+        try:
+            copy_count = self._context.parameters.replica_count
+            is_copied = await self._copy_location(location, copy_count, self.is_pool_idle)
+            return is_copied and await self._remove_surplus(location)
+        finally:
+            self._is_repairing = False
 
     async def _copy_location(
         self, location: Location, copy_count: int, may_continue: Callable[[], bool]
@@ -188,7 +199,7 @@ class Repairer:
                 for blob in await self._find_missing_blobs(name, location, blobs):
                     if not may_continue() or peers.health.down_names != down_names:
                         return False
-                    await self._request_replicas([name], blob, location)
+                    is_complete &= await self._request_replica(name, blob, location)
             except _PEER_ERRORS as error:
                 logger.warning("cannot repair %s on %s: %r", location, name, error)
                 is_complete = False
@@ -228,15 +239,19 @@ class Repairer:
             if not self.is_pool_idle():
                 return False
             try:
-                await self._request_replicas(names, blob, location)
+                if not all([await self._request_replica(name, blob, location) for name in names]):
+                    return False
                 await context.store.remove_blob(blob.digest, location)
             except _PEER_ERRORS:
                 return False
         return True
 
-    async def _request_replicas(
-        self, names: Iterable[str], blob: BlobRef, location: Location
-    ) -> None:
-        for name in names:
+    async def _request_replica(self, name: str, blob: BlobRef, location: Location) -> bool:
+        """Return False if the node refuses this blob, and raise if the node is unreachable."""
+        try:
             timeout_s = compute_copy_timeout_s(blob)
             await self._replicator.request_replica(name, blob, location, timeout_s)
+        except RefusedError as error:
+            logger.warning("%s refuses blob %s: %s", name, blob.digest, error)
+            return False
+        return True

@@ -51,7 +51,6 @@ class Scrubber:
                     await self._scrub_when_idle(
                         [blob.digest for blob in store.list_blobs(location)]
                     )
-            await self._scrub_when_idle(store.list_public_digests())
             await asyncio.sleep(PASS_INTERVAL_S)
 
     async def _scrub_when_idle(self, digests: list[Digest]) -> None:

@@ -74,19 +74,19 @@ class BlobStore:
 
     def list_locations(self) -> list[Location]:
         """Return all locations, the longest-lived first."""
-        return sorted(self._sizes, reverse=True)
+        return sorted({PERMANENT, *self._sizes}, reverse=True)
 
     def list_blobs(self, location: Location) -> list[BlobRef]:
-        """Return the blobs that expire with `location`."""
-        return [BlobRef(*item) for item in self._sizes.get(location, {}).items()]
-
-    def list_public_digests(self) -> list[Digest]:
-        """Return the digests of the files in the public directory."""
-        return list(self._public_sizes)
+        """Return the blobs that expire with `location`. Public files count as permanent."""
+        sizes = (self._public_sizes if location == PERMANENT else {}) | self._sizes.get(
+            location, {}
+        )
+        return [BlobRef(*item) for item in sizes.items()]
 
     def get_location(self, digest: Digest) -> Location | None:
-        """Return the location of `digest`, or None if it is absent or only a public file."""
-        return self._locations.get(digest)
+        """Return the location of `digest`, or None if it is absent."""
+        location = self._locations.get(digest)
+        return location or (PERMANENT if digest in self._public_sizes else None)
 
     def get_size(self, digest: Digest) -> int:
         """Return the size of `digest`, or 0 if it is absent."""
