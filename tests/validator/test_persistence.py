@@ -36,9 +36,10 @@ class SingleUseStorage:
 
 
 async def test_updates_past_the_memory_limit_are_kept_on_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(downloads, "MEMORY_LIMIT", 15_000)
+    monkeypatch.setattr(downloads, "MEMORY_LIMIT", 25_000)
     contents = [bytes([index]) * 10_000 for index in range(4)]
     cache = downloads.Downloads(SingleUseStorage(contents), tmp_path)
+    await cache.reserve_buffers(1, 12_000)
     blobs = [BlobRef(compute_digest(data), len(data)) for data in contents]
     assert [bytes(await cache.fetch_update(blob)) for blob in blobs * 2] == contents * 2
     cache.close()

@@ -6,6 +6,8 @@ import mmap
 import tempfile
 from pathlib import Path
 
+import numpy as np
+
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
@@ -27,13 +29,25 @@ class Downloads:
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_DOWNLOADS)
         self._in_memory: dict[Digest, Buffer] = {}
         self._memory_size = 0
+        self._free_buffers: list[memoryview] = []
         self._spill_offsets: dict[Digest, int] = {}
         self._spill_file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
 
     def close(self) -> None:
         """Free the kept updates."""
         self._in_memory.clear()
+        self._free_buffers.clear()
         self._spill_file.close()
+
+    async def reserve_buffers(self, count: int, size: int) -> None:
+        """Prepare memory for `count` updates of at most `size` bytes, within MEMORY_LIMIT.
+
+        Writing to it now keeps page faults out of the reveal burst (journal/storm.md).
+        """
+        count = min(count, (MEMORY_LIMIT - self._memory_size) // size)
+        self._memory_size += count * size
+        buffers = await asyncio.to_thread(np.ones, (count, size), np.uint8)
+        self._free_buffers += map(memoryview, buffers)
 
     async def fetch_blob(self, blob: BlobRef, *, is_popular: bool = False) -> Buffer:
         """Download `blob` without keeping it."""
@@ -51,6 +65,10 @@ class Downloads:
         if blob.digest not in self._spill_offsets:
             async with self._semaphore:
                 data = await self.fetch_blob(blob)
+            if self._free_buffers:
+                buffer = self._free_buffers.pop()[: blob.size]
+                buffer[:] = data
+                return self._in_memory.setdefault(blob.digest, buffer)
             if self._memory_size + blob.size <= MEMORY_LIMIT:
                 self._memory_size += blob.size
                 return self._in_memory.setdefault(blob.digest, data)

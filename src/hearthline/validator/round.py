@@ -17,7 +17,13 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.merge import apply_step, compute_weighted_sum
 from hearthline.protocol.messages import Report, SumClaim
 from hearthline.protocol.records import BatchPurpose, RoundOpening
-from hearthline.protocol.tensors import decode_mean, decode_sum, decode_update, encode_sum
+from hearthline.protocol.tensors import (
+    build_update_header,
+    decode_mean,
+    decode_sum,
+    decode_update,
+    encode_sum,
+)
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import Measurer
@@ -90,6 +96,9 @@ class ValidatorRound:
         match event:
             case tasks.LeafAssigned():
                 self._measurer.add_leaf(event.commitments)
+                _, size = build_update_header(self.spec, self.spec.shard_sequence_count)
+                reservation = self._downloads.reserve_buffers(len(event.commitments), size)
+                self._group.create_task(reservation)
             case tasks.UpdateRevealed():
                 self._measurer.add_update(event, self._group)
             case tasks.TaskClosed():
