@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 HONEST_COUNT = 2  # beside the pool's three reference workers
 ATTACKERS = ("noise", "sign-flip", "replay", "stolen-commitment")
 VALIDATOR_COUNT = 3
+SHARD_SEQUENCE_COUNT = 32  # half the stand-in's default: nine workers share as few as two cores
 
 
 def run_demo(
@@ -50,6 +51,7 @@ def run_demo(
         rounds=rounds,
         model=model,
         seed=seed,
+        init={"shard_sequence_count": SHARD_SEQUENCE_COUNT} if model == "stand-in" else {},
         scoring="bounded",
         parameters={"step_candidates": [1000, 2000]},  # each costs every validator an evaluation
         reveal_window_s=6.0,
