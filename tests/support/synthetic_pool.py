@@ -118,8 +118,7 @@ def measure_update(update_index):
         gain=10**7,
         z=0 if update_index % 5 == 4 else 10**7,
         divergence=10**6,
-        hidden_agreement=10**6,
-        gradient_agreement=10**6,
+        agreement=10**6,
     )
 
 

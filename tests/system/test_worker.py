@@ -196,7 +196,7 @@ async def test_slow_loop_stops_in_time_and_each_zero_is_explained(live_pool):
     assert flipped.zero_reason == "not_significant"
     assert "Measured z: -" in flipped.explanation
     assert unproven.zero_reason == "proof_failed"
-    assert "Measured hidden_agreement" in unproven.explanation
+    assert "Measured agreement" in unproven.explanation
     assert (late.zero_reason, late.receipts) == ("commit_late", ())
 
 

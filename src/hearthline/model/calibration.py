@@ -4,31 +4,41 @@ import math
 import statistics
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 import torch
 
-from hearthline.model.adapter import Adapter, build_tensor_name, quantize_update
+from hearthline.model.adapter import (
+    Adapter,
+    build_tensor_name,
+    compute_update_norm,
+    quantize_update,
+)
+from hearthline.model.challenges import record_passes
 from hearthline.model.effects import EffectEstimator
 from hearthline.model.layers import find_target_layers, get_weight_matrix
 from hearthline.model.network import Network, Tokens, compute_token_losses, load_base_model
 from hearthline.model.presets import ModelOptions
-from hearthline.model.training import train_difference
+from hearthline.model.proof import compute_agreement
+from hearthline.model.slices import draw_slice
+from hearthline.model.training import compute_proof, train_difference
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, ModelSpec, TensorSpec
 from hearthline.protocol.scoring import (
     LOSS_SCALE,
+    NORM_LIMIT_PERCENT,
+    RATIO_SCALE,
     Reference,
     ScoringConfig,
     build_reference,
     compute_rules,
 )
 
+_SEED = hash_tagged("calibration")
 _TRIAL_COUNT = 3
-_NORM_HEADROOM = 2.5
 _TYPICAL_MAX_VALUE = 2048  # a trial update's largest int16 value is at most this
 
 
@@ -58,12 +68,14 @@ def _build_spec(
         layout.append(TensorSpec(build_tensor_name(path, "A"), (options.rank, input_size)))
         layout.append(TensorSpec(build_tensor_name(path, "B"), (output_size, options.rank)))
     targets = options.target_modules or {path.rpartition(".")[2] for path in layers}
+    fields: dict[str, Any] = msgspec.structs.asdict(options)
+    fields["target_modules"] = tuple(sorted(targets))
     return ModelSpec(
         name=name,
         base_files=base_files,
         layout=tuple(sorted(layout, key=lambda tensor: tensor.name)),
         scale_exponent=0,
-        **msgspec.structs.asdict(options) | {"target_modules": tuple(sorted(targets))},
+        **fields,
     )
 
 
@@ -88,25 +100,35 @@ def _measure_rounding_error(network: Network, adapter: Adapter, tokens: Tokens) 
     return (losses[0] - losses[1]).square().mean().sqrt().item()
 
 
+def _measure_agreement(
+    network: Network, adapter: Adapter, difference: Adapter, tokens: Tokens
+) -> float:
+    """Return the lowest agreement of proof rows that are recorded at the end of training."""
+    factors = network.split_adapter(network.load_vector(adapter))
+    expected = record_passes(network, factors, tokens, _SEED, _SEED).get_projections()
+    return compute_agreement(
+        expected, compute_proof(network, adapter + difference, tokens, _SEED, _SEED)
+    )
+
+
 def _measure_reference(
     network: Network, adapter: Adapter, differences: list[Adapter], batch: Tokens
 ) -> Reference:
     spec = network.spec
     norm = statistics.median(float(np.linalg.norm(difference)) for difference in differences)
-    max_norm = round(_NORM_HEADROOM * norm * 2.0**spec.scale_exponent)
+    max_norm = round(NORM_LIMIT_PERCENT / 100 * norm * 2.0**spec.scale_exponent)
     rules = compute_rules(
         ScoringConfig(mode="bounded"),
         build_reference(gain=1, divergence=1, max_update_norm=max_norm, rounding_error=0),
         sequence_length=spec.sequence_length,
         batch_sequence_count=len(batch),
         shard_sequence_count=spec.shard_sequence_count,
-        updates_per_validator=1,
+        updates_per_validator=ScoringConfig().full_budget_update_count,
     )
-    estimator = EffectEstimator(network, adapter, batch, hash_tagged("calibration"), rules)
-    effects = [
-        estimator.measure_effect(quantize_update(spec, difference, max_norm))
-        for difference in differences
-    ]
+    slice_tokens = draw_slice(batch, _SEED, rules.slice_sequence_count, rules.slice_length)
+    estimator = EffectEstimator(network, network.load_vector(adapter), batch, slice_tokens, rules)
+    updates = [quantize_update(spec, difference, max_norm) for difference in differences]
+    effects = [estimator.measure_effect(values, compute_update_norm(values)) for values in updates]
     gain = statistics.median(effect.gain for effect in effects)
     divergence = statistics.median(effect.divergence for effect in effects)
     if not (gain > 0 and math.isfinite(divergence)):
@@ -115,11 +137,13 @@ def _measure_reference(
             f"learning_rate {spec.learning_rate}); use a lower rate, larger shards or more data"
         )
     rounding_error = _measure_rounding_error(network, adapter + differences[0], batch[:4])
+    agreement = _measure_agreement(network, adapter, differences[0], batch[:8])
     return build_reference(
         gain=round(gain * LOSS_SCALE),
         divergence=round(divergence * LOSS_SCALE),
         max_update_norm=max_norm,
         rounding_error=math.ceil(rounding_error * LOSS_SCALE),
+        agreement=round(agreement * RATIO_SCALE),
     )
 
 

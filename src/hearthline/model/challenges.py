@@ -1,16 +1,29 @@
 """Shard challenges: recomputing sequences of a worker's shard to check its proof."""
 
 import numpy as np
-import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from hearthline.model.network import Network
-from hearthline.model.proof import Projections, ProofRecorder, compute_agreements
+from hearthline.model.network import Network, Tokens
+from hearthline.model.proof import Projections, ProofRecorder, compute_agreement
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import compute_shard, draw_integers
+
+
+def record_passes(
+    network: Network,
+    factors: dict[str, Tensor],
+    tokens: Tokens,
+    shard_seed: Seed,
+    worker: PublicKey,
+) -> ProofRecorder:
+    """Run the passes of a shard proof on `tokens`, without training."""
+    with ProofRecorder(network.model, shard_seed, worker) as recorder:
+        for rows in network.split_passes(tokens):
+            network.compute_logits(factors, rows)
+    return recorder
 
 
 class ShardChallenger:
@@ -50,18 +63,11 @@ class ShardChallenger:
         )
         sequences = self._training_set.get_sequences(shard[self._draw_rows(worker, sequence_count)])
         tokens = sequences[:, : rules.challenge_length]
-        is_forward_only = not rules.has_gradient_challenge
-        recorder = ProofRecorder(
-            network.model, self._shard_seed, worker, is_forward_only=is_forward_only
-        )
-        with recorder, torch.inference_mode(is_forward_only):
-            if is_forward_only:
-                network.compute_logits(self._factors, tokens)
-            else:
-                network.accumulate_gradient(self._factors, tokens)
-        return recorder.get_projections()
+        return record_passes(
+            network, self._factors, tokens, self._shard_seed, worker
+        ).get_projections()
 
-    def measure_proof(self, worker: PublicKey, proof: NDArray[np.uint8]) -> tuple[float, float]:
-        """Return the hidden and gradient agreement of the challenged rows of `proof`."""
+    def measure_proof(self, worker: PublicKey, proof: NDArray[np.uint8]) -> float:
+        """Return the agreement of the challenged rows of `proof`."""
         expected = self.prepare_challenge(worker, len(proof))
-        return compute_agreements(expected, proof[self._draw_rows(worker, len(proof))])
+        return compute_agreement(expected, proof[self._draw_rows(worker, len(proof))])

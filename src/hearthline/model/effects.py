@@ -8,10 +8,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from hearthline.model.adapter import Adapter
 from hearthline.model.network import Network, Tokens, compute_token_losses
-from hearthline.protocol.crypto import Seed
-from hearthline.protocol.sampling import compute_shuffle
 from hearthline.protocol.scoring import RATIO_SCALE, ScoringRules
 
 
@@ -24,48 +21,99 @@ class Effect(NamedTuple):
     divergence: float
 
 
+def _compute_mean(values: Tensor) -> float:
+    return values.mean(dtype=torch.float64).item()
+
+
 class EffectEstimator:
-    """Runs a round's shared passes once, then measures each update in passes of its own."""
+    """Runs a round's shared passes once, then measures each update in a pass of its own.
+
+    Mode "exact" measures the score on the whole batch. Mode "bounded" evaluates a parabola at
+    `beta`: its slope comes from the batch gradient, and its curvature from the slice's real loss
+    at the full step (journal/bounded-score.md).
+    """
 
     def __init__(
-        self, network: Network, adapter: Adapter, batch: Tokens, seed: Seed, rules: ScoringRules
+        self,
+        network: Network,
+        adapter: Tensor,
+        batch_tokens: Tokens,
+        slice_tokens: Tokens,
+        rules: ScoringRules,
     ) -> None:
         self._network = network
-        self._rules = rules
-        self._batch = batch
-        rows = compute_shuffle(seed, len(batch), "slice")[: rules.slice_sequence_count]
-        self._slice = batch[rows, : rules.slice_length]
-        self._gradient = network.load_vector(network.compute_gradient(adapter, batch))
-        self.adapter = network.load_vector(adapter)
-        self._buffer = self.adapter.clone()
-        self._factors = network.split_adapter(self._buffer)
-        with torch.inference_mode():
-            logits = network.compute_logits(self._factors, self._slice)
-        self._log_probabilities = logits.double().log_softmax(-1)
-        if rules.mode == "exact":
-            self._loss = network.compute_mean_loss(self._factors, batch)
+        self._adapter = adapter
+        self._batch = batch_tokens
+        self._slices = network.split_passes(slice_tokens)
+        self._slice_weights = [len(rows) / len(slice_tokens) for rows in self._slices]
+        self._beta = rules.beta / RATIO_SCALE
+        self._unit = 2.0**-network.spec.scale_exponent
+        self._gradient = torch.zeros_like(adapter)
+        trainable = network.split_trainable_adapter(adapter, self._gradient)
+        self._batch_loss = network.accumulate_gradient(trainable, batch_tokens)
+        self._mean_squared_gradient = self._gradient.square().mean().item()
+        self._slice_gradient = torch.zeros_like(adapter) if rules.mode == "bounded" else None
+        self._baselines = [
+            self._measure_baseline(rows, weight)
+            for rows, weight in zip(self._slices, self._slice_weights, strict=True)
+        ]
+        # Reused by every update, so that measuring one allocates no vector.
+        self._update = np.empty(len(adapter), np.float32)
+        self._buffer = torch.empty_like(adapter)
+        self._matrices = network.split_adapter(self._buffer)
+
+    def _measure_baseline(self, rows: Tokens, weight: float) -> tuple[Tensor, float, float]:
+        """Return the round's model's probabilities, entropy and loss on `rows` of the slice."""
+        network = self._network
+        if self._slice_gradient is None:
+            logits = network.compute_logits(network.split_adapter(self._adapter), rows)
         else:
-            self._loss = compute_token_losses(logits, self._slice).double().mean().item()
-            self._slice_gradient = network.load_vector(
-                network.compute_gradient(adapter, self._slice)
-            )
+            factors = network.split_trainable_adapter(self._adapter, self._slice_gradient)
+            logits = network.compute_logits(factors, rows)
+            torch.autograd.backward(weight * compute_token_losses(logits, rows).mean())
+        logits = logits.detach()
+        probabilities = logits.softmax(-1, torch.float64)
+        entropy = _compute_mean(torch.special.entr(probabilities).sum(-1))
+        return probabilities, entropy, _compute_mean(compute_token_losses(logits, rows))
+
+    def _measure_gain(self, update: Tensor, norm: int) -> tuple[float, float]:
+        """Return the gain and z. The null hypothesis is a random sign per row or per column."""
+        torch.mul(update, self._gradient, out=self._buffer)
+        row_sums = torch.cat([matrix.sum(1) for matrix in self._matrices.values()]).double()
+        column_sums = torch.cat([matrix.sum(0) for matrix in self._matrices.values()]).double()
+        variance = max(
+            row_sums.square().sum().item(),
+            column_sums.square().sum().item() / 4,  # discounted: B has only `rank` columns
+            # Without this floor, z is a ratio of rounding errors where the gradient vanishes.
+            self._mean_squared_gradient * norm**2 / 4 + 1e-30,
+        )
+        total = -row_sums.sum().item()
+        return total * self._unit, total / math.sqrt(variance)
+
+    def _measure_slice(self, update: Tensor) -> tuple[float, float]:
+        """Return the divergence and the loss increase on the slice at the full step."""
+        torch.add(self._adapter, update, alpha=self._unit, out=self._buffer)
+        divergence = loss_increase = 0.0
+        passes = zip(self._slices, self._slice_weights, self._baselines, strict=True)
+        for rows, weight, (probabilities, entropy, loss) in passes:
+            logits = self._network.compute_logits(self._matrices, rows)
+            cross_entropies = -logits.log_softmax(-1, torch.float64).mul_(probabilities).sum(-1)
+            divergence += weight * (_compute_mean(cross_entropies) - entropy)
+            loss_increase += weight * (_compute_mean(compute_token_losses(logits, rows)) - loss)
+        return divergence, loss_increase
 
     @torch.inference_mode()
-    def measure_effect(self, values: NDArray[np.int16]) -> Effect:
-        """Measure the int16 update `values`."""
-        network, beta = self._network, self._rules.beta / RATIO_SCALE
-        update = network.load_vector(values).mul_(2.0**-network.spec.scale_exponent)
-        terms: Tensor = torch.mul(update, self._gradient, out=self._buffer)
-        gain = -terms.sum().item()
-        z = gain / (math.sqrt(terms.square_().sum().item()) + 1e-12)
-        torch.add(self.adapter, update, out=self._buffer)
-        moved = network.compute_logits(self._factors, self._slice).double().log_softmax(-1)
-        base = self._log_probabilities
-        divergence = (base.exp() * (base - moved)).sum(-1).mean().item()
-        torch.add(self.adapter, update, alpha=beta, out=self._buffer)
-        if self._rules.mode == "exact":
-            score = self._loss - network.compute_mean_loss(self._factors, self._batch)
+    def measure_effect(self, values: NDArray[np.int16], norm: int) -> Effect:
+        """Measure the int16 update `values`, whose Euclidean norm is `norm`."""
+        np.copyto(self._update, values)
+        update, beta = torch.from_numpy(self._update).to(self._adapter), self._beta
+        gain, z = self._measure_gain(update, norm)
+        if self._slice_gradient is None:
+            divergence, _ = self._measure_slice(update)
+            torch.add(self._adapter, update, alpha=beta * self._unit, out=self._buffer)
+            score = self._batch_loss - self._network.compute_mean_loss(self._matrices, self._batch)
         else:
-            score = self._loss - network.compute_mean_loss(self._factors, self._slice)
-            score += beta * (gain + update.mul_(self._slice_gradient).sum().item())
+            slope = torch.mul(update, self._slice_gradient, out=self._buffer).sum().item()
+            divergence, loss_increase = self._measure_slice(update)
+            score = beta * gain - beta**2 * (loss_increase - slope * self._unit)
         return Effect(score, gain, z, divergence)

@@ -13,33 +13,56 @@ _MIN_ONEDNN_SIZE = 1_500_000
 _HAS_ONEDNN: bool = torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
 
 
-class _OneDnnProduct(torch.autograd.Function):
-    """`inputs @ weight.T` through oneDNN (journal/model-pass-speed.md)."""
+def multiply_transposed(left: Tensor, right: Tensor) -> Tensor:
+    """Return `left @ right.T`. oneDNN is up to twice as fast (journal/model-pass-speed.md)."""
+    if _HAS_ONEDNN and left.is_cpu and len(left) * right.numel() >= _MIN_ONEDNN_SIZE:
+        product: Tensor = torch.ops.mkldnn._linear_pointwise(left, right, None, "none", [], "")
+        return product
+    return nn.functional.linear(left, right)
+
+
+class _FactorGradients(torch.autograd.Function):
+    """Computes the gradients of A and B from that of a placeholder for the layer's outputs.
+
+    As a separate graph node, it is skipped by the shard proof's backward pass.
+    """
 
     @staticmethod
-    def forward(context: Any, inputs: Tensor, weight: Tensor) -> Tensor:
-        needs_inputs, needs_weight = context.needs_input_grad
-        context.save_for_backward(
-            inputs if needs_weight else None, weight if needs_inputs else None
-        )
-        product: Tensor = torch.ops.mkldnn._linear_pointwise(inputs, weight, None, "none", [], "")
-        return product
+    def forward(context: Any, a: Tensor, b: Tensor, rows: Tensor, scale: float) -> Any:
+        reduced = multiply_transposed(rows, a).mul_(scale)
+        context.save_for_backward(rows, reduced)
+        return rows.new_zeros(()).expand(len(rows), len(b)), reduced
 
     @staticmethod
-    def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, Tensor | None]:
-        inputs, weight = context.saved_tensors
-        return (
-            None if weight is None else multiply_transposed(gradient, weight.T),
-            None if inputs is None else gradient.T @ inputs,
-        )
+    def backward(context: Any, *gradients: Tensor) -> Any:
+        rows, reduced = context.saved_tensors
+        output_gradient, scaled_gradient = gradients
+        b_gradient = multiply_transposed(reduced.T, output_gradient.T).T
+        return multiply_transposed(scaled_gradient.T, rows.T), b_gradient, None, None
 
 
-def multiply_transposed(inputs: Tensor, weight: Tensor) -> Tensor:
-    """Return `inputs @ weight.T` for two matrices."""
-    if _HAS_ONEDNN and inputs.is_cpu and len(inputs) * weight.numel() >= _MIN_ONEDNN_SIZE:
-        product: Tensor = _OneDnnProduct.apply(inputs, weight)  # type: ignore[no-untyped-call]
-        return product
-    return nn.functional.linear(inputs, weight)
+class _LoraProduct(torch.autograd.Function):
+    """Computes a layer's outputs, and the gradient of its input `rows`."""
+
+    @staticmethod
+    def forward(context: Any, rows: Tensor, _placeholder: Any, reduced: Tensor, layer: Any) -> Any:
+        context.constants = layer.weight, *layer.factors, layer.scale
+        return _compute_outputs(layer, rows, reduced)
+
+    @staticmethod
+    def backward(context: Any, *gradients: Tensor) -> Any:
+        weight, a, b, scale = context.constants
+        output_gradient = gradients[0].contiguous()
+        scaled_gradient = multiply_transposed(output_gradient, b.T).mul_(scale)
+        row_gradient = multiply_transposed(output_gradient, weight.T)
+        row_gradient.add_(multiply_transposed(scaled_gradient, a.T))
+        return row_gradient, output_gradient, scaled_gradient, None
+
+
+def _compute_outputs(layer: "LoraLinear", rows: Tensor, reduced: Tensor) -> Tensor:
+    outputs = multiply_transposed(rows, layer.weight)
+    outputs.add_(multiply_transposed(reduced, layer.factors[1]))
+    return outputs if layer.bias is None else outputs.add_(layer.bias)
 
 
 class LoraLinear(nn.Module):
@@ -54,11 +77,12 @@ class LoraLinear(nn.Module):
 
     def forward(self, inputs: Tensor) -> Tensor:
         rows = inputs.reshape(-1, inputs.shape[-1])
-        reduced = multiply_transposed(rows, self.factors[0])
-        outputs = multiply_transposed(rows, self.weight)
-        outputs.add_(multiply_transposed(reduced, self.factors[1]), alpha=self.scale)
-        if self.bias is not None:
-            outputs.add_(self.bias)
+        if torch.is_grad_enabled():
+            links = _FactorGradients.apply(*self.factors, rows.detach(), self.scale)  # type: ignore[no-untyped-call]
+            outputs: Tensor = _LoraProduct.apply(rows, *links, self)  # type: ignore[no-untyped-call]
+        else:
+            reduced = multiply_transposed(rows, self.factors[0]).mul_(self.scale)
+            outputs = _compute_outputs(self, rows, reduced)
         return outputs.view(*inputs.shape[:-1], -1)
 
 
@@ -74,7 +98,7 @@ def find_target_layers(model: Any, targets: tuple[str, ...]) -> dict[str, nn.Lin
         for path, layer in model.named_modules()
         if isinstance(layer, nn.Linear | Conv1D) and layer is not model.get_output_embeddings()
     }
-    selected = {}
+    selected: dict[str, nn.Linear | Conv1D] = {}
     for target in targets:
         paths = [path for path in layers if f".{path}".endswith(f".{target}")]
         if not paths:

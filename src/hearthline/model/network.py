@@ -79,6 +79,7 @@ class Network:
         except (RuntimeError, AssertionError) as error:
             raise HearthlineError(f"device {device!r} is not usable: {error}") from error
         self.model = load_base_model(base_directory).to(self.device)
+        self.model.get_output_embeddings().register_forward_pre_hook(self._count_pass)
         self._layers: list[tuple[LoraLinear, str, str]] = []
         for path, base in find_target_layers(self.model, spec.target_modules).items():
             layer = LoraLinear(base, spec.alpha / spec.rank)
@@ -109,19 +110,23 @@ class Network:
         return np.array_split(tokens, max(1, len(tokens) // row_count))
 
     def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
-        """Run one forward pass with the adapter `factors`, and count it and its backward passes."""
+        """Run one forward pass with the adapter `factors`."""
         for layer, a_name, b_name in self._layers:
             layer.factors[:] = factors[a_name], factors[b_name]
         input_ids = torch.tensor(tokens, dtype=torch.int64, device=self.device)
         logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
-        self._count_tokens(input_ids.numel())
-        if logits.requires_grad:
-            backward_count = (GRADIENT_PASS_COST - 1) * input_ids.numel()
-            logits.register_hook(lambda _: self._count_tokens(backward_count))  # type: ignore[no-untyped-call]
         return logits
 
-    def _count_tokens(self, token_count: int) -> None:
+    def _count_pass(self, _module: Any, inputs: tuple[Tensor, ...]) -> None:
+        """Count a forward pass at its final hidden states, and each backward pass through them."""
+        token_count = inputs[0].shape[:-1].numel()
         self.token_count += token_count
+
+        def count_backward_pass(_gradient: Tensor) -> None:
+            self.token_count += (GRADIENT_PASS_COST - 1) * token_count
+
+        if inputs[0].requires_grad:
+            inputs[0].register_hook(count_backward_pass)  # type: ignore[no-untyped-call]
 
     @contextmanager
     def enforce_floor(self) -> Iterator[None]:
@@ -148,11 +153,14 @@ class Network:
             loss = self.compute_mean_loss(self.split_adapter(self.load_vector(adapter)), tokens)
         return round((loss if loss < MAX_LOSS else MAX_LOSS) * LOSS_SCALE)
 
-    def accumulate_gradient(self, factors: Mapping[str, Tensor], tokens: Tokens) -> None:
-        """Backpropagate the mean loss on `tokens` into whatever requires a gradient."""
+    def accumulate_gradient(self, factors: Mapping[str, Tensor], tokens: Tokens) -> float:
+        """Backpropagate the mean loss on `tokens` into `factors`, and return that loss."""
+        total = torch.zeros((), dtype=torch.float64)
         for rows in self.split_passes(tokens):
             losses = compute_token_losses(self.compute_logits(factors, rows), rows)
             torch.autograd.backward(losses.sum() / tokens[:, 1:].size)
+            total += losses.detach().cpu().double().sum()
+        return total.item() / tokens[:, 1:].size
 
     def compute_gradient(self, adapter: Adapter, tokens: Tokens) -> Adapter:
         """Return the gradient of the mean loss on `tokens` with respect to `adapter`."""

@@ -1,52 +1,45 @@
-"""Shard proofs: sign bits of keyed projections of hidden states and embedding gradients.
+"""Shard proofs: one byte per trained token, from a backward pass that is unique to the worker.
 
-A proof has one byte per trained token. Its high four bits describe the change of the final hidden
-state from the previous token, and its low four bits the loss gradient at the token's embedding.
+Keyed random signs are backpropagated from the final hidden states to the embeddings. The byte
+holds the signs of 8 keyed projections of the result. Activations or loss gradients would depend
+on the text alone, so one pass over the training set could serve any number of keys
+(journal/shard-proof.md).
 """
 
-from typing import Any, NamedTuple, Self
+from typing import Any, Self
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.crypto import PublicKey, Seed, expand_seed
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.sampling import draw_integers
+from hearthline.protocol.scoring import PROOF_BITS_PER_TOKEN
 
-_PROJECTION_COUNT = 4
-
-
-class Projections(NamedTuple):
-    """Values of shape (sequence count, length, 4), each about 1 in magnitude or less."""
-
-    hidden: NDArray[np.float32]
-    gradient: NDArray[np.float32] | None
+# Shape (sequence count, length, PROOF_BITS_PER_TOKEN), with values of magnitude near 1.
+Projections = NDArray[np.float32]
 
 
 class ProofRecorder:
     """Records a shard proof from the training passes of a Hugging Face or PEFT `model`.
 
-    Inside the `with` block, run each trained sequence of the shard forward and backward, in order.
-    Passes without gradients, such as evaluation, are ignored unless `is_forward_only` is set.
+    Inside the `with` block, run each trained sequence of the shard forward once, in order. The
+    loss and the optimizer are free. Passes under `torch.no_grad()` are ignored.
     """
 
-    def __init__(
-        self, model: Any, shard_seed: Seed, worker: PublicKey, *, is_forward_only: bool = False
-    ) -> None:
+    def __init__(self, model: Any, shard_seed: Seed, worker: PublicKey) -> None:
         self._model = model
         self._shard_seed = shard_seed
         self._worker = worker
-        self._is_forward_only = is_forward_only
-        self._directions: dict[str, Tensor] = {}
-        self._hidden: list[Tensor] = []
-        self._gradients: dict[int, Tensor] = {}
+        self._signs: dict[tuple[str, int], Tensor] = {}
+        self._embeddings: list[Tensor] = []
+        self._projections: list[Tensor] = []
 
     def __enter__(self) -> Self:
         self._hooks = [
             self._model.get_input_embeddings().register_forward_hook(self._watch_embeddings),
-            self._model.get_output_embeddings().register_forward_pre_hook(self._record_hidden),
+            self._model.get_output_embeddings().register_forward_pre_hook(self._record_pass),
         ]
         return self
 
@@ -54,79 +47,52 @@ class ProofRecorder:
         for hook in self._hooks:
             hook.remove()
 
-    def _project_vectors(self, label: str, vectors: Tensor, typical_norms: Tensor) -> Tensor:
-        """Normalize and project `vectors`; those far below `typical_norms` stay small."""
-        if label not in self._directions:
-            count = vectors.shape[-1] * _PROJECTION_COUNT
-            bits = draw_integers(self._shard_seed, count, 2, "proof", label, self._worker)
-            signs = torch.from_numpy(2 * bits - 1).to(vectors)
-            self._directions[label] = signs.view(-1, _PROJECTION_COUNT)
-        norms = vectors.norm(dim=-1, keepdim=True) + 0.1 * typical_norms + 1e-30
-        return (vectors @ self._directions[label] / norms).float().cpu()
+    def _draw_signs(self, label: str, row_count: int, like: Tensor) -> Tensor:
+        """Return `row_count` keyed rows as wide as `like`. Fewer rows are a prefix of more."""
+        if (label, row_count) not in self._signs:
+            count = row_count * like.shape[-1]
+            data = expand_seed(self._shard_seed, -(-count // 8), "proof", label, self._worker)
+            bits = torch.from_numpy(np.unpackbits(np.frombuffer(data, np.uint8), count=count))
+            self._signs[label, row_count] = 2 * bits.to(like).view(row_count, -1) - 1
+        return self._signs[label, row_count]
 
     def _watch_embeddings(self, _module: Any, _inputs: Any, embeddings: Tensor) -> Tensor:
         if not torch.is_grad_enabled():
             return embeddings
-        pass_index = len(self._hidden)
-
-        def record_gradient(gradient: Tensor) -> None:
-            gradient = gradient.detach().float()
-            self._gradients[pass_index] = self._project_vectors(
-                "gradient", gradient, _compute_mean_norms(gradient)
-            )
-
-        embeddings.requires_grad_().register_hook(record_gradient)  # type: ignore[no-untyped-call]
+        self._embeddings[:] = [embeddings.requires_grad_()]
         return embeddings.clone()  # some models scale their embeddings in place
 
-    def _record_hidden(self, _module: Any, inputs: tuple[Tensor, ...]) -> None:
-        if torch.is_grad_enabled() or self._is_forward_only:
-            hidden = inputs[0].detach().float()
-            changes = hidden.diff(dim=1, prepend=hidden[:, :1])
-            self._hidden.append(
-                self._project_vectors("hidden", changes, 0.1 * _compute_mean_norms(hidden))
-            )
+    def _record_pass(self, _module: Any, inputs: tuple[Tensor, ...]) -> None:
+        if not self._embeddings:
+            return
+        hidden = inputs[0]
+        signs = self._draw_signs("hidden", hidden.shape[1], hidden).expand_as(hidden)
+        (gradient,) = torch.autograd.grad(hidden, self._embeddings.pop(), signs, retain_graph=True)
+        gradient = gradient.float()
+        norms = gradient.norm(dim=-1, keepdim=True)
+        # A vector far below the mean norm is mostly rounding error, and stays small.
+        gradient = gradient / (norms + 0.01 * norms.mean(1, keepdim=True) + 1e-30)
+        directions = self._draw_signs("embedding", PROOF_BITS_PER_TOKEN, gradient)
+        self._projections.append((gradient @ directions.T).float().cpu())
 
     def get_projections(self) -> Projections:
         """Return the recorded projections, whose signs are the proof."""
-        if not self._hidden:
+        if not self._projections:
             raise HearthlineError("no training pass was recorded, so there is no shard proof")
-        hidden = torch.cat(self._hidden).numpy()
-        if self._is_forward_only:
-            return Projections(hidden, None)
-        if len(self._gradients) != len(self._hidden):
-            raise HearthlineError(
-                f"{len(self._hidden)} forward passes but {len(self._gradients)} backward passes "
-                "were recorded; run passes that do not train under torch.no_grad()"
-            )
-        gradients = [self._gradients[index] for index in range(len(self._hidden))]
-        return Projections(hidden, torch.cat(gradients).numpy())
+        return torch.cat(self._projections).numpy()
 
     def get_proof(self) -> NDArray[np.uint8]:
         """Return the proof, with one row per trained sequence."""
-        hidden, gradient = self.get_projections()
-        signs = np.concatenate([hidden, 0 * hidden if gradient is None else gradient], -1) > 0
-        return np.packbits(signs, axis=-1)[..., 0]
+        return np.packbits(self.get_projections() > 0, axis=-1)[..., 0]
 
 
-def _compute_mean_norms(vectors: Tensor) -> Tensor:
-    norms: Tensor = vectors.norm(dim=-1, keepdim=True)
-    return norms.mean(1, keepdim=True)
-
-
-def _compute_agreement(expected: NDArray[np.float32], bits: NDArray[np.uint8]) -> float:
-    weights = np.abs(expected, dtype=np.float64)
-    mismatch = weights[(expected > 0) != bits].sum()
-    return float(1 - 2 * mismatch / max(weights.sum(), 0.05 * weights.size))
-
-
-def compute_agreements(expected: Projections, proof: NDArray[np.uint8]) -> tuple[float, float]:
-    """Return the hidden and gradient agreement of `proof`: 1 if all bits match, 0 by chance.
+def compute_agreement(expected: Projections, proof: NDArray[np.uint8]) -> float:
+    """Return the agreement of the worst third of the rows: 1 if all bits match, 0 by chance.
 
     A bit counts in proportion to its projection's magnitude, so the result is continuous in
     `expected`, and a projection whose sign depends on rounding cannot split validators.
     """
-    bits = np.unpackbits(proof[:, : expected.hidden.shape[1], None], axis=-1)
-    hidden = _compute_agreement(expected.hidden, bits[..., :_PROJECTION_COUNT])
-    if expected.gradient is None:
-        return hidden, 0.0
-    return hidden, _compute_agreement(expected.gradient, bits[..., _PROJECTION_COUNT:])
+    bits = np.unpackbits(proof[:, : expected.shape[1], None], axis=-1)
+    matched = np.where(bits, expected, -expected).sum(axis=(1, 2), dtype=np.float64)
+    agreements = matched / (np.abs(expected).sum(axis=(1, 2), dtype=np.float64) + 1e-30)
+    return float(np.sort(agreements)[: -(-len(agreements) // 3)].mean())

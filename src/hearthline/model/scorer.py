@@ -7,6 +7,7 @@ from hearthline.model.adapter import Adapter, compute_update_norm
 from hearthline.model.challenges import ShardChallenger
 from hearthline.model.effects import Effect, EffectEstimator
 from hearthline.model.network import Network, Tokens
+from hearthline.model.slices import draw_slice
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.errors import RefusedError
@@ -14,6 +15,7 @@ from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.scoring import (
     LOSS_SCALE,
     MALFORMED_NORM,
+    MAX_DIVERGENCE_RELIEF,
     RATIO_SCALE,
     Measurement,
     ScoringRules,
@@ -27,25 +29,24 @@ def _clamp_value(value: float, limit: int) -> int:
 
 
 def build_measurement(
-    rules: ScoringRules, norm: int, effect: Effect, agreements: tuple[float, float]
+    rules: ScoringRules, norm: int, effect: Effect, agreement: float
 ) -> Measurement:
     """Convert to integers that are bounded and continuous in `effect`.
 
-    Rounding errors grow with the divergence, so the score fades to 0 between `max_divergence` and
-    twice that. All updates beyond, and non-finite ones, get the same score and divergence.
+    Rounding errors grow with the divergence, so the score fades to 0 between the largest payable
+    divergence and twice that. Updates beyond, and non-finite ones, all get the same values.
     """
-    ceiling = 2 * rules.max_divergence
+    ceiling = 2 * MAX_DIVERGENCE_RELIEF * rules.max_divergence
     is_finite = math.isfinite(effect.divergence + effect.score)
     divergence = min(ceiling, effect.divergence * LOSS_SCALE) if is_finite else ceiling
-    attenuation = min(1.0, 2 - divergence / rules.max_divergence)
+    attenuation = min(1.0, 2 - 2 * divergence / ceiling)
     return Measurement(
         norm=norm,
         score=round(attenuation * _clamp_value(effect.score * LOSS_SCALE, 2 * rules.max_credit)),
         gain=_clamp_value(effect.gain * LOSS_SCALE, rules.max_gain),
         z=_clamp_value(effect.z * RATIO_SCALE, 2 * rules.min_z + RATIO_SCALE),
         divergence=round(max(0, divergence)),
-        hidden_agreement=_clamp_value(agreements[0] * RATIO_SCALE, RATIO_SCALE),
-        gradient_agreement=_clamp_value(agreements[1] * RATIO_SCALE, RATIO_SCALE),
+        agreement=_clamp_value(agreement * RATIO_SCALE, RATIO_SCALE),
     )
 
 
@@ -62,14 +63,14 @@ class RoundScorer:
         training_set: TrainingSet,
     ) -> None:
         self._network = network
-        self._rules = challenge.rules
-        with network.enforce_floor():
-            self.estimator = EffectEstimator(
-                network, adapter, batch_tokens, challenge.seed, challenge.rules
-            )
-        self._challenger = ShardChallenger(
-            network, self.estimator.adapter, challenge, shard_seed, training_set
+        self._rules = rules = challenge.rules
+        values = network.load_vector(adapter)
+        slice_tokens = draw_slice(
+            batch_tokens, challenge.seed, rules.slice_sequence_count, rules.slice_length
         )
+        with network.enforce_floor():
+            self._estimator = EffectEstimator(network, values, batch_tokens, slice_tokens, rules)
+        self._challenger = ShardChallenger(network, values, challenge, shard_seed, training_set)
 
     def _is_valid_count(self, sequence_count: int) -> bool:
         return 1 <= sequence_count <= self._rules.shard_sequence_count
@@ -98,7 +99,6 @@ class RoundScorer:
         norm = compute_update_norm(values)
         if norm > self._rules.max_update_norm:
             return Measurement(norm)
-        agreements = self._challenger.measure_proof(worker, proof)
-        return build_measurement(
-            self._rules, norm, self.estimator.measure_effect(values), agreements
-        )
+        agreement = self._challenger.measure_proof(worker, proof)
+        effect = self._estimator.measure_effect(values, norm)
+        return build_measurement(self._rules, norm, effect, agreement)

@@ -29,14 +29,16 @@ _TOLERANCE_DIVISOR = 16
 
 def _build_rules(spec: ModelSpec, reference: Reference) -> ScoringRules:
     rules = compute_rules(
-        ScoringConfig(mode="bounded", min_budget_shares=1),
+        ScoringConfig(mode="bounded", full_budget_update_count=1),
         reference,
         sequence_length=spec.sequence_length,
         batch_sequence_count=1,
         shard_sequence_count=1,
         updates_per_validator=1,
     )
-    return msgspec.structs.replace(rules, challenge_sequence_count=1)
+    return msgspec.structs.replace(
+        rules, challenge_sequence_count=1, challenge_length=spec.sequence_length
+    )
 
 
 def _build_update(spec: ModelSpec, reference: Reference, case_index: int) -> bytes:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from torch.optim.adam import adam
 
 from hearthline.model.adapter import Adapter, quantize_update
+from hearthline.model.challenges import record_passes
 from hearthline.model.network import Network, Tokens
 from hearthline.model.proof import ProofRecorder
 from hearthline.protocol.crypto import PublicKey, Seed
@@ -73,6 +74,5 @@ def compute_proof(
     network: Network, adapter: Adapter, tokens: Tokens, shard_seed: Seed, worker: PublicKey
 ) -> NDArray[np.uint8]:
     """Return the shard proof of `tokens` from separate passes, for loops that cannot record one."""
-    with ProofRecorder(network.model, shard_seed, worker) as recorder:
-        network.accumulate_gradient(network.split_adapter(network.load_vector(adapter)), tokens)
-    return recorder.get_proof()
+    factors = network.split_adapter(network.load_vector(adapter))
+    return record_passes(network, factors, tokens, shard_seed, worker).get_proof()

@@ -1,6 +1,6 @@
 """Scoring rules in integers: token budgets, tolerances, verdicts and the moving reference.
 
-Losses, scores, gains and divergences are in units of 1e-9 nats. `beta`, `z` and agreements are in
+Losses, scores, gains and divergences are in units of 1e-9 nats. `beta`, `z` and `agreement` are in
 millionths.
 """
 
@@ -16,6 +16,11 @@ RATIO_SCALE = 10**6
 LOSS_TOLERANCE = 50_000
 MALFORMED_NORM = -1
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
+PROOF_BITS_PER_TOKEN = 8
+NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
+MAX_DIVERGENCE_RELIEF = 2  # a large gain raises an update's divergence limit up to this factor
+_MAX_GAIN_FACTOR = 4
+_SMALL_POOL_SHARE_COUNT = 176
 
 ScoringMode = Literal["exact", "bounded"]
 
@@ -26,10 +31,9 @@ class Measurement(NamedTuple):
     norm: int  # Euclidean norm in int16 units, rounded down; MALFORMED_NORM for a bad file
     score: int = 0  # held-out loss drop at the scoring step `beta`
     gain: int = 0  # first-order held-out loss drop at the full step
-    z: int = 0  # `gain` over the standard deviation that it would have with random signs
+    z: int = 0  # `gain` over the standard deviation that it would have with random row signs
     divergence: int = 0  # mean KL divergence from the round's model at the full step
-    hidden_agreement: int = 0  # correlation of the proof's hidden state bits; 0 is chance
-    gradient_agreement: int = 0  # the same for the proof's gradient bits
+    agreement: int = 0  # correlation of the shard proof with its recomputation; 0 is chance
 
 
 class ZeroReason(StrEnum):
@@ -42,6 +46,7 @@ class ZeroReason(StrEnum):
     DUPLICATE = "duplicate"
     DIVERGENCE_TOO_LARGE = "divergence_too_large"
     NOT_SIGNIFICANT = "not_significant"
+    MOSTLY_NOISE = "mostly_noise"
     SCORE_TOO_LOW = "score_too_low"
 
 
@@ -64,6 +69,10 @@ _EXPLANATIONS = {
     ZeroReason.NOT_SIGNIFICANT: (
         "The update's gain on the held-out batch is negative or within the range of random noise."
     ),
+    ZeroReason.MOSTLY_NOISE: (
+        "For its norm, the update has far less gain and divergence than the reference workers' "
+        "updates have, which is typical of a random direction."
+    ),
     ZeroReason.SCORE_TOO_LOW: "The update lowers held-out loss by less than the round's min_score.",
 }
 
@@ -82,9 +91,9 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     evaluation_budget: Annotated[
         int, _describe("Evaluations per validator and round for its leaf seats.", 8)
     ] = 40
-    min_budget_shares: Annotated[
-        int, _describe("The budget is divided by the updates per validator, or by this if larger.")
-    ] = 84
+    full_budget_update_count: Annotated[
+        int, _describe("Updates per validator from which the whole budget is spent.")
+    ] = 48
     min_z: Annotated[int, _describe("Smallest z of a paid update.", 0, 1000)] = 5
     min_score_percent: Annotated[
         int, _describe("Smallest paid score, relative to the reference.", 0, 100)
@@ -95,12 +104,12 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     max_divergence_percent: Annotated[
         int, _describe("Largest paid divergence, relative to the reference.", 100, 10_000)
     ] = 300
-    min_hidden_agreement_percent: Annotated[
-        int, _describe("Correlation that a shard proof's hidden state bits need.", 0, 100)
-    ] = 85
-    min_gradient_agreement_percent: Annotated[
-        int, _describe("Correlation that a shard proof's gradient bits need.", 0, 100)
-    ] = 30
+    min_curvature_percent: Annotated[
+        int, _describe("Divergence per squared norm, relative to the reference, of noise.", 0, 100)
+    ] = 12
+    min_agreement_percent: Annotated[
+        int, _describe("Agreement that a shard proof needs if the reference's is 100%.", 0, 100)
+    ] = 65
 
 
 class Reference(msgspec.Struct, frozen=True, kw_only=True):
@@ -111,6 +120,7 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     score: int
     gain: int
     divergence: int
+    agreement: int  # the lowest of the reference workers'
     rounding_error: int  # RMS float32 error of one token's loss, measured by `init`
 
 
@@ -124,15 +134,16 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     slice_length: int
     challenge_sequence_count: int
     challenge_length: int
-    has_gradient_challenge: bool
     max_update_norm: int
     min_z: int
     min_score: int
     max_credit: int
     max_gain: int
     max_divergence: int
-    min_hidden_agreement: int
-    min_gradient_agreement: int
+    # At `max_update_norm`, an update is noise if it is below both of these.
+    noise_gain: int
+    noise_divergence: int
+    min_agreement: int
     tolerance: Measurement
     tokens_per_update: int  # spent after the update has arrived
     challenge_tokens_per_update: int  # spent as soon as commits close
@@ -145,12 +156,17 @@ def explain_zero(reason: ZeroReason) -> str:
 
 
 def compute_beta(gain: int, divergence: int) -> int:
-    """Return half the step that minimizes the loss under a quadratic model, at most 1."""
-    return max(RATIO_SCALE // 100, min(RATIO_SCALE, RATIO_SCALE * gain // (4 * divergence)))
+    """Return half the step that minimizes the loss under a quadratic model, at most 0.5."""
+    return max(RATIO_SCALE // 100, min(RATIO_SCALE // 2, RATIO_SCALE * gain // (4 * divergence)))
 
 
 def build_reference(
-    *, gain: int, divergence: int, max_update_norm: int, rounding_error: int
+    *,
+    gain: int,
+    divergence: int,
+    max_update_norm: int,
+    rounding_error: int,
+    agreement: int = RATIO_SCALE,
 ) -> Reference:
     """Return the reference for updates with a typical `gain` and `divergence`."""
     gain, divergence = max(1, gain), max(1, divergence)
@@ -162,7 +178,39 @@ def build_reference(
         score=max(1, beta * (gain - curvature) // RATIO_SCALE),
         gain=gain,
         divergence=divergence,
+        agreement=agreement,
         rounding_error=rounding_error,
+    )
+
+
+def _compute_token_share(config: ScoringConfig, batch_token_count: int, update_count: int) -> int:
+    """Return the tokens for one update. Spending ramps up to `full_budget_update_count`."""
+    ramp = config.full_budget_update_count**2 // max(1, update_count)
+    share_count = max(1, update_count, min(_SMALL_POOL_SHARE_COUNT, ramp))
+    return (config.evaluation_budget - GRADIENT_PASS_COST) * batch_token_count // share_count
+
+
+def _compute_min_agreement(
+    config: ScoringConfig, reference: Reference, challenge_length: int, sequence_length: int
+) -> int:
+    """Lower the limit for sensitive models and short prefixes, but keep it above chance."""
+    configured = config.min_agreement_percent * RATIO_SCALE // 100
+    limit = configured - (RATIO_SCALE - reference.agreement) * 3 // 2
+    limit = limit * (sequence_length + challenge_length) // (2 * sequence_length)
+    chance = 6 * RATIO_SCALE // isqrt(PROOF_BITS_PER_TOKEN * challenge_length)  # 4.8 deviations
+    return max(limit, min(chance, configured * 2 // 3))
+
+
+def _compute_tolerance(reference: Reference, slice_token_count: int) -> Measurement:
+    """Return tolerances of at least 16 times the largest difference between honest validators."""
+    rounding = 128 * reference.rounding_error // isqrt(slice_token_count) + 32
+    return Measurement(
+        norm=0,
+        score=reference.score // 50 + rounding,
+        gain=reference.gain // 50 + rounding,
+        z=RATIO_SCALE // 2,
+        divergence=reference.divergence // 20 + rounding,
+        agreement=RATIO_SCALE // 50,
     )
 
 
@@ -176,86 +224,98 @@ def compute_rules(
     updates_per_validator: int,
 ) -> ScoringRules:
     """Divide the evaluation budget among `updates_per_validator` and fix the round's limits."""
-    batch_tokens = sequence_length * batch_sequence_count
-    share_count = max(config.min_budget_shares, updates_per_validator)
-    share = (config.evaluation_budget - GRADIENT_PASS_COST) * batch_tokens // share_count
-    gradient_count = min(4, share * 3 // 5 // (GRADIENT_PASS_COST * sequence_length))
-    challenge_length = (
-        sequence_length if gradient_count else max(2, min(sequence_length, share // 5))
-    )
-    challenge_tokens = challenge_length * max(1, GRADIENT_PASS_COST * gradient_count)
-    slice_tokens = max(2, min(batch_tokens, (share - challenge_tokens) // 2))
-    row_count = -(-slice_tokens // sequence_length)
-    slice_length = slice_tokens // row_count
-    slice_tokens = row_count * slice_length
-    rounding = 128 * reference.rounding_error // isqrt(slice_tokens) + 32
+    batch_tokens, is_exact = sequence_length * batch_sequence_count, config.mode == "exact"
+    share = _compute_token_share(config, batch_tokens, updates_per_validator)
+    # The slice delays the round and the challenge does not, so the challenge gets the larger part.
+    slice_share = max(2, share * 3 // 10, min(2 * sequence_length, share // 2))
+    slice_count = max(1, min(batch_sequence_count, slice_share // sequence_length))
+    slice_length = min(sequence_length, slice_share)
+    slice_tokens = slice_count * slice_length
+    challenge_share = max(2, (share - slice_tokens) // GRADIENT_PASS_COST)
+    challenge_count = -(-challenge_share // sequence_length)
+    challenge_length = challenge_share // challenge_count
+    divergence_at_max_norm = reference.divergence * NORM_LIMIT_PERCENT**2 // 100**2
     return ScoringRules(
         mode=config.mode,
         beta=reference.beta,
         shard_sequence_count=shard_sequence_count,
-        slice_sequence_count=row_count,
+        slice_sequence_count=slice_count,
         slice_length=slice_length,
-        challenge_sequence_count=max(1, gradient_count),
+        challenge_sequence_count=challenge_count,
         challenge_length=challenge_length,
-        has_gradient_challenge=gradient_count > 0,
         max_update_norm=reference.max_update_norm,
         min_z=config.min_z * RATIO_SCALE,
         min_score=max(1, reference.score * config.min_score_percent // 100),
         max_credit=reference.score * config.max_score_percent // 100,
-        max_gain=reference.gain * 4,
+        max_gain=reference.gain * _MAX_GAIN_FACTOR,
         max_divergence=reference.divergence * config.max_divergence_percent // 100,
-        min_hidden_agreement=config.min_hidden_agreement_percent * RATIO_SCALE // 100,
-        min_gradient_agreement=config.min_gradient_agreement_percent * RATIO_SCALE // 100,
-        tolerance=Measurement(
-            0,
-            reference.score // 50 + rounding,
-            reference.gain // 50 + 32,
-            RATIO_SCALE // 4,
-            reference.divergence // 20 + rounding,
-            RATIO_SCALE // 50,
-            RATIO_SCALE // 50,
-        ),
-        tokens_per_update=slice_tokens + (batch_tokens if config.mode == "exact" else slice_tokens),
-        challenge_tokens_per_update=challenge_tokens,
-        shared_token_count=GRADIENT_PASS_COST * (batch_tokens + slice_tokens),
+        noise_gain=reference.gain * 3 // 4,
+        noise_divergence=divergence_at_max_norm * config.min_curvature_percent // 100,
+        min_agreement=_compute_min_agreement(config, reference, challenge_length, sequence_length),
+        tolerance=_compute_tolerance(reference, slice_tokens),
+        tokens_per_update=slice_tokens + is_exact * batch_tokens,
+        challenge_tokens_per_update=GRADIENT_PASS_COST * challenge_count * challenge_length,
+        shared_token_count=GRADIENT_PASS_COST * batch_tokens
+        + (1 if is_exact else GRADIENT_PASS_COST) * slice_tokens,
     )
 
 
-def _find_zero_reason(
-    rules: ScoringRules, measurement: Measurement, is_duplicate: bool
-) -> ZeroReason | None:
-    if measurement.norm < 0:
-        return ZeroReason.MALFORMED
-    if measurement.norm > rules.max_update_norm:
-        return ZeroReason.NORM_TOO_LARGE
-    if measurement.hidden_agreement < rules.min_hidden_agreement or (
-        rules.has_gradient_challenge
-        and measurement.gradient_agreement < rules.min_gradient_agreement
-    ):
-        return ZeroReason.PROOF_FAILED
-    if is_duplicate:
-        return ZeroReason.DUPLICATE
-    if measurement.divergence > rules.max_divergence:
-        return ZeroReason.DIVERGENCE_TOO_LARGE
-    if measurement.z < rules.min_z:
-        return ZeroReason.NOT_SIGNIFICANT
-    return None
+def compute_max_divergence(rules: ScoringRules, gain: int) -> int:
+    """Return the divergence limit of an update with `gain`.
+
+    After a step that overshoots, honest gain and divergence both jump. The limit follows the
+    squared gain, but not beyond the gain itself, where the full step stops lowering the loss.
+    """
+    scaled = rules.max_divergence * (_MAX_GAIN_FACTOR * gain) ** 2 // rules.max_gain**2
+    return max(
+        rules.max_divergence, min(gain, scaled, MAX_DIVERGENCE_RELIEF * rules.max_divergence)
+    )
+
+
+def compute_min_score(rules: ScoringRules, sequence_count: int) -> int:
+    """Return the smallest paid score of an update trained on `sequence_count` sequences."""
+    return max(
+        1, rules.min_score // 8, rules.min_score * sequence_count // rules.shard_sequence_count
+    )
+
+
+def compute_max_credit(rules: ScoringRules, sequence_count: int) -> int:
+    """Return the cap on credit. Per sequence, it falls to a third as `sequence_count` nears 0."""
+    total = rules.shard_sequence_count
+    return max(
+        1, rules.max_credit * sequence_count * (total + 2 * sequence_count) // (3 * total**2)
+    )
+
+
+def _is_mostly_noise(rules: ScoringRules, measurement: Measurement) -> bool:
+    norm, limit = measurement.norm, rules.max_update_norm
+    return (
+        measurement.gain * limit < rules.noise_gain * norm
+        and measurement.divergence * limit**2 < rules.noise_divergence * norm**2
+    )
 
 
 def judge_update(
     rules: ScoringRules, measurement: Measurement, sequence_count: int, is_duplicate: bool
 ) -> tuple[int, ZeroReason | None]:
-    """Return the update's credit and, if that is zero, the reason.
-
-    The score limits shrink in proportion to `sequence_count`, the trained part of the shard.
-    """
-    reason = _find_zero_reason(rules, measurement, is_duplicate)
-    if reason is not None:
-        return 0, reason
-    credit = min(measurement.score, rules.max_credit * sequence_count // rules.shard_sequence_count)
-    if credit <= 0 or credit * rules.shard_sequence_count < rules.min_score * sequence_count:
+    """Return the credit of an update trained on `sequence_count` sequences, or 0 and the reason."""
+    if measurement.norm < 0:
+        return 0, ZeroReason.MALFORMED
+    if measurement.norm > rules.max_update_norm:
+        return 0, ZeroReason.NORM_TOO_LARGE
+    if measurement.agreement < rules.min_agreement:
+        return 0, ZeroReason.PROOF_FAILED
+    if is_duplicate:
+        return 0, ZeroReason.DUPLICATE
+    if measurement.divergence > compute_max_divergence(rules, measurement.gain):
+        return 0, ZeroReason.DIVERGENCE_TOO_LARGE
+    if measurement.z < rules.min_z:
+        return 0, ZeroReason.NOT_SIGNIFICANT
+    if _is_mostly_noise(rules, measurement):
+        return 0, ZeroReason.MOSTLY_NOISE
+    if measurement.score < compute_min_score(rules, sequence_count):
         return 0, ZeroReason.SCORE_TOO_LOW
-    return credit, None
+    return min(measurement.score, compute_max_credit(rules, sequence_count)), None
 
 
 def advance_reference(
@@ -264,15 +324,15 @@ def advance_reference(
     rules: ScoringRules,
     measurements: list[Measurement],
 ) -> Reference:
-    """Move `reference` toward the full-shard reference workers' `measurements` of one round."""
-    usable = [row for row in measurements if 0 < row.norm <= rules.max_update_norm]
-    if not usable:
+    """Move `reference` halfway to the full-shard reference workers' `measurements` of one round."""
+    rows = [row for row in measurements if 0 < row.norm <= rules.max_update_norm]
+    if not rows:
         return reference
-    gain = sorted(row.gain for row in usable)[len(usable) // 2]
-    divergence = sorted(row.divergence for row in usable)[len(usable) // 2]
+    median = Measurement(*(sorted(column)[len(rows) // 2] for column in zip(*rows, strict=True)))
     return build_reference(
-        gain=(reference.gain + max(0, gain)) // 2,
-        divergence=(reference.divergence + divergence) // 2,
-        max_update_norm=reference.max_update_norm,
+        gain=(reference.gain + max(0, median.gain)) // 2,
+        divergence=(reference.divergence + median.divergence) // 2,
+        max_update_norm=(reference.max_update_norm + median.norm * NORM_LIMIT_PERCENT // 100) // 2,
         rounding_error=reference.rounding_error,
+        agreement=(reference.agreement + min(row.agreement for row in rows)) // 2,
     )

@@ -6,6 +6,8 @@ from hearthline.protocol.scoring import (
     Measurement,
     ScoringRules,
     ZeroReason,
+    compute_max_divergence,
+    compute_min_score,
 )
 
 
@@ -23,19 +25,18 @@ def describe_limit(
     """Return the values of `measurement` that `reason` refers to, beside their limits."""
     if measurement.norm == 0:
         return "The update is all zeros: training did not change the adapter."
-    min_score = rules.min_score * sequence_count // rules.shard_sequence_count
-    proof_limits = [("hidden_agreement", "minimum", rules.min_hidden_agreement, RATIO_SCALE)]
-    if rules.has_gradient_challenge:
-        proof_limits += [
-            ("gradient_agreement", "minimum", rules.min_gradient_agreement, RATIO_SCALE)
-        ]
+    min_score = compute_min_score(rules, sequence_count)
+    norm_share = measurement.norm / rules.max_update_norm
     limits = {
         ZeroReason.NORM_TOO_LARGE: [("norm", "maximum", rules.max_update_norm, 1)],
-        ZeroReason.PROOF_FAILED: proof_limits,
+        ZeroReason.PROOF_FAILED: [("agreement", "minimum", rules.min_agreement, RATIO_SCALE)],
         ZeroReason.DIVERGENCE_TOO_LARGE: [
-            ("divergence", "maximum", rules.max_divergence, LOSS_SCALE)
+            ("divergence", "maximum", compute_max_divergence(rules, measurement.gain), LOSS_SCALE)
         ],
         ZeroReason.NOT_SIGNIFICANT: [("z", "minimum", rules.min_z, RATIO_SCALE)],
+        ZeroReason.MOSTLY_NOISE: [
+            ("gain", "minimum", int(rules.noise_gain * norm_share), LOSS_SCALE)
+        ],
         ZeroReason.SCORE_TOO_LOW: [("score", "minimum", min_score, LOSS_SCALE)],
     }
     return " ".join(

@@ -44,8 +44,7 @@ def build_typical_measurement(reference: Reference, rules: ScoringRules) -> Meas
         gain=reference.gain,
         z=2 * rules.min_z,
         divergence=reference.divergence,
-        hidden_agreement=RATIO_SCALE,
-        gradient_agreement=RATIO_SCALE,
+        agreement=RATIO_SCALE,
     )
 
 
