@@ -123,4 +123,5 @@ class Follower:
             logger.warning("unavailable: %s", failure)
             self._replica.notify_all()
         elif not was_available and failure is None:
+            self._replica.clock.is_synchronized = False
             logger.info("available at log index %d", self._replica.position.index)

@@ -1,4 +1,4 @@
-"""The state that a coordinator derives from the log, and the pool clock."""
+"""The state that a coordinator derives from the log."""
 
 import logging
 import time
@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from hearthline.coordinator.archive import Archive
+from hearthline.coordinator.clock import PoolClock
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import (
@@ -38,21 +39,6 @@ PUBLIC_WAKEUPS_PER_ITERATION = 16
 _BATCH_DECODER = msgspec.json.Decoder(LogBatch[Proposal])
 
 logger = logging.getLogger(__name__)
-
-
-class PoolClock:
-    """Monotonic time plus an offset that grows until the clock is behind no applied batch."""
-
-    def __init__(self) -> None:
-        self._offset_ms = -time.monotonic() * 1000
-
-    def get_time_ms(self) -> int:
-        """Return the pool time."""
-        return int(time.monotonic() * 1000 + self._offset_ms)
-
-    def advance_to(self, time_ms: int) -> None:
-        """Move the clock forward to `time_ms` if it is behind."""
-        self._offset_ms = max(self._offset_ms, time_ms - time.monotonic() * 1000)
 
 
 class Replica:
@@ -108,7 +94,7 @@ class Replica:
             self.position, self._checkpoint_index = checkpoint.position, checkpoint.position.index
             self._stored_outcomes = dict(checkpoint.stored_outcomes)
             self._status = None
-            self.clock.advance_to(self.machine.time_ms)
+            self.clock.observe_timestamp(self.machine.time_ms)
             self.database.set_checkpoint(checkpoint)
             self.notify_all()
         self.apply_records(snapshot.records)
@@ -163,7 +149,7 @@ class Replica:
         self.origin = None
 
     def _apply_batch(self, batch: LogBatch[Proposal]) -> RoundRecord | None:
-        self.clock.advance_to(batch.time_ms)
+        self.clock.observe_timestamp(batch.time_ms)
         entries: list[Entry] = []
         offsets: list[int | None] = []  # of each proposal in `entries`; None for a duplicate
         for proposal in batch.proposals:

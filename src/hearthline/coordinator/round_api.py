@@ -107,6 +107,9 @@ async def get_status(
         parameters.wait_ms / 1000,
     )
     await coordinator.follower.wait_for_barrier(arrival_time)
+    while not replica.clock.is_synchronized:
+        coordinator.follower.require_available()
+        await replica.waiters.wait_for_topic("applied")
     return replica.get_status()
 
 

@@ -126,7 +126,7 @@ class Writer:
             previous = replica.position
         self._requeue_forwarded()
         proposals = list(_select_batch(self._queued.items()).values())
-        batch = LogBatch(replica.clock.get_time_ms(), self._name, proposals, replica.origin)
+        batch = LogBatch(replica.clock.create_timestamp(), self._name, proposals, replica.origin)
         try:
             record = await self._log.append(previous, msgspec.json.encode(batch))
         except LogUnavailableError as error:

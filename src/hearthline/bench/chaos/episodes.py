@@ -95,6 +95,7 @@ def build_fault_scenario(
         coordinators=coordinator_count,
         storage_nodes=_STORAGE_COUNT,
         rounds=max(fault.round_number for fault in faults) + 1,
+        commit_window_s=5.0,
         reveal_window_s=3.0,
         attackers=0.25,
         attacker_mix=dict.fromkeys(TAMPERINGS, 1.0),

@@ -1,0 +1,36 @@
+"""A coordinator's view of the pool time, which the timestamps of log batches define."""
+
+import time
+
+MAX_DRIFT = 0.001  # relative; twice the largest correction that NTP applies to a clock's rate
+
+
+class PoolClock:
+    """Monotonic time plus an offset that follows the clock of whichever coordinator appends."""
+
+    def __init__(self) -> None:
+        # Cleared after an outage: coordinators that restarted at different times have resumed the
+        # pool time at different moments, so this clock may be far ahead of the next writer's.
+        self.is_synchronized = False
+        self._observed_ms = time.monotonic() * 1000
+        self._offset_ms = -self._observed_ms
+        self._own_timestamp_ms: int | None = None
+
+    def get_time_ms(self) -> int:
+        """Return the pool time."""
+        return int(time.monotonic() * 1000 + self._offset_ms)
+
+    def create_timestamp(self) -> int:
+        """Return the pool time for a batch that this coordinator appends."""
+        self._own_timestamp_ms = self.get_time_ms()
+        return self._own_timestamp_ms
+
+    def observe_timestamp(self, time_ms: int) -> None:
+        """Adjust to an applied batch, so that the clock is neither behind it nor drifts ahead."""
+        now_ms = time.monotonic() * 1000
+        offset_ms = self._offset_ms
+        if time_ms != self._own_timestamp_ms:
+            drift_ms = MAX_DRIFT * (now_ms - self._observed_ms)
+            offset_ms = offset_ms - drift_ms if self.is_synchronized else time_ms - now_ms
+        self._offset_ms = max(offset_ms, time_ms - now_ms)
+        self._observed_ms, self.is_synchronized = now_ms, True

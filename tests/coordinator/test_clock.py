@@ -1,0 +1,47 @@
+from types import SimpleNamespace
+
+import pytest
+
+from hearthline.coordinator import clock as clock_module
+from hearthline.coordinator.clock import PoolClock
+
+
+@pytest.fixture
+def local_time(monkeypatch):
+    local_time = SimpleNamespace(now_s=0.0, monotonic=lambda: local_time.now_s)
+    monkeypatch.setattr(clock_module, "time", local_time)
+    return local_time
+
+
+def test_clock_that_ran_through_an_outage_adopts_the_time_of_the_writer(local_time):
+    clock = PoolClock()
+    clock.observe_timestamp(1000)
+    local_time.now_s += 60
+    clock.is_synchronized = False
+    clock.observe_timestamp(3000)
+    assert clock.get_time_ms() == 3000
+
+
+def test_fast_clock_stays_with_the_writer_for_a_day(local_time):
+    clock = PoolClock()
+    for second in range(86_401):
+        local_time.now_s = second * 1.0005
+        clock.observe_timestamp(second * 1000)
+    assert clock.get_time_ms() == pytest.approx(86_400_000, abs=1)
+
+
+def test_delayed_batch_does_not_set_the_clock_back(local_time):
+    clock = PoolClock()
+    clock.observe_timestamp(0)
+    local_time.now_s += 2
+    clock.observe_timestamp(250)
+    assert clock.get_time_ms() == pytest.approx(2000, abs=2)
+
+
+def test_writer_keeps_real_time(local_time):
+    clock = PoolClock()
+    for _ in range(1000):
+        timestamp_ms = clock.create_timestamp()
+        local_time.now_s += 1
+        clock.observe_timestamp(timestamp_ms)
+    assert clock.get_time_ms() == 1_000_000
