@@ -48,9 +48,10 @@ async def measure_sums(
             verify._CONCURRENT_FETCH_COUNT = fetch_count
             start_s, start_cpu_s = time.monotonic(), time.process_time()
             total = await verify.RoundVerifier(*connection)._sum_updates(results)
+            elapsed_s = time.monotonic() - start_s
             assert int(total.sum()) == sum(totals)
             print(
-                f"{fetch_count} fetches: {size / 1e9:.1f} GB in {time.monotonic() - start_s:.1f} s, "
+                f"{fetch_count} fetches: {size / 1e9:.1f} GB in {elapsed_s:.1f} s, "
                 f"{time.process_time() - start_cpu_s:.1f} CPU-s, peak "
                 f"{resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024} MiB",
                 flush=True,

@@ -45,6 +45,17 @@ def test_init_records_the_options_and_keeps_private_files_private(tmp_path, mode
         assert path.stat().st_mode & 0o077 == 0
 
 
+def test_coordinators_are_added_and_removed_but_never_down_to_one(tmp_path):
+    invoke_json("init", tmp_path, "--model=tiny", "--coordinators=3", *DATA_OPTIONS)
+    invoke_json("pool", "add-coordinator", tmp_path, "added", "https://d.example:7400")
+    for name in ("coordinator-0", "coordinator-1"):
+        invoke_json("pool", "remove-coordinator", tmp_path, name)
+    with pytest.raises(HearthlineError, match="different logs"):
+        invoke_json("pool", "remove-coordinator", tmp_path, "added")
+    kept, added = PoolDirectory(tmp_path).config.coordinators
+    assert (kept.name, added.supervisor_url) == ("coordinator-2", "https://d.example:7403")
+
+
 @pytest.mark.parametrize(
     ("option", "message"),
     [

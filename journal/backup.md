@@ -1,0 +1,28 @@
+# Restoring without reissuing a round
+
+**Problem.** Seeds derive from the secret and the round number, and batches are used in order. A pool
+that restarts from an old copy reopens rounds whose committees and batches everyone knows.
+
+| How to learn the last round that opened | Outcome |
+|---|---|
+| Ask the operator | Exact, but after a total loss they may not know. Kept as `--last-opened-round`. |
+| Ask storage nodes | Works only if one survives. Kept as a lower bound on the other two. |
+| Bound it by the wall clock: a round lasts at least its commit window | The default. With default windows it skips up to 540/420 times the rounds that really passed, plus the downtime's, and their held-out batches. |
+| Change the secret | Fresh seeds, but the same batches and round numbers, and a new pool ID. Not built. |
+
+The bound is wrong if the commit window was shortened after the backup and the newer `pool.toml` is
+lost too. Nothing that survives could reveal that.
+
+Restoring one backup twice is a trap: the first restore jumps ahead of the clock, so a second bound
+computed from the original time can fall on a round that the first restored pool has opened. Each
+restore therefore writes its round and time into the backup's manifest. A backup also has no
+`genesis.json` under that name, so it cannot be started as a pool by mistake.
+
+**Taking the backup.** Copying a coordinator's SQLite file needs a shell on that machine, while the
+document fingerprints and keys are in the operator's directory, and the file trails the log by up to a
+second. The command uses the coordinators' snapshot endpoint instead, after waiting until one has
+stored the current log index. Every backup transfers all round records; an incremental one was not built.
+
+**What the first test found.** Restored on new addresses, the pool ran empty rounds forever: the
+list of storage nodes is part of the state, so clients still dialed the lost machines. A restore now
+takes that list from `pool.toml`.
