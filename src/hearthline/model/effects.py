@@ -113,7 +113,7 @@ class EffectEstimator:
             torch.add(self._adapter, update, alpha=beta * self._unit, out=self._buffer)
             score = self._batch_loss - self._network.compute_mean_loss(self._matrices, self._batch)
         else:
-            slope = torch.mul(update, self._slice_gradient, out=self._buffer).sum().item()
+            slope = update.dot(self._slice_gradient).item()
             divergence, loss_increase = self._measure_slice(update)
             score = beta * gain - beta**2 * (loss_increase - slope * self._unit)
         return Effect(score, gain, z, divergence)

@@ -124,9 +124,13 @@ class StudyRound:
             outcome.loss_increase = loss - self._step_loss
         return _ScoredUpdate(outcome, values, self._compute_sketch(values), cohort.is_reference)
 
+    def generate_submissions(self, cohort: Cohort, owner_index: int) -> Iterator[Submission]:
+        """Run the behavior of one owner in `cohort`."""
+        yield from load_behavior(cohort.behavior)(self.build_context(cohort, owner_index))
+
     def _run_owner(self, job: tuple[Cohort, int]) -> list[_ScoredUpdate]:
         cohort, owner_index = job
-        submissions = load_behavior(cohort.behavior)(self.build_context(cohort, owner_index))
+        submissions = self.generate_submissions(cohort, owner_index)
         return [self._score_submission(cohort, submission) for submission in submissions]
 
     def _judge_updates(self, updates: list[_ScoredUpdate]) -> None:
