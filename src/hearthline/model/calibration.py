@@ -39,6 +39,7 @@ from hearthline.protocol.scoring import (
 
 _SEED = hash_tagged("calibration")
 _TRIAL_COUNT = 3
+_MAX_TRIAL_DIVERGENCE = 2.0  # in nats; beyond this, training has diverged
 _TYPICAL_MAX_VALUE = 2048  # a trial update's largest int16 value is at most this
 
 
@@ -131,10 +132,11 @@ def _measure_reference(
     effects = [estimator.measure_effect(values, compute_update_norm(values)) for values in updates]
     gain = statistics.median(effect.gain for effect in effects)
     divergence = statistics.median(effect.divergence for effect in effects)
-    if not (gain > 0 and math.isfinite(divergence)):
+    if not (gain > 0 and divergence < _MAX_TRIAL_DIVERGENCE):
         raise HearthlineError(
-            f"trial training does not lower the loss on other text (gain {gain:.3g} nats at "
-            f"learning_rate {spec.learning_rate}); use a lower rate, larger shards or more data"
+            f"trial training does not lower the loss on other text (gain {gain:.3g} and "
+            f"divergence {divergence:.3g} nats at learning_rate {spec.learning_rate}); use a lower "
+            "rate, larger shards or more data"
         )
     rounding_error = _measure_rounding_error(network, adapter + differences[0], batch[:4])
     agreement = _measure_agreement(network, adapter, differences[0], batch[:8])

@@ -70,7 +70,7 @@ class LoraLinear(nn.Module):
 
     def __init__(self, base: nn.Linear | Conv1D, scale: float) -> None:
         super().__init__()
-        self.weight = get_weight_matrix(base)
+        self.weight = nn.Parameter(get_weight_matrix(base), requires_grad=False)
         self.bias = base.bias
         self.scale = scale
         self.factors: list[Tensor] = []

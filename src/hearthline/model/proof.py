@@ -79,6 +79,12 @@ class ProofRecorder:
         """Return the recorded projections, whose signs are the proof."""
         if not self._projections:
             raise HearthlineError("no training pass was recorded, so there is no shard proof")
+        lengths = sorted({projections.shape[1] for projections in self._projections})
+        if len(lengths) > 1:
+            raise HearthlineError(
+                f"passes of lengths {lengths} were recorded; train on whole shard sequences, "
+                "and run other passes under torch.no_grad()"
+            )
         return torch.cat(self._projections).numpy()
 
     def get_proof(self) -> NDArray[np.uint8]:

@@ -15,7 +15,6 @@ from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.scoring import (
     LOSS_SCALE,
     MALFORMED_NORM,
-    MAX_DIVERGENCE_RELIEF,
     RATIO_SCALE,
     Measurement,
     ScoringRules,
@@ -36,7 +35,7 @@ def build_measurement(
     Rounding errors grow with the divergence, so the score fades to 0 between the largest payable
     divergence and twice that. Updates beyond, and non-finite ones, all get the same values.
     """
-    ceiling = 2 * MAX_DIVERGENCE_RELIEF * rules.max_divergence
+    ceiling = rules.divergence_ceiling
     is_finite = math.isfinite(effect.divergence + effect.score)
     divergence = min(ceiling, effect.divergence * LOSS_SCALE) if is_finite else ceiling
     attenuation = min(1.0, 2 - 2 * divergence / ceiling)

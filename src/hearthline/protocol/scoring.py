@@ -18,7 +18,7 @@ MALFORMED_NORM = -1
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 PROOF_BITS_PER_TOKEN = 8
 NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
-MAX_DIVERGENCE_RELIEF = 2  # a large gain raises an update's divergence limit up to this factor
+_MAX_DIVERGENCE_RELIEF = 2  # a large gain raises an update's divergence limit up to this factor
 _MAX_GAIN_FACTOR = 4
 _SMALL_POOL_SHARE_COUNT = 176
 
@@ -149,6 +149,11 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     challenge_tokens_per_update: int  # spent as soon as commits close
     shared_token_count: int  # spent once per validator
 
+    @property
+    def divergence_ceiling(self) -> int:
+        """The largest divergence that a validator reports: twice the largest payable one."""
+        return 2 * _MAX_DIVERGENCE_RELIEF * self.max_divergence
+
 
 def explain_zero(reason: ZeroReason) -> str:
     """Return the explanation of `reason` that a worker reads."""
@@ -268,7 +273,7 @@ def compute_max_divergence(rules: ScoringRules, gain: int) -> int:
     """
     scaled = rules.max_divergence * (_MAX_GAIN_FACTOR * gain) ** 2 // rules.max_gain**2
     return max(
-        rules.max_divergence, min(gain, scaled, MAX_DIVERGENCE_RELIEF * rules.max_divergence)
+        rules.max_divergence, min(gain, scaled, _MAX_DIVERGENCE_RELIEF * rules.max_divergence)
     )
 
 
@@ -325,14 +330,20 @@ def advance_reference(
     measurements: list[Measurement],
 ) -> Reference:
     """Move `reference` halfway to the full-shard reference workers' `measurements` of one round."""
-    rows = [row for row in measurements if 0 < row.norm <= rules.max_update_norm]
+    rows = [
+        row
+        for row in measurements
+        if 0 < row.norm <= rules.max_update_norm and row.agreement > RATIO_SCALE // 10
+    ]
     if not rows:
         return reference
     median = Measurement(*(sorted(column)[len(rows) // 2] for column in zip(*rows, strict=True)))
+    divergence = max(0, min(median.divergence, rules.divergence_ceiling))
+    agreement = min(RATIO_SCALE, *(row.agreement for row in rows))
     return build_reference(
-        gain=(reference.gain + max(0, median.gain)) // 2,
-        divergence=(reference.divergence + median.divergence) // 2,
+        gain=(reference.gain + max(0, min(median.gain, rules.max_gain))) // 2,
+        divergence=(reference.divergence + divergence) // 2,
         max_update_norm=(reference.max_update_norm + median.norm * NORM_LIMIT_PERCENT // 100) // 2,
         rounding_error=reference.rounding_error,
-        agreement=(reference.agreement + min(row.agreement for row in rows)) // 2,
+        agreement=(reference.agreement + agreement) // 2,
     )

@@ -1,0 +1,145 @@
+"""The model boundary against PEFT, on several architectures; conversions; bad options."""
+
+import math
+from unittest import mock
+
+import numpy as np
+import peft
+import pytest
+import torch
+import transformers
+from msgspec.structs import replace
+
+from hearthline.model.adapter import (
+    build_lora_config,
+    compute_update_norm,
+    flatten_adapter,
+    quantize_update,
+    unflatten_adapter,
+)
+from hearthline.model.network import MAX_LOSS, Network, load_base_model
+from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.scoring import LOSS_SCALE
+from hearthline.protocol.tensors import build_update_header
+from tests.support.scoring import build_key, calibrate_round, get_tiny_round
+
+SIZES = {"vocab_size": 256, "hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 2}
+ARCHITECTURES = {
+    "gpt2": {},
+    "gpt_neox": {"intermediate_size": 64},
+    "qwen2": {"intermediate_size": 64, "num_key_value_heads": 1},
+    "gemma2": {"intermediate_size": 64, "num_key_value_heads": 1, "head_dim": 16},
+    "opt": {"ffn_dim": 64, "word_embed_proj_dim": 16},
+    "falcon": {},
+    "bloom": {},
+    "phi": {"intermediate_size": 64},
+}
+
+
+def check_loss_and_gradient(scoring_round):
+    spec, tokens = scoring_round.spec, scoring_round.batch[:5]
+    adapter = 0.02 * np.random.default_rng(0).standard_normal(spec.value_count, np.float32)
+    base = load_base_model(scoring_round.base_directory)
+    model = peft.get_peft_model(base, build_lora_config(spec)).eval()
+    peft.set_peft_model_state_dict(model, unflatten_adapter(spec, adapter))
+    input_ids = torch.tensor(tokens).long()
+    loss = model(input_ids=input_ids, labels=input_ids).loss
+    loss.backward()
+    gradients = {name: value.grad for name, value in model.named_parameters() if "lora" in name}
+    expected = flatten_adapter(spec, peft.get_peft_model_state_dict(model, gradients))
+    network = scoring_round.network
+    assert network.compute_loss(adapter, tokens) / LOSS_SCALE == pytest.approx(loss.item(), 1e-5)
+    error = network.compute_gradient(adapter, tokens) - expected
+    assert np.linalg.norm(error) < 1e-4 * np.linalg.norm(expected)
+
+
+@pytest.mark.filterwarnings("ignore:fan_in_fan_out")
+@pytest.mark.parametrize("architecture", ARCHITECTURES)
+def test_architecture_matches_peft_and_pays_honest_work(tmp_path, architecture):
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(architecture, **SIZES, **ARCHITECTURES[architecture])
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(tmp_path)
+    options = ModelOptions(rank=8, alpha=24, sequence_length=32, shard_sequence_count=32)
+    scoring_round, key = calibrate_round(tmp_path, options), build_key(0)
+    check_loss_and_gradient(scoring_round)
+    update = scoring_round.build_update(key, *scoring_round.train_shard(key))
+    assert scoring_round.judge_updates([update], update_count=84) == [None]
+
+
+def test_stand_in_matches_peft_and_has_updates_of_two_megabytes():
+    options = replace(PRESETS["stand-in"], batch_sequence_count=8, shard_sequence_count=8)
+    scoring_round = calibrate_round(get_preset_directory("stand-in"), options)
+    check_loss_and_gradient(scoring_round)
+    assert 2.0e6 < build_update_header(scoring_round.spec, 64)[1] < 2.3e6
+
+
+@pytest.mark.parametrize("preset", PRESETS)
+def test_preset_token_ids_are_utf8_bytes(preset):
+    tokenizer = transformers.AutoTokenizer.from_pretrained(get_preset_directory(preset))
+    text = "def größe():\r\n\treturn '\0Ā日本'"
+    assert tokenizer.encode(text) == list(text.encode())
+    assert tokenizer.decode(list(text.encode())) == text
+
+
+def test_floor_is_proportional_to_counted_tokens():
+    tiny = get_tiny_round()
+    network = Network(tiny.spec, tiny.base_directory, evaluation_floor_s=2.0)
+    with mock.patch("hearthline.model.network.time") as clock:
+        clock.monotonic.side_effect = [10.0, 10.25]
+        network.compute_gradient(tiny.adapter, tiny.batch[:32])
+    clock.sleep.assert_called_once_with(1.5 * 2.0 - 0.25)
+
+
+def test_non_finite_loss_is_the_maximum():
+    tiny = get_tiny_round()
+    assert tiny.network.compute_loss(tiny.adapter * np.nan, tiny.batch) == MAX_LOSS * LOSS_SCALE
+
+
+def test_norm_is_exact():
+    values = np.random.default_rng(0).choice(np.int16([-32768, 32767, 1]), 10**7 + 1)
+    assert compute_update_norm(values) == math.isqrt(np.square(values, dtype=np.int64).sum())
+
+
+@pytest.mark.parametrize("max_norm", [1000, 123_456, 10**9])
+def test_quantized_update_fits_the_limit_and_keeps_its_direction(max_norm):
+    spec = get_tiny_round().spec
+    for seed in range(10):
+        difference = 1e30 * np.random.default_rng(seed).standard_normal(spec.value_count, "f4")
+        values = quantize_update(spec, difference, max_norm)
+        assert compute_update_norm(values) <= max_norm
+        assert np.corrcoef(values, difference)[0, 1] > 0.99
+
+
+def test_bad_adapters_are_refused():
+    tiny = get_tiny_round()
+    with pytest.raises(HearthlineError, match="NaN"):
+        quantize_update(tiny.spec, tiny.adapter * np.nan, 1000)
+    with pytest.raises(HearthlineError, match="shape"):
+        quantize_update(tiny.spec, tiny.adapter[1:], 1000)
+    state_dict = unflatten_adapter(tiny.spec, tiny.adapter)
+    name, _ = state_dict.popitem()
+    with pytest.raises(HearthlineError, match=f"{name} is absent"):
+        flatten_adapter(tiny.spec, state_dict)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"target_modules": ("query",)}, "'query' not found; the model has down_proj"),
+        ({"sequence_length": 256}, "exceeds the model's limit of 128"),
+        ({"rank": 0}, "rank must be greater than 0"),
+        ({"learning_rate": 10.0}, "learning_rate"),
+    ],
+)
+def test_bad_options_are_refused(fields, message):
+    with pytest.raises(HearthlineError, match=message):
+        calibrate_round(get_preset_directory("tiny"), ModelOptions(**fields))
+
+
+def test_bad_directory_and_device_are_refused(tmp_path):
+    tiny = get_tiny_round()
+    with pytest.raises(HearthlineError, match="cannot load"):
+        Network(tiny.spec, tmp_path)
+    with pytest.raises(HearthlineError, match="device 'gpu'"):
+        Network(tiny.spec, tiny.base_directory, device="gpu")
