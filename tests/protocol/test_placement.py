@@ -3,7 +3,12 @@ from collections import Counter
 import pytest
 
 from hearthline.protocol.crypto import hash_tagged
-from hearthline.protocol.placement import RELAY_FAN_OUT, Placement, find_relay_parent
+from hearthline.protocol.placement import (
+    RELAY_FAN_OUT,
+    Placement,
+    find_relay_parent,
+    list_relay_leaves,
+)
 
 NAMES = [f"storage-{index}" for index in range(110)]
 DIGESTS = [hash_tagged("blob", index) for index in range(22_000)]
@@ -32,3 +37,11 @@ def test_relay_tree_is_shallow_and_its_fan_out_is_bounded(holders):
         for _ in range(4):
             name = parents[name] or name
         assert name in holders
+
+
+@pytest.mark.parametrize("holder_count", [0, 1, 2, 3])
+def test_leaves_are_exactly_the_nodes_without_children(holder_count):
+    for node_count in range(max(1, holder_count), len(NAMES)):
+        names, holders = NAMES[:node_count], NAMES[node_count - holder_count : node_count]
+        parents = {find_relay_parent(names, holders, name) for name in names}
+        assert set(list_relay_leaves(names, holders)) == set(names) - parents != set()

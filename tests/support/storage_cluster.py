@@ -32,6 +32,7 @@ from hearthline.protocol.merge import compute_weighted_sum
 from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
+from tests.support.tcp_proxy import TcpProxy
 
 SECRET = bytes(range(32))
 VALIDATOR_KEY = SigningKey(bytes(32))
@@ -101,12 +102,29 @@ async def run_cluster(path, storage_count=3, value_count=100_000, config=None):
             assert '"exception"' not in (log := processes.get_log_path(name).read_text()), log
 
 
+@contextlib.asynccontextmanager
+async def run_proxied_cluster(path, storage_count=3):
+    """Run storage nodes whose inbound connections pass `cluster.proxies[name]`."""
+    config = build_local_config(1, 2 * storage_count, PARAMETERS)
+    async with contextlib.AsyncExitStack() as stack:
+        proxies, nodes = {}, []
+        for node, spare in zip(config.storage, config.storage[storage_count:], strict=False):
+            proxy = TcpProxy(*(int(item.listen.split(":")[1]) for item in (spare, node)))
+            proxies[node.name] = await stack.enter_async_context(proxy)
+            nodes.append(replace(node, url=spare.url))
+        async with run_cluster(path, config=replace(config, storage=tuple(nodes))) as cluster:
+            cluster.proxies = proxies
+            yield cluster
+
+
 class StorageCluster:
     def __init__(self, pool, processes, session):
         self.pool = pool
         self.spec = pool.genesis.model
         self.processes = processes
         self.session = session
+        self.round_number = 0
+        self.proxies = {}
         self.names = [node.name for node in pool.config.storage]
         self.coordinator = CoordinatorClient(
             processes.urls, operator_token=pool.operator_token, session=session
@@ -185,7 +203,7 @@ class StorageCluster:
         parameters = replace(PARAMETERS, **overrides)
         while True:
             status = await self.abandon_round()
-            self.round_number = max(status.round_number, getattr(self, "round_number", 0)) + 1
+            self.round_number = max(status.round_number, self.round_number) + 1
             submissions = [
                 self.sign_submission(self.round_number, status.model, data) for data in updates
             ]

@@ -27,7 +27,7 @@ from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal, SumClaim
-from hearthline.protocol.placement import Placement
+from hearthline.protocol.placement import Placement, list_relay_leaves
 from hearthline.protocol.records import Status
 from hearthline.protocol.tensors import Buffer
 
@@ -39,11 +39,13 @@ CHUNK_SIZE = 256 * 1024
 _REVEAL_POLICY = HedgePolicy(stall_timeout_s=1.5, retries_nodes=True)
 _PROBE_INTERVAL_S = 0.5
 _MIN_READ_STALL_S = 0.15
-_MAX_READ_STALL_S = 5.0
+_MAX_READ_STALL_S = 10.0
 _MAX_HEDGED_READS = 8
 _READ_RETRY_S = 5.0
-_RELAY_BYTES_PER_S = 20_000_000  # lower bound on the rate at which a blob descends the relay tree
+_MIN_NODE_BYTES_PER_S = 10_000_000  # a node that relays or stores more slowly is hedged
 _LIKELY_NODE_COUNT = 3
+_RELAY_ATTEMPT_COUNT = 4
+_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 
 class UploadState(msgspec.Struct, frozen=True):
@@ -117,7 +119,7 @@ class StorageClient:
 
         # Unlike the digest, the signature differs between the seats of one task.
         names = self.health.sort_nodes(self.placement.rank_nodes(message.signature))
-        policy = HedgePolicy(0.5 + len(data) / _RELAY_BYTES_PER_S, retries_nodes=True)
+        policy = HedgePolicy(0.5 + len(data) / _MIN_NODE_BYTES_PER_S, retries_nodes=True)
         operation = HedgedOperation(names, run_attempt, policy, self.health)
         await operation.collect_results(f"the sum of task {message.body.task_id}")
 
@@ -188,17 +190,24 @@ class StorageClient:
 
         stall_timeout_s = max(_MIN_READ_STALL_S, 3 * self._mean_read_gap_s)
         if relay_names:
-            stall_timeout_s += 0.5 + blob.size / _RELAY_BYTES_PER_S
+            stall_timeout_s += 0.5 + blob.size / _MIN_NODE_BYTES_PER_S
         policy = HedgePolicy(
-            min(stall_timeout_s, _MAX_READ_STALL_S), max_hedged_operations=_MAX_HEDGED_READS
+            min(stall_timeout_s, _MAX_READ_STALL_S),
+            max(HedgePolicy.abandon_timeout_s, 3 * stall_timeout_s),
+            max_hedged_operations=_MAX_HEDGED_READS,
         )
         operation = HedgedOperation(names, run_attempt, policy, self.health)
         return (await operation.collect_results(f"blob {blob.digest}"))[0]
 
+    def rank_live_nodes(self, digest: Digest) -> list[str]:
+        """Return the nodes that are not down, in the rendezvous order of `digest`."""
+        ranking = self.placement.rank_nodes(digest)
+        return [name for name in ranking if name not in self.health.down_names]
+
     def list_likely_holders(self, blob: BlobRef) -> list[str]:
         """Return the named holders in random order, then the first nodes in rendezvous order."""
         holders = [name for name in blob.holders if name in self.urls]
-        random.shuffle(holders)
+        _RANDOM.shuffle(holders)
         ranking = self.placement.rank_nodes(blob.digest)
         return self.health.sort_nodes(holders + ranking[:_LIKELY_NODE_COUNT])
 
@@ -242,7 +251,7 @@ class StorageClient:
         deadline_s = time.monotonic() + _READ_RETRY_S
         backoff_s = 0.1
         while True:
-            relays = self._choose_relays() if is_popular else []
+            relays = self._choose_relays(blob) if is_popular else []
             names = relays + self.list_likely_holders(blob)
             other_names = (name for name in list(self.urls) if name not in names)
             errors: dict[ErrorCode, RefusedError] = {}
@@ -258,8 +267,13 @@ class StorageClient:
             await asyncio.sleep(backoff_s)
             backoff_s *= 2
 
-    def _choose_relays(self) -> list[str]:
-        return self.health.sort_nodes(random.sample(list(self.urls), len(self.urls)))[:2]
+    def _choose_relays(self, blob: BlobRef) -> list[str]:
+        live_names = self.rank_live_nodes(blob.digest)
+        leaves = list_relay_leaves(
+            live_names, [name for name in blob.holders if name in live_names]
+        )
+        _RANDOM.shuffle(leaves)
+        return self.health.sort_nodes(leaves)[:_RELAY_ATTEMPT_COUNT]
 
     async def _stream_blob(
         self, attempt: Attempt, blob: BlobRef, query: dict[str, str]
@@ -354,7 +368,7 @@ class StorageClient:
                 target = route.format(digest=digest)
                 return await self._put_chunks(attempt, target, chunks, size, BlobRef)
 
-        timeout_s = 3 + size / _RELAY_BYTES_PER_S
+        timeout_s = 3 + size / _MIN_NODE_BYTES_PER_S
         names = self.health.sort_nodes(self.placement.rank_nodes(digest))
         policy = HedgePolicy(timeout_s, abandon_timeout_s=10 * timeout_s)
         operation = HedgedOperation(names, run_attempt, policy, self.health)

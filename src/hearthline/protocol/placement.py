@@ -37,3 +37,15 @@ def find_relay_parent(ranking: Sequence[str], holders: Sequence[str], name: str)
     if index < RELAY_FAN_OUT * len(holders):
         return holders[index % len(holders)]
     return relays[index // RELAY_FAN_OUT - len(holders)]
+
+
+def list_relay_leaves(ranking: Sequence[str], holders: Sequence[str]) -> list[str]:
+    """Return the nodes that are no node's relay parent, from which clients should read.
+
+    A parent that also served clients would give its children only a small share of its link.
+    """
+    relays = [node for node in ranking if node not in holders]
+    if not holders:
+        return relays
+    parent_count = max(0, -(-len(relays) // RELAY_FAN_OUT) - len(holders))
+    return [*holders[len(relays) :], *relays[parent_count:]]

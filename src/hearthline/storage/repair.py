@@ -188,8 +188,7 @@ class Repairer:
         down_names = peers.health.down_names
         blobs_by_node: dict[str, list[BlobRef]] = defaultdict(list)
         for blob in context.store.list_blobs(location):
-            ranking = peers.placement.rank_nodes(blob.digest)
-            for name in [name for name in ranking if name not in down_names][:copy_count]:
+            for name in peers.rank_live_nodes(blob.digest)[:copy_count]:
                 blobs_by_node[name].append(blob)
             await asyncio.sleep(0)
         blobs_by_node.pop(context.name, None)

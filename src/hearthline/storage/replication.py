@@ -94,12 +94,11 @@ class Replicator:
         context, peers = self._context, self._context.peers
         if context.store.get_path(blob.digest) is not None:
             return
-        ranking = peers.placement.rank_nodes(blob.digest)
-        live_names = [name for name in ranking if name not in peers.health.down_names]
+        live_names = peers.rank_live_nodes(blob.digest)
         live_holders = [name for name in blob.holders if name in live_names]
         parent = find_relay_parent(live_names, live_holders, context.name)
         parents = [parent] if parent else []
-        names = parents + peers.list_likely_holders(blob) + ranking * searches_all_nodes
+        names = parents + peers.list_likely_holders(blob) + list(peers.urls) * searches_all_nodes
         names = [name for name in peers.health.sort_nodes(names) if name != context.name]
         location = Location(BlobKind.RELAYED, context.status.round_number)
         await self._run_once(blob, lambda: self._pull_blob(blob, location, names, parents))
