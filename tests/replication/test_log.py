@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack
 
 import aiohttp
 import msgspec
+import psutil
 import pytest
 
 from hearthline.coordinator.replication.certificates import write_credentials
@@ -141,6 +142,17 @@ async def test_ports_require_a_certificate_of_the_same_pool(config, logs, tmp_pa
                 with pytest.raises(aiohttp.ClientConnectionError):
                     await session.get(url, ssl=context)
     assert (tmp_path / own.name).stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("config", [3], indirect=True)
+async def test_last_append_survives_a_crash_before_its_commit_index_is_saved(logs):
+    for _ in range(3):
+        (record,) = await append_records(logs[0], 1)
+        members = [child for child in psutil.Process().children() if child.name() == "etcd"]
+        assert members
+        for member in members:
+            member.kill()
+        assert [await log.read_head() for log in logs] == [record.position] * 3
 
 
 async def test_sqlite_log_is_durable_and_exclusive(tmp_path):

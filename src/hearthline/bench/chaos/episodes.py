@@ -18,7 +18,7 @@ from hearthline.bench.tampering import TAMPERINGS
 
 _FAULT_ROUND_COUNT = 3  # one more round follows, which needs the pool to have recovered
 _STORAGE_COUNT = 4
-_VALIDATOR_COUNT = 7
+_VALIDATOR_COUNT = 5
 _DURATION_RANGE_S = (0.2, 6.0)
 _NETWORK_ACTIONS: tuple[Action, ...] = (
     "isolate",
@@ -122,7 +122,7 @@ def draw_scenario(seed: int) -> Scenario:
                 rng, coordinator_count, round_number == coordinator_loss_round
             ),
             _draw_storage_episode(rng, round_number == storage_loss_round),
-            _draw_steps(rng, "validator-", _VALIDATOR_COUNT, rng.choice((1, 2, 5))),
+            _draw_steps(rng, "validator-", _VALIDATOR_COUNT, rng.choice((1, 2, 4))),
             _draw_steps(rng, "reference-", REFERENCE_COUNT, 1),
         ):
             anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
