@@ -36,7 +36,7 @@ class ScoreAgreement:
         self._assignment = assignment
         self._reveals = reveals
         self._tolerance = np.array(assignment.rules.tolerance, np.int64)
-        self._started_ms = registry.clock_ms
+        self._spare_task_count = 0
         self._voided: set[int] = set()
         self._progress = Progress(sum(map(len, assignment.committees)), registry.clock_ms)
         self.disputes = Disputes(
@@ -63,10 +63,18 @@ class ScoreAgreement:
         """Whether every leaf is locked."""
         return not self._silent
 
-    @property
-    def has_majority_reported(self) -> bool:
-        """Whether more than half of all committee seats have reported."""
-        return self._progress.end_ms is not None
+    def get_milestones(self) -> dict[str, int]:
+        """Return the timeline's milestones; each one's time is the last change of its value."""
+        progress = self._progress
+        return {
+            "majority_reported": progress.end_ms is not None,
+            "nine_tenths_reported": 10 * progress.report_count >= 9 * progress.seat_count,
+            "majority_locked": 2 * len(self._silent) < len(self.leaves),
+            "last_suspension": len(self._voided),
+            "last_spare_seated": self._spare_task_count,
+            "last_member_reported": progress.report_count,
+            "scored": self.is_complete,
+        }
 
     def advance(self) -> list[Leaf]:
         """Open the juries and spare seats that are due, and return the newly locked leaves."""
@@ -187,6 +195,7 @@ class ScoreAgreement:
         spares = self._registry.draw_spares(deficit + EXTRA_SPARE_COUNT, leaf.committee + seated)
         if not spares:
             return
+        self._spare_task_count += 1
         for spare in spares:
             leaf.spares.setdefault(spare, set()).update(positions)
         update_indexes = [leaf.update_indexes[position] for position in positions]

@@ -72,17 +72,14 @@ class Attempt:
             self._mean_deadline_ms = clock_ms + timeout_ms
         self.step_losses = self._step_search.advance(mean)
 
-    def list_milestones(self) -> list[str]:
-        """Return the names of the timeline's milestones that have been reached."""
-        reached = {
-            "majority_reported": self.agreement.has_majority_reported,
-            "scored": self.agreement.is_complete,
-        }
+    def get_milestones(self) -> dict[str, int]:
+        """Return the timeline's milestones; each one's time is the last change of its value."""
+        milestones = self.agreement.get_milestones()
         if self.agreement.is_complete:
             for level, sums in enumerate(self.tree.build_view()[:-1]):
-                reached[f"summed_level_{level}"] = all(sums)
-            reached |= {"merged": self.tree.is_complete, "step_chosen": bool(self.step_losses)}
-        return [name for name, is_reached in reached.items() if is_reached]
+                milestones[f"summed_level_{level}"] = all(sums)
+            milestones |= {"merged": self.tree.is_complete, "step_chosen": bool(self.step_losses)}
+        return milestones
 
     def describe_progress(self) -> str | None:
         """Return which validators' work the attempt is waiting for."""

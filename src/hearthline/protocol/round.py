@@ -56,6 +56,7 @@ class Round:
         self.attempt: Attempt | None = None
         self.final_model: BlobRef | None = None
         self.timeline_ms = {"opened": pool.time_ms}
+        self._milestones: dict[str, int] = {}
         self._pool = pool
         self.spec = spec
         self._assignment: Assignment | None = None
@@ -68,7 +69,7 @@ class Round:
     def phase(self) -> Phase:
         """The phase, which is never `final` for an open round."""
         if self.attempt is not None:
-            return Phase.MERGE if "scored" in self.timeline_ms else Phase.SCORE
+            return Phase.MERGE if self.attempt.agreement.is_complete else Phase.SCORE
         return Phase.REVEAL if self.submissions.are_commits_closed else Phase.COMMIT
 
     @property
@@ -128,8 +129,9 @@ class Round:
                 self._start_attempt()
             return
         self.attempt.advance()
-        for milestone in self.attempt.list_milestones():
-            self.timeline_ms.setdefault(milestone, now_ms)
+        for name, value in self.attempt.get_milestones().items():
+            if value != self._milestones.get(name, 0):
+                self._milestones[name], self.timeline_ms[name] = value, now_ms
         if len(self.registry.suspended) > max(1, len(self.opening.validators) // 3):
             delay_ms = RETRY_TIMEOUT_FACTOR * self.opening.parameters.task_timeout_ms
             self._retry_ms, self.final_model = self.registry.clock_ms + delay_ms, None
