@@ -18,7 +18,7 @@ import msgspec
 import psutil
 from yarl import URL
 
-from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.coordinator import STATEMENT_POLLS_PER_S, CoordinatorClient
 from hearthline.protocol import entries
 from hearthline.protocol.records import Phase, compute_body_digest
 from tests.support import synthetic_pool as synthetic
@@ -83,26 +83,26 @@ async def send_requests(urls, requests, connection_count, expected, reconnects=F
     return sorted(latencies)
 
 
-async def run_waiting_workers(urls, worker_count):
-    """Hold one long poll per worker, as `get_header(wait=True)` does, until the round is final."""
+async def run_waiting_workers(urls, keys):
+    """Hold one long poll per worker, as `wait_for_statement` does, until the round is final."""
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
     async with CoordinatorClient(urls) as client:
         number = (await client.get_status()).round_number
-        wait_ms = client.choose_wait_ms()
-    request = encode_request(f"/v1/rounds/{number}?wait_ms={wait_ms}")
+        wait_ms = client.choose_wait_ms(STATEMENT_POLLS_PER_S)
 
     async def run_worker(index):
-        await asyncio.sleep(index / worker_count * wait_ms / 1000)
+        request = encode_request(f"/v1/rounds/{number}/statements/{keys[index]}?wait_ms={wait_ms}")
+        await asyncio.sleep(index / len(keys) * wait_ms / 1000)
         url = URL(urls[index % len(urls)])
         source = (f"127.0.1.{index % 250 + 1}", 0)
         reader, writer = await asyncio.open_connection(url.host, url.port, local_addr=source)
-        body = b"null"
-        while body == b"null":
+        body = b'{"header":null'
+        while body.startswith(b'{"header":null'):
             body = await exchange_request(reader, writer, request)
         writer.close()
-        assert b"body_digest" in body, body
+        assert keys[index].encode() in body and b"shard_seed" in body, body
 
-    await asyncio.gather(*map(run_worker, range(worker_count)))
+    await asyncio.gather(*map(run_worker, range(len(keys))))
 
 
 class RoundDriver:
@@ -126,7 +126,12 @@ class RoundDriver:
 
     async def submit_updates(self):
         cluster, count = self.cluster, self.arguments.workers
-        opening = await cluster.open_round(2000 + count * 3 // 4)
+        opening = await cluster.open_round(self.arguments.commit_window_s * 1000)
+        # The round after this one opens at once, for the statements, and ends without commits.
+        parameters = msgspec.structs.replace(opening.parameters, commit_window_ms=20_000)
+        await cluster.client.append_entries(
+            [entries.SetParameters(parameters), entries.SetPaused(False)]
+        )
         items = [synthetic.build_submission(cluster.pool.pool_id, opening, i) for i in range(count)]
         requests = [encode_request("/v1/commits", item.commit) for item in items]
         await self.measure_rate(
@@ -146,17 +151,14 @@ class RoundDriver:
         )
         return opening.round_number, [item.key for item in items]
 
-    async def finalize_round(self, number, key):
-        cluster, client = self.cluster, self.cluster.client
+    async def finalize_round(self, number, keys):
+        cluster, client, key = self.cluster, self.cluster.client, keys[0]
         worker_names = [f"workers-{index}" for index in range(WORKER_PROCESS_COUNT)]
         if self.arguments.waiting_workers:
-            options = {
-                "urls": self.urls,
-                "worker_count": self.arguments.workers // len(worker_names),
-            }
-            for name in worker_names:
+            for index, name in enumerate(worker_names):
+                options = {"urls": self.urls, "keys": keys[index :: len(worker_names)]}
                 cluster.processes.start(name, f"{__spec__.name}:run_waiting_workers", options)
-            await asyncio.sleep(2 + self.arguments.workers / 2000)
+            await asyncio.sleep(2 + len(keys) / STATEMENT_POLLS_PER_S)
         names = [node.name for node in cluster.pool.config.storage]
         seal_time = time.monotonic()
         await client.append_entries([entries.HeartbeatEntry(name, 2**53) for name in names])
@@ -184,7 +186,7 @@ class RoundDriver:
 
     async def run_round(self):
         number, keys = await self.submit_updates()
-        await self.finalize_round(number, keys[0])
+        await self.finalize_round(number, keys)
         paths = ("/v1/status", f"/v1/rounds/{number}/opening", f"/v1/rounds/{number}/updates/{{}}")
         requests = [encode_request(path.format(key)) for key in keys for path in paths]
         reads = asyncio.create_task(
@@ -202,6 +204,11 @@ class RoundDriver:
         record = await self.cluster.client.get_record(number)
         assert compute_body_digest(record.body) == record.header.body_digest
         assert record.header.accepted_count == len(keys) - len(keys) // 5
+        await self.cluster.client.append_entries([entries.SetPaused(True)])
+        await synthetic.wait_for_status(
+            self.cluster.client, lambda item: item.phase is Phase.REVEAL
+        )
+        await self.cluster.finish_round()
         statuses = [Path(f"/proc/{process.pid}/status").read_text() for process in self.processes]
         peak_kib = max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses)
         return self.report | {"peak_rss_mib": peak_kib // 1024}
@@ -230,6 +237,7 @@ def main():
     parser.add_argument("--workers", type=int, default=20_000)
     parser.add_argument("--validators", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--commit-window-s", type=int, default=25)
     parser.add_argument("--reveals-per-request", type=int, default=4)
     parser.add_argument("--readers", type=int, default=4000, help="concurrent reads after a round")
     parser.add_argument("--reconnect", action="store_true", help="one connection per commit")

@@ -5,6 +5,7 @@ import re
 import struct
 from unittest.mock import MagicMock
 
+import pytest
 from blake3 import blake3
 from nacl.signing import SigningKey
 from safetensors.numpy import load as load_safetensors
@@ -98,10 +99,9 @@ async def test_served_openapi_has_no_dangling_reference_or_path_parameter(cluste
             assert declared == set(re.findall(r"{(\w+)}", path))
 
 
+@pytest.mark.filterwarnings("ignore:Bare functions")  # the handlers are mocks
 def test_openapi_lists_every_public_storage_route():
-    routes = StorageServer.create_application(
-        MagicMock(StorageServer, _context=MagicMock())
-    ).router.routes()
+    routes = StorageServer.create_application(MagicMock()).router.routes()
     assert {
         (route.method.lower(), route.resource.canonical)
         for route in routes

@@ -197,3 +197,20 @@ def test_database_of_another_pool_or_version_is_refused(tmp_path):
         connection.execute("PRAGMA user_version = 2")
     with pytest.raises(HearthlineError, match="format version is 2"):
         Database(path, "a" * 64)
+
+
+async def test_clock_of_a_survivor_follows_a_majority_that_restarted(replicated_cluster):
+    """Restarted coordinators resume from the last batch, while the survivor's clock kept going."""
+    cluster = replicated_cluster
+    survivor = next(name for name in cluster.urls.keys() - {await get_writer(cluster)})
+    others = cluster.urls.keys() - {survivor}
+    for name in others:
+        cluster.processes.kill(name)
+    await asyncio.sleep(5)
+    for name in others:
+        cluster.processes.restart(name)
+    await cluster.create_client(*others).get_status()
+
+    survivor_status = await cluster.create_client(survivor).get_status()
+    later_status = await cluster.create_client(*others).get_status()
+    assert survivor_status.now_ms < later_status.now_ms + 4000

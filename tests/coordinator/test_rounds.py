@@ -8,7 +8,13 @@ from hearthline.protocol.crypto import get_public_key, is_signature_valid, sign_
 from hearthline.protocol.messages import LeaveRequest
 from hearthline.protocol.records import compute_body_digest, compute_header_digest
 from tests.support.refusals import get_refusal_code
-from tests.support.synthetic_pool import SPEC, build_submission, derive_key
+from tests.support.synthetic_pool import (
+    HOUR_MS,
+    SPEC,
+    build_submission,
+    derive_key,
+    wait_for_status,
+)
 
 
 async def test_final_rounds_are_chained_and_equal_after_a_crash(cluster):
@@ -134,3 +140,26 @@ async def test_leave_request_retires_only_a_staked_key(cluster):
     assert await get_refusal_code(client.submit_leave(unstaked)) == "not_found"
     assert await cluster.read_metric("hearthline_log_entries_total") == entry_count
     assert get_public_key(key) not in (await cluster.open_round()).validators
+
+
+async def test_one_statement_has_the_header_the_result_and_the_next_opening(cluster):
+    (submission,), _ = await cluster.commit_round(1)
+    number, client = submission.commit.body.round_number, cluster.create_client("coordinator-0")
+    parameters = replace(await client.get_parameters(), commit_window_ms=HOUR_MS)
+    await client.append_entries(
+        [submission.build_entry(), entries.SetParameters(parameters), entries.SetPaused(False)]
+    )
+    statement, other_statement, header = await asyncio.gather(
+        client.wait_for_statement(number, submission.key),
+        client.wait_for_statement(number, "0" * 64),
+        cluster.finish_round(),
+    )
+    assert (statement.header, other_statement.result) == (header, None)
+    assert statement.result == await client.get_update_result(number, submission.key)
+
+    await wait_for_status(cluster.client, lambda status: status.round_number > number)
+    statement = await client.wait_for_statement(number, submission.key)
+    assert statement.status.round_number == number + 1
+    assert statement.next_opening == await cluster.client.get_opening(number + 1)
+    cluster.processes.kill("coordinator-0")
+    assert await client.get_opening(number + 1) == statement.next_opening

@@ -92,3 +92,15 @@ def test_log_record_is_one_json_line():
     (line,) = JsonFormatter("worker").format(record).splitlines()
     fields = json.loads(line)
     assert (fields["message"], fields["round_number"], fields["role"]) == ('key a\n"b', 3, "worker")
+
+
+async def test_incomplete_bodies_share_a_memory_limit(port, monkeypatch):
+    monkeypatch.setattr(requests, "SMALL_BODY_SIZE", 10)
+    monkeypatch.setattr(requests, "MAX_BUFFERED_SIZE", 100)
+    monkeypatch.setattr(requests, "BODY_TIMEOUT_S", 2)
+    incomplete = [
+        exchange_bytes(port, "POST /sum", "Content-Length: 90\r\n", b" " * 60) for _ in range(2)
+    ]
+    assert sorted(status for status, _ in await asyncio.gather(*incomplete)) == [408, 429]
+    status, _ = await exchange_bytes(port, "POST /sum", "Content-Length: 63\r\n", b" " * 60, b"[1]")
+    assert status == 200

@@ -19,7 +19,7 @@ from hearthline.bench.history import (
     shorten_digest,
 )
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_adapter, fetch_result, summarize_result
+from hearthline.bench.results import fetch_adapter, summarize_result
 from hearthline.bench.schedule import BURST_SHARE
 from hearthline.bench.tampering import Delivery
 from hearthline.bench.watcher import PoolWatcher
@@ -121,9 +121,11 @@ class HostedWorker:
 
     async def fetch_round(self, opening: RoundOpening, *, fetches_model: bool) -> HeaderRead:
         """Wait until the round is final, then fetch the result, the model and the next opening."""
-        header = await self._client.get_header(opening.round_number, wait=True)
+        statement = await self._client.wait_for_statement(opening.round_number, self.key)
+        header = statement.header
+        assert header is not None
         durations_ms = await asyncio.gather(
-            self._fetch_result(opening, header),
+            self._record_result(opening, header, statement.result),
             self._fetch_model(header) if fetches_model else asyncio.sleep(0),
             self._fetch_next_opening(header),
         )
@@ -140,8 +142,9 @@ class HostedWorker:
         account = await client.get_account(self.key)
         self._recorder.record_event(BalanceRead(self.index, account.balance))
 
-    async def _fetch_result(self, opening: RoundOpening, header: RoundHeader) -> int:
-        result = await fetch_result(self._client, header.round_number, self.key)
+    async def _record_result(
+        self, opening: RoundOpening, header: RoundHeader, result: UpdateResult | None
+    ) -> int:
         pool_id = self._context.pool.pool_id
         self._recorder.record_event(summarize_result(pool_id, opening, self.index, result))
         if result is not None:
@@ -155,7 +158,7 @@ class HostedWorker:
     async def _fetch_next_opening(self, header: RoundHeader) -> int | None:
         if header.round_number == self._context.plan.scenario.rounds:
             return None
-        status = await self._client.get_status()
+        status = self._client.latest_status or await self._client.get_status()
         while status.round_number <= header.round_number:
             status = await self._client.get_status(status.version)
         await self._client.get_opening(header.round_number + 1)

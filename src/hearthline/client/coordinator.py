@@ -41,6 +41,7 @@ from hearthline.protocol.records import (
     TreeView,
     UpdateResult,
     ValidatorResult,
+    WorkerStatement,
 )
 from hearthline.protocol.tasks import Feed
 
@@ -48,11 +49,13 @@ T = TypeVar("T")
 
 MAX_PAGE_SIZE = 1000
 MAX_WAIT_MS = 30_000
+STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
 
 _HEDGE_DELAY_S = 0.5
 _BULK_HEDGE_DELAY_S = 5.0
 _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedge delays
+_WAIT_MARGIN = 1.25  # longer polls mean more workers, whose answers take longer to send
 _CONNECT_TIMEOUT_S = 5.0
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
 _STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
@@ -88,7 +91,8 @@ class CoordinatorClient:
         self._credentials = {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
         self._session = session
         self._owns_session = session is None
-        self._status: Status | None = None
+        self.latest_status: Status | None = None
+        self._opening: RoundOpening | None = None
         self._clock_offset_ms = -math.inf
 
     async def __aenter__(self) -> Self:
@@ -125,24 +129,46 @@ class CoordinatorClient:
             path += f"?after_version={after_version}&wait_ms={wait_ms}"
         send_ms = time.monotonic() * 1000
         status = await self.send_request(path, Status, wait_ms=wait_ms)
+        if status.version == after_version:
+            send_ms += wait_ms  # the long poll expired before the coordinator read its clock
+        return self._adopt_status(status, send_ms)
+
+    async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:
+        """Wait until the round is final; `not_found` if it was skipped.
+
+        The statement also sets `latest_status`, and answers `get_opening` for the next round.
+        """
+        while True:
+            wait_ms = self.choose_wait_ms(STATEMENT_POLLS_PER_S)
+            path = f"/v1/rounds/{round_number}/statements/{key}?wait_ms={wait_ms}"
+            send_ms = time.monotonic() * 1000
+            statement = await self.send_request(path, WorkerStatement, wait_ms=wait_ms)
+            self._adopt_status(statement.status, send_ms)
+            if statement.header is not None:
+                self._opening = statement.next_opening
+                return statement
+
+    def _adopt_status(self, status: Status, send_ms: float) -> Status:
         # The coordinator read its clock between send and receipt. A previous offset within these
-        # bounds is the tighter estimate; one above them predates a restart of the pool.
+        # bounds is the tighter estimate; one above them has drifted or predates a restart.
         min_offset_ms = status.now_ms - time.monotonic() * 1000
         if not min_offset_ms <= self._clock_offset_ms <= status.now_ms - send_ms + 1:
             self._clock_offset_ms = min_offset_ms
-        if self._status is None or status.version >= self._status.version:
-            self._status = status
-        return self._status
+        if self.latest_status is None or status.version >= self.latest_status.version:
+            self.latest_status = status
+        return self.latest_status
 
-    def choose_wait_ms(self) -> int:
-        """Return the duration of a long poll for the status or a header."""
-        if self._credentials or self._status is None:
+    def choose_wait_ms(self, polls_per_s: int = _STATUS_POLLS_PER_S) -> int:
+        """Return the long-poll duration at which all workers together send `polls_per_s`."""
+        if self._credentials or self.latest_status is None:
             return _SHORT_WAIT_MS
-        wait_ms = self._status.commit_count * 1000 // _STATUS_POLLS_PER_S
+        wait_ms = self.latest_status.commit_count * 1000 // polls_per_s
         return min(max(wait_ms, _SHORT_WAIT_MS), MAX_WAIT_MS)
 
     async def get_opening(self, round_number: int) -> RoundOpening:
         """Return what was fixed when the round opened."""
+        if self._opening is not None and self._opening.round_number == round_number:
+            return self._opening
         return await self.send_request(f"/v1/rounds/{round_number}/opening", RoundOpening)
 
     async def get_challenge(self, round_number: int) -> RoundChallenge:
@@ -304,7 +330,8 @@ class CoordinatorClient:
             method, body = "POST", msgspec.json.encode(message)
             headers = {**headers, "Content-Type": "application/json"}
         hedge_delay_s = _BULK_HEDGE_DELAY_S if is_bulk else _HEDGE_DELAY_S
-        timeout = _build_timeout(hedge_delay_s, wait_ms)
+        wait_s = wait_ms / 1000 * _WAIT_MARGIN
+        timeout = _build_timeout(hedge_delay_s, wait_s)
 
         async def send_attempt(url: str) -> T:
             async with self._get_session().request(
@@ -312,7 +339,7 @@ class CoordinatorClient:
             ) as response:
                 return msgspec.json.decode(await read_response(response), type=response_type)
 
-        return await self._failover.run_request(send_attempt, hedge_delay_s + wait_ms / 1000)
+        return await self._failover.run_request(send_attempt, hedge_delay_s + wait_s)
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
@@ -320,6 +347,6 @@ class CoordinatorClient:
         return self._session
 
 
-def _build_timeout(hedge_delay_s: float, wait_ms: int) -> aiohttp.ClientTimeout:
-    read_timeout_s = hedge_delay_s * _READ_TIMEOUT_FACTOR + wait_ms / 1000
+def _build_timeout(hedge_delay_s: float, wait_s: float) -> aiohttp.ClientTimeout:
+    read_timeout_s = hedge_delay_s * _READ_TIMEOUT_FACTOR + wait_s
     return aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S, sock_read=read_timeout_s)

@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+import socket
 import ssl
+import sys
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
@@ -16,14 +18,28 @@ T = TypeVar("T")
 
 _MIN_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 0.5
+_LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
+if sys.platform == "darwin":
+    _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
+else:
+    _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
 
 
 def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
     """Return a session without a connection limit that trusts `ca_file`, or the system's CAs."""
     context = ssl.create_default_context(cafile=ca_file) if ca_file else True
-    return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, ssl=context), cookie_jar=aiohttp.DummyCookieJar()
-    )
+    connector = aiohttp.TCPConnector(limit=0, ssl=context, socket_factory=_create_socket)
+    return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+
+
+def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """Enable TCP keepalive, which ends a long poll within 6 s of its peer losing power."""
+    connection = socket.socket(*address[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, _TCP_KEEPIDLE, 2)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 4)
+    return connection
 
 
 async def read_response(response: aiohttp.ClientResponse) -> bytes:
@@ -109,17 +125,19 @@ class Failover:
                     self.urls.append(url)
                     self._last_failure = f"{url}: {result.message}"
                     failure_count += 1
-                    next_attempt_time = loop.time() + self._compute_backoff_s(failure_count)
+                    backoff_s = self._compute_backoff_s(failure_count, hedge_delay_s)
+                    next_attempt_time = loop.time() + backoff_s
                     continue
                 self.urls.insert(0, url)
                 if isinstance(result, Refusal):
                     raise RefusedError(result.code, result.message)
                 return result
 
-    def _compute_backoff_s(self, failure_count: int) -> float:
+    def _compute_backoff_s(self, failure_count: int, hedge_delay_s: float) -> float:
         """Return 0 until every node could have failed once, then a growing, jittered delay."""
         retry_count = max(0, failure_count - len(self.urls) + 1)
-        return min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * retry_count) * random.uniform(0.5, 1.0)
+        backoff_s = min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * retry_count)
+        return backoff_s * max(1.0, hedge_delay_s / _LONG_POLL_S) * random.uniform(0.5, 1.0)
 
 
 async def _catch_failure(send: Callable[[str], Awaitable[T]], url: str) -> T | Refusal:

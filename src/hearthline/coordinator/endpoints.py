@@ -70,6 +70,10 @@ class Endpoint:
         if "message" in types:
             arguments["message"] = await read_message(request, types["message"], self.max_size)
         if self.is_bulk:
+            if coordinator.bulk_response_count >= MAX_BULK_RESPONSES and not has_token:
+                raise RefusedError(
+                    ErrorCode.OVERLOADED, f"{MAX_BULK_RESPONSES} large downloads are in progress"
+                )
             return await self._send_bulk_response(coordinator, request, arguments)
         result = await self.function(coordinator, **arguments)
         return result if isinstance(result, web.StreamResponse) else encode_response(result)
@@ -78,10 +82,6 @@ class Endpoint:
         self, coordinator: Coordinator, request: web.Request, arguments: dict[str, object]
     ) -> web.StreamResponse:
         """Send megabytes in bounded memory: few responses at once, and no copy per client."""
-        if coordinator.bulk_response_count >= MAX_BULK_RESPONSES and not self.is_internal:
-            raise RefusedError(
-                ErrorCode.OVERLOADED, f"{MAX_BULK_RESPONSES} large downloads are in progress"
-            )
         coordinator.bulk_response_count += 1
         try:
             return await _stream_body(request, await self.function(coordinator, **arguments))

@@ -18,7 +18,9 @@ from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 BARRIER_INTERVAL_S = 0.2  # idle barriers detect a lost quorum, and serve expiring long polls
-BARRIER_TIMEOUT_S = 2.0  # longer than an election
+MIN_BARRIER_TIMEOUT_S = 2.0  # longer than an election
+MAX_BARRIER_TIMEOUT_S = 10.0
+PUBLIC_POLL_GRACE_S = 2.5  # an election must not make every waiting worker reconnect
 RETRY_DELAY_S = 0.05
 READ_TIMEOUT_S = 1.0
 MAX_LONG_POLLS = 40_000
@@ -36,6 +38,7 @@ class Follower:
         self._peers = peers
         self._waiters = Waiters()
         self._requested_time = 0.0
+        self._barrier_timeout_s = MIN_BARRIER_TIMEOUT_S
         self._barrier_time = -1.0  # when the last successful barrier started
 
     def require_available(self) -> None:
@@ -59,7 +62,8 @@ class Follower:
         """Serve a long poll: return whether `predicate` became true within `timeout_s`."""
         deadline = time.monotonic() + timeout_s
         while not predicate():
-            self.require_available()
+            if waiters is not self._replica.public_waiters or self._is_outage_long():
+                self.require_available()
             if (remaining_s := deadline - time.monotonic()) <= 0:
                 return False
             if waiters.waiter_count >= MAX_LONG_POLLS:
@@ -89,6 +93,8 @@ class Follower:
             start_time = time.monotonic()
             self._set_failure(await self._run_barrier())
             if self.failure is None:
+                if self._is_outage_long():  # also after a pause, in which no barrier fails
+                    self._replica.clock.is_synchronized = False
                 self._barrier_time = start_time
             self._waiters.notify_topic("finished")
             if self.failure is not None:
@@ -102,26 +108,43 @@ class Follower:
         if replica.database.is_backlogged:
             return "this coordinator's database is behind: its disk is slow or full"
         failure = "this coordinator cannot reach a quorum of the log"
+        loop, start_time = asyncio.get_running_loop(), time.monotonic()
+        timer: asyncio.TimerHandle
+
+        # A slow barrier is reported but not restarted: under overload, none would ever finish.
+        def report_timeout() -> None:
+            nonlocal timer
+            self._set_failure(failure)
+            self._waiters.notify_topic("finished")
+            timer = loop.call_later(BARRIER_INTERVAL_S, report_timeout)
+
+        timer = loop.call_later(self._barrier_timeout_s, report_timeout)
         try:
-            async with asyncio.timeout(BARRIER_TIMEOUT_S):
-                position = replica.position
-                head = await self._log.read_head()
-                if head.index <= position.index:
-                    check_page(position, [], head)  # halts on a rollback or a fork
-                failure = "this coordinator is catching up with the log"
-                while replica.position.index < head.index:
-                    await replica.waiters.wait_for_topic("applied")
-        except TimeoutError:
-            return failure
+            position = replica.position
+            head = await self._log.read_head()
+            if head.index <= position.index:
+                check_page(position, [], head)  # halts on a rollback or a fork
+            failure = "this coordinator is catching up with the log"
+            while replica.position.index < head.index:
+                await replica.waiters.wait_for_topic("applied")
         except LogUnavailableError as error:
             return f"{failure}: {error}"
+        finally:
+            timer.cancel()
+        timeout_s = max(MIN_BARRIER_TIMEOUT_S, 2 * (time.monotonic() - start_time))
+        self._barrier_timeout_s = min(timeout_s, MAX_BARRIER_TIMEOUT_S)
         return None
+
+    def _is_outage_long(self) -> bool:
+        return time.monotonic() - self._barrier_time > PUBLIC_POLL_GRACE_S
 
     def _set_failure(self, failure: str | None) -> None:
         was_available, self.failure = self.failure is None, failure
+        if failure is not None and self._is_outage_long():
+            self._replica.public_waiters.notify_all()
         if was_available and failure is not None:
             logger.warning("unavailable: %s", failure)
-            self._replica.notify_all()
+            self._replica.waiters.notify_all()
         elif not was_available and failure is None:
             self._replica.clock.is_synchronized = False
             logger.info("available at log index %d", self._replica.position.index)

@@ -15,6 +15,7 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.follower import RETRY_DELAY_S
+from hearthline.coordinator.garbage_collection import run_garbage_collections
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
@@ -99,6 +100,7 @@ async def run_background_tasks(coordinator: Coordinator, log: Log, peers: Peers)
             tasks.create_task(replica.database.run_flushes())
             tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
             tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
+            tasks.create_task(run_garbage_collections(replica))
             tasks.create_task(_register_storage_nodes(coordinator))
     except ExceptionGroup as group:
         error: Exception = group

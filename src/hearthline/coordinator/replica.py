@@ -109,6 +109,7 @@ class Replica:
     def notify_all(self) -> None:
         """Make every long poll check its condition again."""
         self.waiters.notify_all()
+        self.public_waiters.notify_topic("status")  # ahead of the workers that wait for "final"
         self.public_waiters.notify_all()
 
     def _apply_record(self, record: LogRecord) -> None:

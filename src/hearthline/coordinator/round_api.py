@@ -5,6 +5,7 @@ Mutable state and every `not_found` follow a read barrier. An immutable fact nee
 
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -22,6 +23,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
     BatchPurpose,
     HeldOutBatch,
+    Phase,
     PoolInfo,
     RoundChallenge,
     RoundHeader,
@@ -31,6 +33,7 @@ from hearthline.protocol.records import (
     TreeView,
     UpdateResult,
     ValidatorResult,
+    WorkerStatement,
 )
 from hearthline.protocol.tasks import Feed
 from hearthline.service import is_operator
@@ -38,6 +41,9 @@ from hearthline.service import is_operator
 T = TypeVar("T")
 WaitMs = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS, description="Longest wait of the long poll.")]
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
+
+NEXT_OPENING_TIMEOUT_S = 0.5
+REVEAL_FEEDS_PER_S = 4000  # responses to all validators together that only announce reveals
 
 ENDPOINTS = EndpointTable()
 
@@ -68,9 +74,12 @@ class _KeyQuery(_RoundQuery):
     key: PublicKey
 
 
-class _FeedQuery(_KeyQuery):
-    cursor: Count = 0
+class _StatementQuery(_KeyQuery):
     wait_ms: WaitMs = 0
+
+
+class _FeedQuery(_StatementQuery):
+    cursor: Count = 0
 
 
 class _Disclosure(msgspec.Struct):
@@ -106,6 +115,11 @@ async def get_status(
         "status",
         parameters.wait_ms / 1000,
     )
+    return await _read_status(coordinator, arrival_time)
+
+
+async def _read_status(coordinator: Coordinator, arrival_time: float) -> Status:
+    replica = coordinator.replica
     await coordinator.follower.wait_for_barrier(arrival_time)
     while not replica.clock.is_synchronized:
         coordinator.follower.require_available()
@@ -152,18 +166,9 @@ async def list_headers(coordinator: Coordinator, parameters: _HeadersQuery) -> l
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}", RoundHeader | None)
 async def get_header(coordinator: Coordinator, parameters: _HeaderQuery) -> RoundHeader | None:
     """Get a final round's header. A long poll that expires first returns null."""
-    replica, number = coordinator.replica, parameters.round_number
-    if parameters.wait_ms:
-        arrival_time = time.monotonic()
-        if not await coordinator.follower.wait_until(
-            lambda: replica.is_round_over(number),
-            replica.public_waiters,
-            "final",
-            parameters.wait_ms / 1000,
-        ):
-            await coordinator.follower.wait_for_barrier(arrival_time)
-        if not replica.is_round_over(number):
-            return None
+    number, wait_ms = parameters.round_number, parameters.wait_ms
+    if wait_ms and not await _wait_for_round_end(coordinator, number, wait_ms):
+        return None
     return (await _get_summary(coordinator, number)).header
 
 
@@ -184,7 +189,36 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
     timeout_s = parameters.wait_ms / 1000
     if not await coordinator.follower.wait_until(has_changed, waiters, parameters.key, timeout_s):
         await coordinator.follower.wait_for_barrier(arrival_time)
+    elif replica.get_status().phase is Phase.REVEAL and (opening := replica.machine.get_opening()):
+        # Each reveal wakes a whole committee. Collect several per response, until the seal.
+        interval_s = min(timeout_s, len(opening.validators) / REVEAL_FEEDS_PER_S)
+        if (delay_s := arrival_time + interval_s - time.monotonic()) > 0:
+            await waiters.wait_for_topic("status", delay_s)
     return read_feed()
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/statements/{key}", WorkerStatement)
+async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -> dict[str, object]:
+    """Wait up to `wait_ms` for a round's end; get its header, a result and the next opening."""
+    replica, number, arrival_time = coordinator.replica, parameters.round_number, time.monotonic()
+    statement: dict[str, object] = {"header": None, "result": None, "next_opening": None}
+    if await _wait_for_round_end(coordinator, number, parameters.wait_ms):
+        statement["header"] = (await _get_summary(coordinator, number)).header
+        if found := await replica.archive.find_result(number, "updates", parameters.key):
+            statement["result"] = found.result
+
+        def is_open_or_blocked() -> bool:
+            return (status := replica.get_status()).phase is not Phase.FINAL or bool(
+                status.waiting_for
+            )
+
+        await coordinator.follower.wait_until(
+            is_open_or_blocked, replica.public_waiters, "status", NEXT_OPENING_TIMEOUT_S
+        )
+    statement["status"] = await _read_status(coordinator, arrival_time)
+    if statement["header"] and (opening := replica.machine.get_opening()):
+        statement["next_opening"] = await _encode_opening(coordinator, opening)
+    return statement
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/updates/{key}", UpdateResult)
@@ -198,11 +232,7 @@ async def get_opening(coordinator: Coordinator, parameters: _RoundQuery) -> Raw:
     """Get what was fixed when a round opened."""
     number = parameters.round_number
     opening = await _get_disclosed(coordinator, number, "opening", lambda item: item.opening)
-
-    async def encode_opening() -> Raw:
-        return Raw(msgspec.json.encode(opening))
-
-    return await coordinator.response_cache.get_value(("opening", number), encode_opening)
+    return await _encode_opening(coordinator, opening)
 
 
 @ENDPOINTS.add_endpoint(
@@ -249,6 +279,22 @@ async def require_round_over(coordinator: Coordinator, round_number: int) -> Non
         await coordinator.follower.wait_for_barrier()
     if not (round_number and coordinator.replica.is_round_over(round_number)):
         raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is not final")
+
+
+async def _wait_for_round_end(coordinator: Coordinator, round_number: int, wait_ms: int) -> bool:
+    replica, follower, arrival_time = coordinator.replica, coordinator.follower, time.monotonic()
+    is_over = partial(replica.is_round_over, round_number)
+    if not await follower.wait_until(is_over, replica.public_waiters, "final", wait_ms / 1000):
+        await follower.wait_for_barrier(arrival_time)
+    return is_over()
+
+
+async def _encode_opening(coordinator: Coordinator, opening: RoundOpening) -> Raw:
+    async def encode_value() -> Raw:
+        return Raw(msgspec.json.encode(opening))
+
+    cache_key = ("opening", opening.round_number)
+    return await coordinator.response_cache.get_value(cache_key, encode_value)
 
 
 async def _get_summary(coordinator: Coordinator, round_number: int) -> RoundRecord:

@@ -171,6 +171,15 @@ class RoundRecord(msgspec.Struct, frozen=True):
     body: RoundBody
 
 
+class WorkerStatement(msgspec.Struct, frozen=True):
+    """All that a worker needs when a round ends. Until then, only `status` is set."""
+
+    status: Status
+    header: RoundHeader | None = None
+    result: UpdateResult | None = None  # None if the key did not commit
+    next_opening: RoundOpening | None = None  # of the round in `status`, if that is open
+
+
 class Stake(msgspec.Struct, frozen=True):
     """A validator's deposit. It is drawn from `first_round` until it retires or is ejected."""
 

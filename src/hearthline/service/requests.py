@@ -14,6 +14,10 @@ T = TypeVar("T")
 
 BODY_TIMEOUT_S = 5.0
 MAX_ERROR_LENGTH = 300
+SMALL_BODY_SIZE = 2**14  # bodies up to this size are exempt from MAX_BUFFERED_SIZE
+MAX_BUFFERED_SIZE = 2**27
+
+_buffered_size = 0  # bytes of incomplete bodies in this process
 
 
 def decode_message(data: bytes | bytearray | str, message_type: type[T]) -> T:
@@ -35,8 +39,7 @@ async def read_message(request: web.Request, message_type: type[T], max_size: in
             body += request.content.read_nowait()
         else:
             async with asyncio.timeout(BODY_TIMEOUT_S):
-                while len(body) <= max_size and (chunk := await request.content.readany()):
-                    body += chunk
+                await _read_chunks(request, body, max_size)
     except TimeoutError:
         raise RefusedError(
             ErrorCode.REQUEST_TIMEOUT, f"the body did not arrive within {BODY_TIMEOUT_S:g} s"
@@ -45,6 +48,21 @@ async def read_message(request: web.Request, message_type: type[T], max_size: in
         raise RefusedError(ErrorCode.MALFORMED, "the body is truncated or badly framed") from None
     _check_size(len(body), max_size)
     return decode_message(body, message_type)
+
+
+async def _read_chunks(request: web.Request, body: bytearray, max_size: int) -> None:
+    global _buffered_size
+    try:
+        while len(body) <= max_size and (chunk := await request.content.readany()):
+            body += chunk
+            _buffered_size += len(chunk)
+            is_exempt = len(body) <= SMALL_BODY_SIZE or request.content.is_eof()
+            if _buffered_size > MAX_BUFFERED_SIZE and not is_exempt:
+                raise RefusedError(
+                    ErrorCode.OVERLOADED, f"incomplete bodies exceed {MAX_BUFFERED_SIZE} bytes"
+                )
+    finally:
+        _buffered_size -= len(body)
 
 
 def _check_size(size: int, max_size: int) -> None:

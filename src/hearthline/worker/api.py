@@ -81,6 +81,7 @@ class Worker:
             except RefusedError as error:
                 _logger.warning("round %d: cannot fetch the model or data: %s", number, error)
                 await asyncio.sleep(RETRY_DELAY_S)
+                await self._connection.get_status()
                 continue
             self._last_round_number = number
             if time.monotonic() < training_round.stop_time_s:
@@ -143,7 +144,9 @@ class Worker:
         return outcome
 
     async def _wait_for_commit_phase(self) -> Status:
-        status, logged_cause = await self._connection.get_status(), None
+        # The last statement's status saves a request; `_fetch_round` checks that it is current.
+        status = self._coordinator.latest_status or await self._connection.get_status()
+        logged_cause = None
         while status.phase is not Phase.COMMIT or status.round_number <= self._last_round_number:
             is_open = status.phase is not Phase.FINAL
             cause = f"round {status.round_number} to end" if is_open else status.waiting_for

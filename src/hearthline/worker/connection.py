@@ -11,10 +11,10 @@ from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.protocol.crypto import Digest
+from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import Genesis, compute_pool_id
-from hearthline.protocol.records import Phase, Status
+from hearthline.protocol.records import Phase, Status, UpdateResult
 
 ResultT = TypeVar("ResultT")
 
@@ -59,10 +59,13 @@ class PoolConnection:
         while (status.round_number, status.phase) == (round_number, Phase.COMMIT):
             status = await self.get_status(status.version)
 
-    async def wait_for_round_end(self, round_number: int) -> None:
-        """Wait until round `round_number` is final or abandoned."""
-        get_header = self.coordinator.get_header
-        await fetch_optional(retry_request(lambda: get_header(round_number, wait=True)))
+    async def wait_for_result(self, round_number: int, key: PublicKey) -> UpdateResult | None:
+        """Wait until round `round_number` is final or abandoned, and return the result of `key`."""
+        request = retry_request(lambda: self.coordinator.wait_for_statement(round_number, key))
+        if (statement := await fetch_optional(request)) is None:
+            return None
+        await retry_request(lambda: self.storage.follow_status(statement.status, self.coordinator))
+        return statement.result
 
 
 @asynccontextmanager

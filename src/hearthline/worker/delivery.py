@@ -6,7 +6,6 @@ import logging
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from hearthline.client.accounts import fetch_optional
 from hearthline.client.hedging import cancel_task
 from hearthline.protocol.admission import solve_ticket
 from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
@@ -42,16 +41,20 @@ class Delivery:
 
     async def run_until_final(self) -> RoundOutcome:
         """Commit, reveal, and return the outcome once the round is over."""
-        refusal = None
+        refusal, round_end = None, None
         try:
             self._store_receipt(await retry_request(self._send_commit))
             await self._connection.wait_for_commit_close(self._round_number)
-            await self._reveal_until_round_end()
+            round_end = asyncio.create_task(self._wait_for_result())
+            await self._reveal_until_round_end(round_end)
         except RefusedError as error:
             refusal = error.refusal
             _logger.warning("round %d: refused with %s", self._round_number, error)
-        await self._connection.wait_for_round_end(self._round_number)
-        result = await retry_request(self._fetch_result)
+        except BaseException:
+            if round_end is not None:
+                cancel_task(round_end)
+            raise
+        result = await (round_end or self._wait_for_result())
         zero_reason, explanation = await retry_request(
             lambda: self._explain_result(result, refusal)
         )
@@ -78,10 +81,9 @@ class Delivery:
             body = replace(self._commit.body, ticket_nonce=nonce)
             self._commit = sign_message(self._signing_key, self._connection.pool_id, body)
 
-    async def _reveal_until_round_end(self) -> None:
+    async def _reveal_until_round_end(self, round_end: asyncio.Task[UpdateResult | None]) -> None:
         """Upload the update, but never for so long that the next round would be missed."""
         upload = asyncio.create_task(self._upload_reveal())
-        round_end = asyncio.create_task(self._connection.wait_for_round_end(self._round_number))
         try:
             await asyncio.wait([upload, round_end], return_when=asyncio.FIRST_COMPLETED)
             await asyncio.wait([upload], timeout=_RECEIPT_TIMEOUT_S)
@@ -89,7 +91,6 @@ class Delivery:
                 self._store_receipt(upload.result())
         finally:
             cancel_task(upload)
-            cancel_task(round_end)
 
     async def _upload_reveal(self) -> Signed[Receipt]:
         storage, reveal = self._connection.storage, self._pending.messages.reveal
@@ -116,9 +117,8 @@ class Delivery:
         else:
             _logger.warning("round %d: the %s receipt is invalid", self._round_number, kind)
 
-    async def _fetch_result(self) -> UpdateResult | None:
-        request = self._coordinator.get_update_result(self._round_number, self._commit.key)
-        result = await fetch_optional(request)
+    async def _wait_for_result(self) -> UpdateResult | None:
+        result = await self._connection.wait_for_result(self._round_number, self._commit.key)
         if result and result.commit.body.commitment != self._commit.body.commitment:
             return None  # another process committed under this key
         return result

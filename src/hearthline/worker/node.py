@@ -44,7 +44,8 @@ async def run_worker(
         worker = await stack.enter_async_context(
             join_pool(urls, directory, cache_directory=cache_directory, pool_id=pool_id)
         )
-        balance = (await worker.get_account()).balance
+        account = await worker.get_account()
+        balance = account.balance
         monitor.record_balance(balance)
         _logger.info("key %s in %s has balance %s", worker.key, directory, f"{balance:,}")
         if thread_count is not None:
@@ -60,7 +61,9 @@ async def run_worker(
                 _logger.warning("cannot use the disk; retrying: %s", error)
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
-            monitor.record_outcome(outcome, (await worker.get_account()).balance)
+            if outcome.round_number > account.last_round:
+                balance += outcome.reward
+            monitor.record_outcome(outcome, balance)
             outcome_count += 1
 
 
