@@ -31,16 +31,17 @@ def build_settings(mode="bounded", **fields):
     return StudySettings(parameters=Parameters(scoring=ScoringConfig(mode=mode)), **fields)
 
 
+def fetch_base_directory(model):
+    if model in PRESETS:
+        return get_preset_directory(model)
+    patterns = ["*.json", "*.safetensors", "*.txt"]
+    return Path(snapshot_download(model, allow_patterns=patterns, ignore_patterns="*/*"))
+
+
 def start_study(arguments):
     """Return the pool and its state at the start of `arguments.first_round`."""
     set_thread_count(1)
-    if arguments.model in PRESETS:
-        directory = get_preset_directory(arguments.model)
-    else:
-        patterns = ["*.json", "*.safetensors", "*.txt"]
-        directory = Path(
-            snapshot_download(arguments.model, allow_patterns=patterns, ignore_patterns="*/*")
-        )
+    directory = fetch_base_directory(arguments.model)
     options = msgspec.structs.replace(
         PRESETS.get(arguments.model, ModelOptions()), **msgspec.json.decode(arguments.options)
     )

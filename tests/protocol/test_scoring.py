@@ -64,7 +64,7 @@ def test_every_update_gets_a_slice_and_a_challenge(update_count, length, batch_s
         ({"agreement": RULES.min_agreement - 1}, ZeroReason.PROOF_FAILED),
         ({"divergence": RULES.max_divergence + 1}, ZeroReason.DIVERGENCE_TOO_LARGE),
         ({"z": RULES.min_z - 1}, ZeroReason.NOT_SIGNIFICANT),
-        ({"gain": HONEST.gain // 2, "divergence": 2_000_000}, ZeroReason.MOSTLY_NOISE),
+        ({"gain": HONEST.gain // 2, "divergence": 1_000_000}, ZeroReason.MOSTLY_NOISE),
         ({"score": RULES.min_score - 1}, ZeroReason.SCORE_TOO_LOW),
     ],
 )
@@ -118,7 +118,12 @@ def test_reference_stands_without_usable_measurements():
 def test_reference_follows_the_median():
     outlier = HONEST._replace(gain=10**12, divergence=10**12)
     assert advance_reference(CONFIG, REFERENCE, RULES, [HONEST, outlier, HONEST]) == REFERENCE
-    lower = advance_reference(CONFIG, REFERENCE, RULES, [HONEST._replace(gain=HONEST.gain // 2)])
+    lower = advance_reference(
+        CONFIG,
+        REFERENCE,
+        RULES,
+        [HONEST._replace(gain=HONEST.gain // 2, divergence=3 * HONEST.divergence)],
+    )
     assert HONEST.gain // 2 < lower.gain < HONEST.gain
     assert lower.beta < REFERENCE.beta
 

@@ -13,7 +13,7 @@ from msgspec import Meta
 
 LOSS_SCALE = 10**9
 RATIO_SCALE = 10**6
-LOSS_TOLERANCE = 50_000
+LOSS_TOLERANCE = 100_000
 MALFORMED_NORM = -1
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 PROOF_BITS_PER_TOKEN = 8
@@ -106,7 +106,7 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     ] = 300
     min_curvature_percent: Annotated[
         int, _describe("Divergence per squared norm, relative to the reference, of noise.", 0, 100)
-    ] = 12
+    ] = 8
     min_agreement_percent: Annotated[
         int, _describe("Agreement that a shard proof needs if the reference's is 100%.", 0, 100)
     ] = 65
@@ -161,8 +161,8 @@ def explain_zero(reason: ZeroReason) -> str:
 
 
 def compute_beta(gain: int, divergence: int) -> int:
-    """Return half the step that minimizes the loss under a quadratic model, at most 0.5."""
-    return max(RATIO_SCALE // 100, min(RATIO_SCALE // 2, RATIO_SCALE * gain // (4 * divergence)))
+    """Return half the step that minimizes the loss under a quadratic model, at most 0.25."""
+    return max(RATIO_SCALE // 100, min(RATIO_SCALE // 4, RATIO_SCALE * gain // (4 * divergence)))
 
 
 def build_reference(
