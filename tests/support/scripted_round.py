@@ -80,7 +80,7 @@ class ScriptedRound:
         await self.send_request(name, self.connection.storage.upload_reveal(message, data))
 
     async def wait_for_record(self):
-        await self.connection.wait_for_round_end(self.number)
+        await self.connection.coordinator.get_header(self.number, wait=True)
         self.record = await self.connection.coordinator.get_record(self.number)
 
     def get_result(self, name):

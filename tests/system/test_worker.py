@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 import numpy as np
 import pytest
+import torch
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.model.network import Network
@@ -153,6 +154,32 @@ async def test_example_is_paid(live_pool, tmp_path):
     outcome = msgspec.json.decode((directory / "outcomes.jsonl").read_bytes(), type=RoundOutcome)
     assert_paid(outcome)
     assert f"round {number}: earned {outcome.reward}" in output
+
+
+async def test_custom_loops_with_other_precisions_and_batch_sizes_are_paid(live_pool):
+    async def train_as(name, dtype, batch_size):
+        async with join_as(live_pool, name) as worker:
+            model = worker.load_peft_model().to(dtype)
+            optimizer = torch.optim.Adam(model.parameters(), lr=worker.spec.learning_rate)
+            await barrier.wait()
+            training_round = await worker.wait_for_round()
+            training_round.load_adapter(model)
+            with training_round.record_proof(model) as recorder:
+                for batch in training_round.iterate_batches(batch_size):
+                    model(input_ids=batch, labels=batch).loss.backward()
+                    optimizer.step()
+                    optimizer.zero_grad()
+            update = training_round.compute_update(model)
+            return await worker.submit_update(training_round, update, recorder.get_proof())
+
+    barrier = asyncio.Barrier(3)
+    outcomes = asyncio.gather(
+        train_as("bfloat16", torch.bfloat16, 8), train_as("odd-batch", torch.float32, 11)
+    )
+    await barrier.wait()
+    await live_pool.open_round()
+    for outcome in await outcomes:
+        assert_paid(outcome)
 
 
 async def test_slow_loop_stops_in_time_and_each_zero_is_explained(live_pool):

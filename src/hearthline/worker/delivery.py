@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable
 
 from msgspec.structs import replace
 from nacl.signing import SigningKey
@@ -41,20 +42,13 @@ class Delivery:
 
     async def run_until_final(self) -> RoundOutcome:
         """Commit, reveal, and return the outcome once the round is over."""
-        refusal, round_end = None, None
+        refusal = await self._catch_refusal(self._commit_until_close())
+        round_end = asyncio.create_task(self._wait_for_result())
         try:
-            self._store_receipt(await retry_request(self._send_commit))
-            await self._connection.wait_for_commit_close(self._round_number)
-            round_end = asyncio.create_task(self._wait_for_result())
-            await self._reveal_until_round_end(round_end)
-        except RefusedError as error:
-            refusal = error.refusal
-            _logger.warning("round %d: refused with %s", self._round_number, error)
-        except BaseException:
-            if round_end is not None:
-                cancel_task(round_end)
-            raise
-        result = await (round_end or self._wait_for_result())
+            refusal = refusal or await self._catch_refusal(self._reveal_until_round_end(round_end))
+            result = await round_end
+        finally:
+            cancel_task(round_end)
         zero_reason, explanation = await retry_request(
             lambda: self._explain_result(result, refusal)
         )
@@ -67,6 +61,18 @@ class Delivery:
             measurement=result.measurement if result else None,
             receipts=tuple(self._receipts),
         )
+
+    async def _catch_refusal(self, step: Awaitable[None]) -> Refusal | None:
+        try:
+            await step
+        except RefusedError as error:
+            _logger.warning("round %d: refused with %s", self._round_number, error)
+            return error.refusal
+        return None
+
+    async def _commit_until_close(self) -> None:
+        self._store_receipt(await retry_request(self._send_commit))
+        await self._connection.wait_for_commit_close(self._round_number)
 
     async def _send_commit(self) -> Signed[Receipt]:
         while True:
