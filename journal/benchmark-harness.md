@@ -21,7 +21,11 @@ slowest machine of the run and not the one that prepared it.
 
 Wrong guess: that validators' start-up, at a lower priority, would not disturb the measurement. With
 20 self-tests running, one stand-in update took 18-33 s, against about 13 s in the round that
-followed, and the window came out at 1,244 s. Generators now start after the self-tests.
+followed (other jobs' load varied too), and the window came out at 1,244 s. Generators now start
+after the self-tests.
+
+An honest stand-in update takes 5.5 CPU seconds. A poisoner first fits its direction, once per
+generator, in 11-15 s, so a generator with attackers is allowed three more updates.
 
 The opposite error remains possible. A window sized on an idle set of cores lost 897 of 2,000
 commits when other jobs raised the load average to 150. Such keys are reported as a warning, and the

@@ -43,7 +43,7 @@ from hearthline.protocol.tensors import decode_update
 
 _PAST_ROUND_COUNT = 2
 _PAST_UPDATE_COUNT = 8
-_SHARED_WORK_UPDATE_COUNT = 2  # allowance for work that attackers do once for all their keys
+_SHARED_WORK_UPDATE_COUNT = 3  # allowance for work that attackers do once for all their keys
 
 
 async def run_generator(context: MachineContext, generator_index: int) -> None:
