@@ -26,6 +26,9 @@ from tests.support import synthetic_pool as synthetic
 VALIDATOR_PROCESS_COUNT = 3
 WORKER_PROCESS_COUNT = 2
 STORAGE_NODE_COUNT = 100
+ENTRY_COUNT_METRIC = "hearthline_log_entries_total"
+# One process hosts many validators, so its own queueing must not make tasks time out.
+PARAMETERS = msgspec.structs.replace(synthetic.TEST_PARAMETERS, task_timeout_ms=60_000)
 
 
 async def run_validators(urls, token, pool_id, indexes):
@@ -115,6 +118,7 @@ class RoundDriver:
         return [sum(process.cpu_times()[:2]) for process in self.processes]
 
     async def measure_rate(self, name, item_count, *request_arguments):
+        entry_count = await self.cluster.read_metric(ENTRY_COUNT_METRIC)
         cpu_times, start_time = self.read_cpu_times(), time.monotonic()
         latencies = await send_requests(self.urls, *request_arguments)
         cpu_s = max(map(float.__sub__, self.read_cpu_times(), cpu_times))
@@ -122,6 +126,7 @@ class RoundDriver:
             "per_s": round(item_count / (time.monotonic() - start_time)),
             "cpu_us": round(cpu_s / item_count * 1e6),
             "p99_ms": round(latencies[len(latencies) * 99 // 100] * 1000),
+            "logged": int(await self.cluster.read_metric(ENTRY_COUNT_METRIC) - entry_count),
         }
 
     async def submit_updates(self):
@@ -215,7 +220,9 @@ class RoundDriver:
 
 
 async def run_benchmark(arguments, directory):
-    pool = synthetic.create_synthetic_pool(directory, arguments.coordinators, STORAGE_NODE_COUNT)
+    pool = synthetic.create_synthetic_pool(
+        directory, arguments.coordinators, STORAGE_NODE_COUNT, PARAMETERS
+    )
     async with synthetic.start_cluster(pool, arguments.validators) as cluster:
         for first_index in range(VALIDATOR_PROCESS_COUNT):
             options = {

@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 _MIN_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 0.5
+_MAX_EXTRA_DELAY_S = 4.0
 _LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
@@ -64,6 +65,7 @@ class Failover:
         self.urls: list[str] = []
         self._timeout_s = timeout_s
         self._last_failure = "no response"
+        self._extra_delay_s = 0.0
         self.add_urls(urls)
         if not self.urls:
             raise HearthlineError("at least one coordinator URL is required")
@@ -104,7 +106,7 @@ class Failover:
         attempts: dict[asyncio.Task[T | Refusal], str],
     ) -> T:
         loop = asyncio.get_running_loop()
-        failure_count = 0
+        failure_count, start_times = 0, {}
         next_attempt_time = loop.time()
         while True:
             if not attempts or loop.time() >= next_attempt_time:
@@ -112,7 +114,10 @@ class Failover:
                     await asyncio.sleep(next_attempt_time - loop.time())
                 if url := next((url for url in self.urls if url not in attempts.values()), None):
                     attempts[loop.create_task(_catch_failure(send, url))] = url
-                next_attempt_time = loop.time() + hedge_delay_s * len(attempts)
+                    start_times[url] = loop.time()
+                next_attempt_time = loop.time() + (hedge_delay_s + self._extra_delay_s) * len(
+                    attempts
+                )
             finished, _ = await asyncio.wait(
                 attempts,
                 timeout=next_attempt_time - loop.time(),
@@ -129,9 +134,15 @@ class Failover:
                     next_attempt_time = loop.time() + backoff_s
                     continue
                 self.urls.insert(0, url)
+                self._adapt_delay(loop.time() - start_times[url] - hedge_delay_s)
                 if isinstance(result, Refusal):
                     raise RefusedError(result.code, result.message)
                 return result
+
+    def _adapt_delay(self, excess_s: float) -> None:
+        """Hedge later while even the first answer is late: hedges would add to the overload."""
+        delay_s = max(3 * excess_s, self._extra_delay_s / 2)
+        self._extra_delay_s = min(delay_s, _MAX_EXTRA_DELAY_S)
 
     def _compute_backoff_s(self, failure_count: int, hedge_delay_s: float) -> float:
         """Return 0 until every node could have failed once, then a growing, jittered delay."""

@@ -9,8 +9,8 @@ class PoolClock:
     """Monotonic time plus an offset that follows the clock of whichever coordinator appends."""
 
     def __init__(self) -> None:
-        # Cleared after an outage: coordinators that restarted at different times have resumed the
-        # pool time at different moments, so this clock may be far ahead of the next writer's.
+        # Cleared after an outage and when the writer changes. The next writer may have resumed the
+        # pool time later than this coordinator did, so its clock may be behind.
         self.is_synchronized = False
         self._observed_ms = time.monotonic() * 1000
         self._offset_ms = -self._observed_ms

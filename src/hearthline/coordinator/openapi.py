@@ -7,7 +7,8 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from hearthline.client.storage import MESSAGE_HEADER, UploadState
+from hearthline.client.storage_reveals import UploadState
+from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import Refusal

@@ -150,6 +150,7 @@ class Replica:
         self.origin = None
 
     def _apply_batch(self, batch: LogBatch[Proposal]) -> RoundRecord | None:
+        self.clock.is_synchronized &= batch.writer == self.writer
         self.clock.observe_timestamp(batch.time_ms)
         entries: list[Entry] = []
         offsets: list[int | None] = []  # of each proposal in `entries`; None for a duplicate

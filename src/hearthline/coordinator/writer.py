@@ -6,6 +6,7 @@ conditional on its predecessor, so two coordinators that both act as the writer 
 
 import asyncio
 import itertools
+import math
 import secrets
 import time
 from collections.abc import Iterable
@@ -25,7 +26,8 @@ from hearthline.protocol.machine import Outcome
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
-TAKEOVER_DELAY_S = 0.5
+TAKEOVER_DELAY_S = 0.5  # of silence in the log while an append is due
+FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's proposals
 FORWARDER_COUNT = 2  # concurrent requests to the writer
 
 
@@ -45,10 +47,10 @@ class Writer:
         self._id_counter = itertools.count()
         # A proposal stays in `_queued` or `_forwarded` until the replica applies it.
         self._queued: dict[str, Raw] = {}
-        self._forwarded: dict[str, tuple[Raw, float]] = {}  # with the time to take over
+        self._forwarded: dict[str, tuple[Raw, float]] = {}  # with the time of forwarding
         self._forward_target: str | None = None
         self._has_forward_failed = False
-        self._can_forward = asyncio.Event()
+        self._forward_tasks: set[asyncio.Task[None]] = set()
         self._futures: dict[str, asyncio.Future[list[Outcome]]] = {}
         replica.on_outcomes = self._resolve_proposal
 
@@ -81,15 +83,15 @@ class Writer:
     async def run_appends(self) -> None:
         """Append or forward proposals until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(FORWARDER_COUNT):
-                tasks.create_task(self._run_forwarder())
             while True:
                 if self._follower.failure is not None:
                     self._fail_proposals(self._follower.failure)
                     await self._replica.waiters.wait_for_topic("writer", RETRY_DELAY_S)
-                elif (delay_s := self._schedule_append()) > 0:
+                    continue
+                self._start_forwarding(tasks)
+                if (delay_s := self._compute_append_time() - time.monotonic()) > 0:
                     await self._replica.waiters.wait_for_topic("writer", delay_s)
-                else:
+                elif self._forward_target is None or await self._confirm_takeover():
                     await self._append_batch()
 
     def _wake_appender(self) -> None:
@@ -101,23 +103,36 @@ class Writer:
         is_leader = self._log.get_leader_name() == self._name
         return writer if writer in self._peers.urls and not is_leader else None
 
-    def _schedule_append(self) -> float:
-        """Start forwarding if a peer is the writer; return the delay until our own append."""
+    def _start_forwarding(self, tasks: asyncio.TaskGroup) -> None:
         if (target := self._choose_forward_target()) != self._forward_target:
             self._forward_target = target
             self._requeue_forwarded()
+        while target and self._queued and len(self._forward_tasks) < FORWARDER_COUNT:
+            proposals, now = _select_batch(self._queued.items()), time.monotonic()
+            for proposal_id in proposals:
+                self._forwarded[proposal_id] = (self._queued.pop(proposal_id), now)
+            self._forward_tasks.add(tasks.create_task(self._forward_proposals(target, proposals)))
+
+    def _compute_append_time(self) -> float:
+        """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
-        due_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
-        if self._has_forward_failed or (target is None and self._queued):
+        tick_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
+        if self._forward_target is None:
+            return 0.0 if self._queued else tick_time
+        if self._has_forward_failed:
             return 0.0
-        if target is not None:
-            due_time += TAKEOVER_DELAY_S
-            if self._forwarded:
-                due_time = min(due_time, next(iter(self._forwarded.values()))[1])
-            if self._queued:
-                self._can_forward.set()
-                due_time = min(due_time, time.monotonic() + TAKEOVER_DELAY_S)
-        return due_time - time.monotonic()
+        _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
+        due_time = min(tick_time, max(forward_time, replica.applied_time))
+        return min(due_time + TAKEOVER_DELAY_S, forward_time + FORWARD_TIMEOUT_S)
+
+    async def _confirm_takeover(self) -> bool:
+        """Return whether the takeover is still due on a current replica; this one may only lag."""
+        try:
+            await self._follower.wait_for_barrier()
+        except RefusedError:
+            return False
+        is_same_writer = self._choose_forward_target() == self._forward_target
+        return is_same_writer and self._compute_append_time() <= time.monotonic()
 
     async def _append_batch(self) -> None:
         replica, previous = self._replica, self._replica.position
@@ -140,29 +155,21 @@ class Writer:
         if replica.position == previous:
             await replica.waiters.wait_for_topic("applied", TAKEOVER_DELAY_S)
 
-    async def _run_forwarder(self) -> None:
-        while True:
-            await self._can_forward.wait()
-            target = self._forward_target
-            if target is None or not self._queued or self._has_forward_failed:
-                self._can_forward.clear()
-                continue
-            proposals = _select_batch(self._queued.items())
-            takeover_time = time.monotonic() + TAKEOVER_DELAY_S
-            for proposal_id in proposals:
-                self._forwarded[proposal_id] = (self._queued.pop(proposal_id), takeover_time)
-            body = msgspec.json.encode(list(proposals.values()))
-            try:
-                path = "/internal/v1/proposals"
-                await self._peers.send_request(target, path, TAKEOVER_DELAY_S, body)
-            except RefusedError:
-                if target == self._forward_target and proposals.keys() & self._forwarded.keys():
-                    self._has_forward_failed = True
-                    self._wake_appender()
+    async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
+        body = msgspec.json.encode(list(proposals.values()))
+        try:
+            await self._peers.send_request(
+                target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body
+            )
+        except RefusedError:
+            self._has_forward_failed |= not proposals.keys().isdisjoint(self._forwarded)
+        self._forward_tasks -= {asyncio.current_task()}
+        self._wake_appender()
 
     def _requeue_forwarded(self) -> None:
         self._has_forward_failed = False
-        self._can_forward.clear()
+        while self._forward_tasks:
+            self._forward_tasks.pop().cancel()
         if self._forwarded:
             forwarded = {key: encoded for key, (encoded, _) in self._forwarded.items()}
             self._queued, self._forwarded = forwarded | self._queued, {}
