@@ -9,7 +9,6 @@ import asyncio
 import logging
 import random
 import shutil
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -32,6 +31,7 @@ DATA_LOSS_MARKER = "accept-data-loss"
 _MAINTENANCE_INTERVAL_S = 2.0
 _MIN_FREE_SIZE = 256 * 2**20  # etcd reuses free pages, so only a large excess is defragmented
 _MAX_BACKOFF_EXPONENT = 5
+_MAX_STATUS_FAILURES = 3  # one timeout may only mean that this process was paused or overloaded
 
 
 class MemberSupervisor:
@@ -53,6 +53,7 @@ class MemberSupervisor:
         self._election_s = election_ms / 1000
         self._best_directory: Path | None = None
         self._failure_count = 0  # consecutive starts after which the member never served
+        self._status_failure_count = 0
         self._leader = (0, 0)  # member ID and term
         self._last_message = ""
 
@@ -166,8 +167,11 @@ class MemberSupervisor:
         try:
             status = await self._client.get_status()
         except LogUnavailableError:
-            self._set_leader(None, 0, 0)
+            self._status_failure_count += 1
+            if self._status_failure_count >= _MAX_STATUS_FAILURES:
+                self._set_leader(None, 0, 0)
             raise
+        self._status_failure_count = 0
         if status.is_learner:
             await membership.promote_learner(self._peers, status.header.member_id)
         elif (status.leader, status.raft_term) != self._leader or state.stage is Stage.JOINING:
@@ -188,20 +192,19 @@ class MemberSupervisor:
         That is the case when another member has a quorum, or when all supervisors can take part in
         a recovery. Otherwise the member keeps running, because its vote may still be needed.
         """
-        stalled_since = time.monotonic()
+        stalled_s = 0.0  # counted in polls, so that a pause of this process does not add to it
         while True:
             await asyncio.sleep(2 * POLL_INTERVAL_S)
             is_serving = self._peers.state.stage is Stage.SERVING
             states = {} if is_serving else await self._peers.fetch_states()
-            stages = [state.stage for state in states.values()]
-            has_quorum = stages.count(Stage.SERVING) > len(self._peers.coordinators) // 2
+            has_quorum = any(state.stage is Stage.SERVING for state in states.values())
+            can_restart = has_quorum or self._peers.is_unanimous(states)
+            stalled_s = stalled_s + 2 * POLL_INTERVAL_S if can_restart else 0.0
             timeout_s = (1 + 3 * self._election_s) * self._get_backoff_factor()
             if has_quorum:
                 timeout_s *= 4  # a learner may be receiving a snapshot
-            elif Stage.SERVING in stages or not self._peers.is_unanimous(states):
-                stalled_since = time.monotonic()
-            if time.monotonic() - stalled_since > timeout_s:
-                raise LogUnavailableError(f"the member had no leader for {timeout_s:.0f} s")
+            if stalled_s > timeout_s:
+                raise LogUnavailableError(f"the member had no leader for {stalled_s:.0f} s")
 
     async def _maintain_member(self, directory: Path) -> None:
         while True:

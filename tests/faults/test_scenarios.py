@@ -1,0 +1,70 @@
+"""Whole pools under load and faults. The history checker and the convergence check judge them."""
+
+import os
+import shutil
+import sys
+
+import pytest
+
+from hearthline.bench.chaos.episodes import (
+    Step,
+    build_fault_scenario,
+    build_rollback_episode,
+    schedule_episode,
+)
+from hearthline.bench.history import FaultInjected, read_history
+from hearthline.bench.runner import run_benchmark
+
+PEAK = ("reveal_deadline", -0.3)
+requires_virtual_hosts = pytest.mark.skipif(
+    sys.platform != "linux" or os.geteuid() != 0, reason="virtual hosts need root on Linux"
+)
+
+
+def check_episodes(directory, coordinator_count, *episodes):
+    faults = [fault for episode in episodes for fault in schedule_episode(*episode)]
+    scenario = build_fault_scenario(faults, coordinator_count)
+    report = run_benchmark(scenario, work_directory=directory)
+    assert report["violations"] == []
+    history = read_history([directory / "output"])
+    assert len(history.select_events(FaultInjected)) == len(faults)
+    assert any(final.header.accepted_count for final in history.final_rounds.values())
+    shutil.rmtree(directory)
+
+
+def test_crashes_pauses_and_lost_disks(tmp_path):
+    check_episodes(
+        tmp_path,
+        3,
+        ([Step("pause", "leader", 3), Step("kill", "reference-0", 0)], 1, "commit_deadline"),
+        ([Step("kill", f"validator-{index}", 2) for index in range(4)], 1, *PEAK),
+        ([Step("corrupt_blobs", "storage-0", 0)], 1, "sealed"),
+        ([Step("empty_disk", "leader", 1), Step("empty_disk", "storage-0", 1)], 2, *PEAK),
+        ([Step("kill", "leader", 1), Step("kill", "leader+1", 2)], 3, "opened", 0.5),
+        ([Step("destroy", "storage-0", 0)], 3, *PEAK),
+    )
+
+
+@requires_virtual_hosts
+def test_partitions_and_a_rolled_back_disk(tmp_path):
+    check_episodes(
+        tmp_path,
+        3,
+        ([Step("partition", "leader", 3), Step("isolate", "storage-0", 4)], 1, *PEAK),
+        (build_rollback_episode("old_disk", 3), 2, "opened"),
+        ([Step("partition_inbound", "leader", 3)], 2, "sealed"),
+        ([Step("clock_step", "leader", 5), Step("clock_step", "storage-1", 5)], 2, *PEAK),
+    )
+
+
+@requires_virtual_hosts
+def test_power_loss_and_failing_disks(tmp_path):
+    servers = [f"coordinator-{index}" for index in range(5)]
+    servers += [f"storage-{index}" for index in range(4)]
+    check_episodes(
+        tmp_path,
+        5,
+        ([Step("power_loss", name, 0.5) for name in servers], 1, *PEAK),
+        ([Step("slow_disk", "leader", 4), Step("full_disk", "leader+1", 8)], 2, "opened"),
+        ([Step("slow_disk", "storage-0", 4), Step("full_disk", "storage-1", 4)], 2, *PEAK),
+    )
