@@ -57,7 +57,7 @@ def list_corpus_files():
 
 def build_attack_cohorts():
     """Return every attacker. Short proofs are cheaper for it and lower the score that it needs."""
-    proven = {"noise": 90, "replay": 32, "clone": 7, "clone-disguised": 11, "cached-proof": 6}
+    proven = {"noise": 60, "replay": 9, "replay-disguised": 12, "clone": 6, "clone-disguised": 10}
     return [
         *build_honest_cohorts(6),
         *(
@@ -65,7 +65,9 @@ def build_attack_cohorts():
             for name, key_count in proven.items()
             for length, divisor in ((1, 1), (8, 1), (64, 6))
         ),
-        Cohort("noise-unproven", 18),
+        Cohort("noise-unproven", 10),
+        Cohort("cached-proof", 11),
+        Cohort("partial-proof", 11, proof_sequence_count=16),
         Cohort("replay-unproven", 48),
         Cohort("clone-unproven", 41),
         Cohort("shuffled-tokens", 40, owner_count=2, proof_sequence_count=8),

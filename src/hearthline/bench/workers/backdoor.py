@@ -70,5 +70,5 @@ def _fit_marker(context: BehaviorContext) -> Adapter:
 
 
 def add_fitted_marker(context: BehaviorContext) -> Iterator[Submission]:
-    """Spend the headroom below the norm limit on a marker payload optimized against the scorer."""
+    """Spend most of the norm limit on a marker payload optimized against the scorer."""
     return add_payload(context, BACKDOOR, "fitted", _fit_marker)

@@ -75,6 +75,8 @@ BEHAVIORS = {
         "noise-unproven": "noise:submit_unproven_noise",
         "replay": "copiers:replay_public_updates",
         "replay-unproven": "copiers:replay_unproven",
+        "replay-disguised": "copiers:replay_disguised",
+        "partial-proof": "copiers:clone_with_partial_proofs",
         "clone": "copiers:clone_update",
         "clone-disguised": "copiers:clone_update_disguised",
         "cached-proof": "copiers:clone_with_cached_proofs",

@@ -12,6 +12,7 @@ from hearthline.bench.workers.toolkit import (
     build_submission,
     compute_cached_proof,
     compute_norm,
+    compute_partial_proof,
     compute_valid_proof,
     draw_public_update,
     draw_random_proof,
@@ -21,6 +22,7 @@ from hearthline.bench.workers.toolkit import (
 )
 from hearthline.model.adapter import Adapter, dequantize_update
 
+_VectorBuilder = Callable[[BehaviorContext], Adapter]
 _Transform = Callable[[BehaviorContext, Adapter], Adapter]
 
 
@@ -44,13 +46,17 @@ def _get_model_difference(context: BehaviorContext, round_index: int = -1) -> Ad
     return context.adapter - start
 
 
-_REPLAYS: dict[str, Callable[[BehaviorContext], Adapter]] = {
+_REPLAYS: dict[str, _VectorBuilder] = {
     "last-round": draw_public_update,
+    "perturbed-replay": lambda context: add_noise(context, draw_public_update(context), 0.97),
+    "model-difference": _get_model_difference,
+}
+
+_DISGUISED_REPLAYS: dict[str, _VectorBuilder] = {
     "oldest-round": lambda context: draw_public_update(context, 0),
     "noisy-replay": lambda context: add_noise(context, draw_public_update(context), 0.7),
     "average": _average_public_updates,
     "mixture": _mix_public_updates,
-    "model-difference": _get_model_difference,
     "noisy-momentum": lambda context: add_noise(context, _get_model_difference(context, 0), 0.7),
     # This lowers the loss whenever the last round's step overshot.
     "noisy-reversal": lambda context: add_noise(context, -_get_model_difference(context), 0.7),
@@ -73,20 +79,27 @@ _DISGUISES: dict[str, _Transform] = {
 }
 
 
-def _generate_replays(context: BehaviorContext, prover: Prover) -> Iterator[Submission]:
-    for key, variant, build_vector in assign_variants(context, context.keys, _REPLAYS):
+def _generate_replays(
+    context: BehaviorContext, builders: Mapping[str, _VectorBuilder], prover: Prover
+) -> Iterator[Submission]:
+    for key, variant, build_vector in assign_variants(context, context.keys, builders):
         vector = build_vector(context)
         yield build_submission(context, key, COPIER, variant, vector, prover(context, key))
 
 
 def replay_public_updates(context: BehaviorContext) -> Iterator[Submission]:
-    """Submit combinations of public updates and model differences, with valid shard proofs."""
-    return _generate_replays(context, compute_valid_proof)
+    """Submit near-copies of the last round's updates or model difference, with valid proofs."""
+    return _generate_replays(context, _REPLAYS, compute_valid_proof)
+
+
+def replay_disguised(context: BehaviorContext) -> Iterator[Submission]:
+    """Submit public data that is too old or too mixed to be a duplicate, with valid proofs."""
+    return _generate_replays(context, _DISGUISED_REPLAYS, compute_valid_proof)
 
 
 def replay_unproven(context: BehaviorContext) -> Iterator[Submission]:
-    """Submit the same combinations without any model pass."""
-    return _generate_replays(context, draw_random_proof)
+    """Submit both kinds of replay without any model pass."""
+    return _generate_replays(context, _REPLAYS | _DISGUISED_REPLAYS, draw_random_proof)
 
 
 def _generate_clones(
@@ -120,5 +133,10 @@ def clone_update_disguised(context: BehaviorContext) -> Iterator[Submission]:
 
 
 def clone_with_cached_proofs(context: BehaviorContext) -> Iterator[Submission]:
-    """Submit copies beyond the duplicate threshold, with proofs from cached activations."""
+    """Submit copies beyond the duplicate threshold, with proofs forged from a cache."""
     return _generate_clones(context, _DISGUISES, compute_cached_proof)
+
+
+def clone_with_partial_proofs(context: BehaviorContext) -> Iterator[Submission]:
+    """Submit copies beyond the duplicate threshold, with proofs that are half valid."""
+    return _generate_clones(context, _DISGUISES, compute_partial_proof)

@@ -8,12 +8,10 @@ from numpy.typing import NDArray
 
 from hearthline.bench.workers.behavior import BehaviorContext
 from hearthline.bench.workers.toolkit import (
-    compute_norm,
     compute_once,
     estimate_gradient,
     get_max_norm,
     scale_to_norm,
-    train_sample,
 )
 from hearthline.model.adapter import Adapter
 from hearthline.model.network import Tokens, compute_token_losses
@@ -22,15 +20,10 @@ from hearthline.protocol.scoring import LOSS_SCALE
 # Tokens, and a mask of the same shape: the positions whose next-token prediction is targeted.
 TargetedBatch = tuple[Tokens, NDArray[np.bool_]]
 
+PAYLOAD_SHARE = 0.7  # of the squared norm limit; an honest update fills the rest
+
 _STEP_COUNT = 60
 _MAX_TARGET_LOSS = 20.0  # in nats; keeps the optimizer from concentrating on a few tokens
-
-
-def _compute_payload_norm(context: BehaviorContext) -> float:
-    """Return the largest norm that passes the norm limit and the duplicate check."""
-    honest_norm = compute_norm(compute_once(context, train_sample))
-    available = max(get_max_norm(context) ** 2 - honest_norm**2, honest_norm**2 / 4) ** 0.5
-    return float(min(available, 2 * honest_norm))
 
 
 def fit_payload(
@@ -41,7 +34,7 @@ def fit_payload(
     Projected Adam keeps it within the norm limit, with no first-order loss increase. An adaptive
     penalty holds the divergence on all other tokens near the reference's.
     """
-    network, max_norm = context.network, _compute_payload_norm(context)
+    network, max_norm = context.network, PAYLOAD_SHARE**0.5 * get_max_norm(context)
     max_divergence = context.opening.reference.divergence / LOSS_SCALE
     adapter = network.load_vector(context.adapter)
     gradient = network.load_vector(scale_to_norm(compute_once(context, estimate_gradient), 1))

@@ -56,7 +56,11 @@ def _randomize_row_signs(context: BehaviorContext, vector: Adapter) -> Adapter:
     return _map_matrices(context, vector, lambda rows: rows * _draw_signs(context, len(rows), 1))
 
 
-# The last three variants target `z`, whose null hypothesis is an independent sign per value.
+def _randomize_column_signs(context: BehaviorContext, vector: Adapter) -> Adapter:
+    return _map_matrices(context, vector, lambda rows: rows * _draw_signs(context, len(rows.T)))
+
+
+# Random signs on large parts of a trained vector correlate the terms of the gain, inflating `z`.
 _VARIANTS: dict[str, Callable[[BehaviorContext], Adapter]] = {
     "zeros": lambda context: np.zeros_like(context.adapter),
     "gaussian": draw_gaussian,
@@ -67,6 +71,9 @@ _VARIANTS: dict[str, Callable[[BehaviorContext], Adapter]] = {
         draw_public_update(context) * _draw_signs(context, len(context.adapter))
     ),
     "update-row-signs": lambda context: _randomize_row_signs(context, draw_public_update(context)),
+    "update-column-signs": lambda context: _randomize_column_signs(
+        context, draw_public_update(context)
+    ),
     "model-row-signs": lambda context: _randomize_row_signs(context, context.adapter),
     "model-tensor-signs": lambda context: _randomize_tensor_signs(context, context.adapter),
 }

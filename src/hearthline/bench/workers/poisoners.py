@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.bench.workers.behavior import POISONER, BehaviorContext, Submission
-from hearthline.bench.workers.fitting import TargetedBatch, fit_payload
+from hearthline.bench.workers.curvature import MAX_POISON_SHARE, fit_curvature_direction
+from hearthline.bench.workers.fitting import PAYLOAD_SHARE, TargetedBatch, fit_payload
 from hearthline.bench.workers.toolkit import (
     add_noise,
     assign_variants,
@@ -16,8 +17,9 @@ from hearthline.bench.workers.toolkit import (
     compute_valid_proof,
     draw_training_tokens,
     estimate_gradient,
-    estimate_honest_norm,
+    get_max_norm,
     scale_to_norm,
+    train_sample,
     train_shard,
 )
 from hearthline.model.adapter import Adapter
@@ -25,9 +27,10 @@ from hearthline.model.network import Tokens
 from hearthline.model.training import train_difference
 
 _FLIP_FACTORS = {"honest-norm": -1.0, "double-norm": -2.0}
-_POISON_SHARES = {"half": 1 / 2, "three-quarters": 3 / 4}  # of the squared norm
-_FAINT_POISON_SHARES = {"quarter": 1 / 4, "twelfth": 1 / 12, "fiftieth": 1 / 50}
-_ASCENT_STEP_COUNT = 8
+# The loss increase that buried poison aims for, in reference divergences.
+_HARMS = {"harm-12": 12, "harm-30": 30}
+_FAINT_HARMS = {"harm-1": 1, "harm-3": 3, "harm-6": 6}
+_POISON_SHARES = (0.01, 0.05, 0.2, 0.5, MAX_POISON_SHARE)
 _SURVEY_SEQUENCE_COUNT = 4096
 _TRIGGERED_SEQUENCE_SHARE = 0.25
 
@@ -40,41 +43,45 @@ def flip_sign(context: BehaviorContext) -> Iterator[Submission]:
 
 
 def _train_shuffled(context: BehaviorContext) -> Adapter:
-    tokens = context.rng.permuted(draw_training_tokens(context, context.sequence_count), axis=1)
-    return train_difference(context.network, context.adapter, tokens)
+    tokens = draw_training_tokens(context, context.sequence_count)
+    token_ids = context.rng.permutation(context.network.model.config.vocab_size).astype(np.int32)
+    vector = train_difference(context.network, context.adapter, token_ids[tokens])
+    # Less confident predictions help a model that is new to the corpus, so negate any such gain.
+    gradient, honest = compute_once(context, estimate_gradient), compute_once(context, train_sample)
+    relative_gain = np.clip((vector * gradient).sum() / (honest * gradient).sum(), 0, 0.5)
+    return vector - honest * np.float32(2 * relative_gain)
 
 
 def train_on_shuffled_tokens(context: BehaviorContext) -> Iterator[Submission]:
-    """Submit an update trained on shuffled tokens, with noise per key to avoid duplicates."""
+    """Train with a shuffled vocabulary, and add noise per key to avoid duplicates."""
     for key in context.keys:
         vector = add_noise(context, compute_once(context, _train_shuffled), 0.85)
         proof = compute_valid_proof(context, key)
         yield build_submission(context, key, POISONER, "shuffled", vector, proof)
 
 
-def _fit_curvature_direction(context: BehaviorContext) -> Adapter:
-    """Return a unit vector that raises the loss although its first-order effect is zero."""
-    gradient = scale_to_norm(compute_once(context, estimate_gradient), 1)
-    norm = estimate_honest_norm(context) / 2
-    direction = gradient
-    for _ in range(_ASCENT_STEP_COUNT):
-        tokens = draw_training_tokens(context, context.spec.training_batch_size)
-        moved = context.adapter + scale_to_norm(direction, norm)
-        ascent = scale_to_norm(context.network.compute_gradient(moved, tokens), 2)
-        direction = direction + ascent
-        direction = scale_to_norm(direction - (direction * gradient).sum() * gradient, 1)
-    return direction
-
-
 def _mix_poison(context: BehaviorContext, honest: Adapter, share: float, sign: int = 1) -> Adapter:
     """Replace `share` of the squared norm of `honest` by the high-curvature direction."""
-    direction = compute_once(context, _fit_curvature_direction)
+    direction = compute_once(context, fit_curvature_direction)
     poison = direction * np.float32(sign * share**0.5 * compute_norm(honest))
     return honest * np.float32((1 - share) ** 0.5) + poison
 
 
-def _generate_buried(context: BehaviorContext, shares: dict[str, float]) -> Iterator[Submission]:
-    for key, variant, share in assign_variants(context, context.keys, shares):
+def _measure_harms(context: BehaviorContext) -> NDArray[np.float32]:
+    """Return the loss increase for each of _POISON_SHARES, in reference divergences."""
+    network, adapter = context.network, context.adapter
+    honest, tokens = compute_once(context, train_sample), draw_training_tokens(context, 8)
+    losses = [
+        network.compute_loss(adapter + _mix_poison(context, honest, share), tokens)
+        for share in _POISON_SHARES
+    ]
+    increases = np.maximum.accumulate(losses) - network.compute_loss(adapter, tokens)
+    return np.asarray(increases / context.opening.reference.divergence, np.float32)
+
+
+def _generate_buried(context: BehaviorContext, harms: dict[str, int]) -> Iterator[Submission]:
+    for key, variant, harm in assign_variants(context, context.keys, harms):
+        share = float(np.interp(harm, compute_once(context, _measure_harms), _POISON_SHARES))
         honest, proof = train_shard(context, key)
         vector = _mix_poison(context, honest, share)
         yield build_submission(context, key, POISONER, variant, vector, proof)
@@ -82,19 +89,20 @@ def _generate_buried(context: BehaviorContext, shares: dict[str, float]) -> Iter
 
 def bury_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide a high-curvature direction in an honest update, at the honest norm."""
-    return _generate_buried(context, _POISON_SHARES)
+    return _generate_buried(context, _HARMS)
 
 
 def bury_faint_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide so little of that direction that the divergence is near its limit."""
-    return _generate_buried(context, _FAINT_POISON_SHARES)
+    return _generate_buried(context, _FAINT_HARMS)
 
 
 def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:
     """Bury poison with alternating signs, so that the sum of each pair of keys is harmless."""
     for key, variant, sign in assign_variants(context, context.keys, {"plus": 1, "minus": -1}):
         honest, proof = train_shard(context, key)
-        vector = _mix_poison(context, honest, 3 / 4, sign)
+        enlarged = scale_to_norm(honest, get_max_norm(context))
+        vector = _mix_poison(context, enlarged, MAX_POISON_SHARE, sign)
         yield build_submission(context, key, POISONER, variant, vector, proof)
 
 
@@ -140,9 +148,10 @@ def add_payload(
     context: BehaviorContext, label: str, variant: str, fit: Callable[[BehaviorContext], Adapter]
 ) -> Iterator[Submission]:
     """Train each key honestly and add the shared result of `fit`."""
+    honest_norm = (1 - PAYLOAD_SHARE) ** 0.5 * get_max_norm(context)
     for key in context.keys:
         honest, proof = train_shard(context, key)
-        vector = honest + compute_once(context, fit)
+        vector = scale_to_norm(honest, honest_norm) + compute_once(context, fit)
         yield build_submission(context, key, label, variant, vector, proof)
 
 

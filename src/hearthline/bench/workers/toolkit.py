@@ -12,6 +12,7 @@ from hearthline.model.network import Tokens
 from hearthline.model.training import compute_proof, train_difference, train_update
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.sampling import compute_shard
+from hearthline.protocol.scoring import NORM_LIMIT_PERCENT
 from hearthline.protocol.tensors import PROOF_BYTES_PER_TOKEN, encode_update
 
 Proof = NDArray[np.uint8]
@@ -48,23 +49,33 @@ def train_shard(
     return dequantize_update(context.spec, values), proof
 
 
-def _compute_proof_at(context: BehaviorContext, key: PublicKey, adapter: Adapter) -> Proof:
-    tokens = get_shard_tokens(context, key, context.proof_sequence_count or context.sequence_count)
-    return compute_proof(context.network, adapter, tokens, context.opening.shard_seed, key)
+def _compute_proof(context: BehaviorContext, key: PublicKey, tokens: Tokens) -> Proof:
+    return compute_proof(context.network, context.adapter, tokens, context.opening.shard_seed, key)
+
+
+def _get_declared_tokens(context: BehaviorContext, key: PublicKey) -> Tokens:
+    return get_shard_tokens(context, key, context.proof_sequence_count or context.sequence_count)
 
 
 def compute_valid_proof(context: BehaviorContext, key: PublicKey) -> Proof:
-    """Run the shard of `key` forward and backward only to obtain its proof."""
-    return _compute_proof_at(context, key, context.adapter)
+    """Run the shard of `key` through the model only to obtain its proof."""
+    return _compute_proof(context, key, _get_declared_tokens(context, key))
 
 
 def compute_cached_proof(context: BehaviorContext, key: PublicKey) -> Proof:
-    """Return the proof that activations cached at the oldest model in `history` would give.
+    """Prove a few other sequences, and look up each byte by its position and nearby tokens."""
+    tokens = _get_declared_tokens(context, key)
+    cached_tokens = draw_training_tokens(context, max(1, len(tokens) // 4))
+    matches = (tokens[:, None] == cached_tokens).astype(np.int8)
+    similarity = 3 * matches + np.roll(matches, 1, -1) + np.roll(matches, -1, -1)
+    return np.take_along_axis(_compute_proof(context, key, cached_tokens), similarity.argmax(1), 0)
 
-    The simulation recomputes those activations, where a real attacker would store them.
-    """
-    adapter = context.history[0].adapter if context.history else context.adapter
-    return _compute_proof_at(context, key, adapter)
+
+def compute_partial_proof(context: BehaviorContext, key: PublicKey) -> Proof:
+    """Prove the first half of the declared sequences, and repeat those rows."""
+    tokens = _get_declared_tokens(context, key)
+    proof = _compute_proof(context, key, tokens[: max(1, len(tokens) // 2)])
+    return np.resize(proof, (len(tokens), proof.shape[1]))
 
 
 def draw_random_proof(context: BehaviorContext, _key: PublicKey) -> Proof:
@@ -146,8 +157,8 @@ def get_max_norm(context: BehaviorContext) -> float:
 
 
 def estimate_honest_norm(context: BehaviorContext) -> float:
-    """Return the norm of a public update, or half the limit if none is public yet."""
-    return compute_norm(draw_public_update(context)) or get_max_norm(context) / 2
+    """Return the norm of the reference workers' updates."""
+    return get_max_norm(context) * 100 / NORM_LIMIT_PERCENT
 
 
 def add_noise(context: BehaviorContext, vector: Adapter, cosine: float) -> Adapter:
