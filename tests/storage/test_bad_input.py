@@ -7,7 +7,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.storage import MESSAGE_HEADER
+from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.tasks import SumTask
 from tests.support.storage_cluster import read_raw_response, run_cluster

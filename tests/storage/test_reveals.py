@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.storage import UploadState
+from hearthline.client.storage_reveals import UploadState
 from hearthline.protocol import tensors
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError

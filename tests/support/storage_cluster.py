@@ -19,7 +19,8 @@ from hearthline.bench.coalition.knowledge import build_typical_measurement
 from hearthline.bench.simulation import world
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import create_session
-from hearthline.client.storage import MESSAGE_HEADER, StorageClient
+from hearthline.client.storage import StorageClient
+from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory, derive_signing_key

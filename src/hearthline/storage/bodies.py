@@ -30,6 +30,10 @@ class ConcurrencyLimit:
         self._description = description
         self._counts: Counter[str] = Counter()
 
+    def get_count(self, key: str) -> int:
+        """Return the number of running operations of `key`."""
+        return self._counts[key]
+
     @contextlib.contextmanager
     def acquire_slot(self, key: str = "") -> Iterator[None]:
         """Count one operation of `key` for the duration of the block."""

@@ -19,8 +19,12 @@ from hearthline.protocol.genesis import BlobRef
 ResultT = TypeVar("ResultT")
 
 WRITE_BUFFER_SIZE = 512 * 1024
+PROBE_TIMEOUT_S = 5.0
 
 _MAX_BUFFERED_CHUNKS = 512
+# Uploads wait for a write slot, which bounds the bytes hashed per iteration of the event loop. A
+# saturated node therefore still sends heartbeats and answers small requests promptly.
+_WRITE_SLOT_COUNT = 8
 _WRITE_THREAD_COUNT = 4
 _SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
 _PROBE_INTERVAL_S = 0.5
@@ -36,6 +40,8 @@ class Disk:
         partial_directory.mkdir(parents=True, exist_ok=True)
         self.error: OSError | None = None  # why the disk refuses writes
         self.free_size = shutil.disk_usage(partial_directory).free
+        self.partial_files: set[PartialFile] = set()
+        self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
         self._partial_directory = partial_directory
         self._reserved_size = reserved_size
         self._file_numbers = itertools.count()
@@ -80,7 +86,11 @@ class Disk:
         loop = asyncio.get_running_loop()
         while True:
             try:
-                await loop.run_in_executor(self._write_executor, self._probe_disk)
+                probe = loop.run_in_executor(self._write_executor, self._probe_disk)
+                while not (await asyncio.wait([probe], timeout=PROBE_TIMEOUT_S))[0]:
+                    self.error = OSError(errno.ETIMEDOUT, f"no write in {PROBE_TIMEOUT_S:g} s")
+                    logger.error("the disk hangs: %s", self.error)
+                probe.result()
                 self.error = None
             except OSError as error:
                 if self.error is None:
@@ -110,7 +120,8 @@ class PartialFile:
         self._chunks: list[bytes] = []
         self._buffered_size = 0
         self._write: asyncio.Task[None] | None = None
-        self._is_discarded = False
+        self._write_lock = asyncio.Lock()
+        disk.partial_files.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -152,7 +163,7 @@ class PartialFile:
                 write.exception()  # a discarded file's error concerns nobody
             self._disk.delete_file(self.path)
 
-        self._is_discarded = True
+        self._disk.partial_files.discard(self)
         if self._write is not None:
             self._write.add_done_callback(delete_file)
 
@@ -163,15 +174,17 @@ class PartialFile:
             self._write.result()
 
     async def _start_write(self) -> None:
-        await self._wait_for_write()
-        chunks, self._chunks, self._buffered_size = self._chunks, [], 0
-
         def write_chunks() -> None:
-            with self.path.open("ab") as file:
-                file.writelines(chunks)
+            if self in self._disk.partial_files:
+                with self.path.open("ab") as file:
+                    file.writelines(chunks)
 
-        if not self._is_discarded:
+        async with self._write_lock:  # an interrupted request may overlap with its successor
+            await self._wait_for_write()
+            await self._disk.write_slots.acquire()
+            chunks, self._chunks, self._buffered_size = self._chunks, [], 0
             self._write = asyncio.create_task(self._disk.run_operation(write_chunks))
+            self._write.add_done_callback(lambda _: self._disk.write_slots.release())
 
 
 def _convert_error(error: OSError) -> RefusedError:

@@ -13,7 +13,6 @@ from hearthline.storage.context import NodeContext
 HEARTBEAT_INTERVAL_S = 0.5
 
 _HEARTBEAT_TIMEOUT_S = 3.0
-_CONNECTED_S = 1.2  # since the last logged heartbeat
 _TICK_S = 0.1
 _DRAIN_POLL_S = 0.002
 _MIN_INTERRUPTION_S = 0.5
@@ -57,8 +56,9 @@ class HeartbeatSender:
 
     @property
     def is_connected(self) -> bool:
-        """Whether a recent heartbeat was logged."""
-        return time.monotonic() - self._logged_s < _CONNECTED_S
+        """False from shortly before the log marks this node as down."""
+        silence_ms = 1000 * (time.monotonic() - self._logged_s)
+        return silence_ms < 0.8 * self._context.parameters.storage_timeout_ms
 
     def report_interruption(self, duration_s: float = math.inf) -> None:
         """Tell the log that this node failed its uploads for `duration_s`."""

@@ -14,7 +14,8 @@ from prometheus_client import Gauge
 from hearthline import service
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import create_session
-from hearthline.client.storage import MESSAGE_HEADER, StorageClient
+from hearthline.client.storage import StorageClient
+from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed

@@ -16,8 +16,9 @@ from hearthline.protocol.placement import find_relay_parent
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
 
-_STALL_TIMEOUT_S = 0.3
-_MIN_BYTES_PER_S = 10_000_000  # a slower copy is hedged
+_MIN_STALL_TIMEOUT_S = 0.25
+_MAX_STALL_TIMEOUT_S = 8.0
+_MIN_BYTES_PER_S = 30_000_000  # of all transfers of a node together
 _ABANDON_TIMEOUT_S = 8.0
 _SUBSTITUTE_COUNT = 3
 _MAX_HEDGED_COPIES = 16
@@ -39,16 +40,17 @@ class Replicator:
         self._context = context
         self._flights: dict[Hashable, asyncio.Task[None]] = {}
         self._attempts: dict[str, set[Attempt]] = defaultdict(set)
-        self._mean_copy_duration_s = _STALL_TIMEOUT_S
+        self._mean_copy_duration_s = 0.0
 
     async def store_on_quorum(self, blob: BlobRef, location: Location) -> BlobRef:
         """Fsync the local `blob` on a write quorum, and return it with these holders."""
         context, peers = self._context, self._context.peers
         ranking = [name for name in peers.placement.rank_nodes(blob.digest) if name != context.name]
         names = [context.name] * (context.name in peers.urls) + peers.health.sort_nodes(ranking)
+        stall_timeout_s = self._compute_stall_timeout_s(blob)
         policy = HedgePolicy(
-            stall_timeout_s=_STALL_TIMEOUT_S + blob.size / _MIN_BYTES_PER_S,
-            abandon_timeout_s=compute_copy_timeout_s(blob),
+            stall_timeout_s=stall_timeout_s,
+            abandon_timeout_s=stall_timeout_s + compute_copy_timeout_s(blob),
             required_count=context.write_quorum,
             max_hedged_operations=_MAX_HEDGED_COPIES,
         )
@@ -103,15 +105,25 @@ class Replicator:
         location = Location(BlobKind.RELAYED, context.status.round_number)
         await self._run_once(blob, lambda: self._pull_blob(blob, location, names, parents))
 
+    def _compute_stall_timeout_s(self, blob: BlobRef) -> float:
+        """Allow for the transfers that share the link, and for the duration of recent copies."""
+        transfer_count = 1 + len(self._context.store.disk.partial_files)
+        transfer_count += sum(map(len, self._attempts.values()))
+        expected_s = max(
+            transfer_count * blob.size / _MIN_BYTES_PER_S,
+            _SLOW_COPY_FACTOR * self._mean_copy_duration_s,
+        )
+        return min(_MIN_STALL_TIMEOUT_S + expected_s, _MAX_STALL_TIMEOUT_S)
+
     async def _store_copy(self, attempt: Attempt, blob: BlobRef, location: Location) -> str:
+        if attempt.name == self._context.name:
+            await self._context.store.sync_blob(blob.digest)
+            return attempt.name
         start_s = time.monotonic()
         attempts = self._attempts[attempt.name]
         attempts.add(attempt)
         try:
-            if attempt.name == self._context.name:
-                await self._context.store.sync_blob(blob.digest)
-            else:
-                await self.request_replica(attempt.name, blob, location)
+            await self.request_replica(attempt.name, blob, location)
         finally:
             attempts.discard(attempt)
         # A node that completes copies about as fast as the others is congested like them, not
@@ -156,4 +168,4 @@ class Replicator:
 
 def compute_copy_timeout_s(blob: BlobRef) -> float:
     """Return the time after which a copy of `blob` to a silent node is abandoned."""
-    return _ABANDON_TIMEOUT_S + 4 * blob.size / _MIN_BYTES_PER_S
+    return _ABANDON_TIMEOUT_S + 12 * blob.size / _MIN_BYTES_PER_S

@@ -9,7 +9,7 @@ import numpy as np
 from aiohttp import StreamReader, web
 from numpy.typing import NDArray
 
-from hearthline.client.storage import UploadState
+from hearthline.client.storage_reveals import UploadState
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -32,6 +32,7 @@ from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 
 MAX_PRECHECKS = 4096
+MAX_REQUESTS_PER_REVEAL = 64
 MAX_INCOMPLETE_UPLOADS = 2048
 MAX_UPLOADS_PER_DIGEST = 8  # further copies of one update go to the next nodes
 MIN_EVICTION_AGE_S = 30.0
@@ -115,6 +116,7 @@ class RevealReceiver:
         headers = (build_update_header(spec, n + 1) for n in range(spec.shard_sequence_count))
         self._headers_by_size = {size: header for header, size in headers}
         self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "reveal checks")
+        self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
         self._incomplete: dict[_UploadKey, Upload] = {}
         self._digest_counts: Counter[Digest] = Counter()  # of the incomplete uploads
         self._finishing: dict[_UploadKey, asyncio.Task[Signed[Receipt]]] = {}
@@ -128,16 +130,23 @@ class RevealReceiver:
     def get_upload_state(self, round_number: int, worker: PublicKey) -> UploadState:
         """Return how far the reveal of `worker` has come on this node."""
         key = (round_number, worker)
-        if key in self._finishing:
-            return UploadState(self._finishing_sizes[key], self._heartbeats.is_connected)
-        return UploadState(self._incomplete[key].file.size if key in self._incomplete else 0, False)
+        upload = self._incomplete.get(key)
+        offset = upload.file.size if upload else self._finishing_sizes.get(key, 0)
+        has_request = self._request_limit.get_count(f"{round_number}/{worker}") > 0
+        return UploadState(offset, has_request and self._heartbeats.is_connected)
 
     async def receive_reveal(
         self, request: web.Request, message: Signed[Reveal], offset: int
     ) -> Signed[Receipt]:
         """Receive the update's bytes from `offset` on, and return its receipt."""
+        self._context.check_signature(message)
+        with self._request_limit.acquire_slot(f"{message.body.round_number}/{message.key}"):
+            return await self._serve_request(request, message, offset)
+
+    async def _serve_request(
+        self, request: web.Request, message: Signed[Reveal], offset: int
+    ) -> Signed[Receipt]:
         context, key = self._context, (message.body.round_number, message.key)
-        context.check_signature(message)
         await wait_for_coordinator(context.wait_for_status())
         clock = ArrivalClock(context.coordinator.now_ms)
         self._heartbeats.unlogged_arrivals.add(clock)

@@ -1,0 +1,126 @@
+"""The upload of one reveal: resumed on the same node, and repeated on the next after a fault."""
+
+import asyncio
+import contextlib
+import random
+import time
+
+import aiohttp
+import msgspec
+
+from hearthline.client.hedging import (
+    Attempt,
+    HedgedOperation,
+    HedgePolicy,
+    cancel_task,
+)
+from hearthline.client.storage_transport import StorageTransport, split_buffer
+from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.protocol.tensors import Buffer
+
+_POLICY = HedgePolicy(stall_timeout_s=1.5, retries_nodes=True)
+_PROBE_INTERVAL_S = 0.5
+_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+_CONGESTION_FACTOR = 8  # the stall timeout grows by this multiple of the slowest probe's latency
+_MAX_CONGESTION_DELAY_S = 3.0  # keeps a retry within the extension that follows a node's failure
+
+
+class UploadState(msgspec.Struct, frozen=True):
+    """One node's state of a worker's reveal."""
+
+    offset: int  # bytes received; an interrupted upload resumes here
+    is_active: bool  # the node is healthy and is serving a request for this reveal
+
+
+class RevealUpload:
+    """Sends `data` to the nodes in rendezvous order until one returns a receipt.
+
+    `attempts_by_node` holds the attempts of all uploads of one client, which share their probes.
+    """
+
+    def __init__(
+        self,
+        transport: StorageTransport,
+        attempts_by_node: dict[str, set[Attempt]],
+        message: Signed[Reveal],
+        data: Buffer,
+    ) -> None:
+        self._transport = transport
+        self._attempts_by_node = attempts_by_node
+        self._message = message
+        self._data = memoryview(data)
+        self._sending_attempts: set[Attempt] = set()
+        self._probe_latency_s = 0.0
+
+    async def obtain_receipt(self) -> Signed[Receipt]:
+        """Return the receipt, or raise a refusal that is not retryable."""
+        health, placement = self._transport.health, self._transport.placement
+        names = health.sort_nodes(placement.rank_nodes(self._message.body.digest))
+        operation = HedgedOperation(names, self._run_attempt, _POLICY, health)
+        return (await operation.collect_results(f"the reveal of {self._message.key}"))[0]
+
+    async def _run_attempt(self, attempt: Attempt) -> Signed[Receipt]:
+        if self._sending_attempts:
+            await self._confirm_stall(attempt)
+        monitor = asyncio.create_task(self._monitor_attempt(attempt))
+        self._sending_attempts.add(attempt)
+        self._attempts_by_node[attempt.name].add(attempt)
+        try:
+            return await self._send_data(attempt)
+        finally:
+            cancel_task(monitor)
+            self._sending_attempts.remove(attempt)
+            self._attempts_by_node[attempt.name].remove(attempt)
+
+    async def _confirm_stall(self, hedge: Attempt) -> None:
+        """Wait until the other attempts are silent for longer than congestion explains."""
+        await self._probe_node(hedge.name)
+        while self._sending_attempts:
+            hedge.record_progress()
+            delay_s = min(_CONGESTION_FACTOR * self._probe_latency_s, _MAX_CONGESTION_DELAY_S)
+            progress_s = max(attempt.last_progress_s for attempt in self._sending_attempts)
+            remaining_s = progress_s + _POLICY.stall_timeout_s + delay_s - time.monotonic()
+            if remaining_s <= 0:
+                return
+            await asyncio.sleep(min(remaining_s, _PROBE_INTERVAL_S))
+
+    async def _send_data(self, attempt: Attempt) -> Signed[Receipt]:
+        """Upload to one node, and resume for as long as each connection advances the offset."""
+        offset = 0
+        while True:
+            path, data = f"/v1/reveals?offset={offset}", self._data[offset:]
+            try:
+                return await self._transport.put_chunks(
+                    attempt, path, split_buffer(data), len(data), Signed[Receipt], self._message
+                )
+            except aiohttp.ClientError:
+                state = await self._probe_node(attempt.name)
+                if state.offset <= offset:
+                    raise
+                offset = state.offset
+            except RefusedError as error:
+                if error.code != ErrorCode.WRONG_OFFSET or offset == 0:
+                    raise
+                offset = 0
+
+    async def _monitor_attempt(self, attempt: Attempt) -> None:
+        """Poll the node for progress, which socket buffers hide from the sender."""
+        while True:
+            await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1))
+            if time.monotonic() - attempt.last_progress_s < _PROBE_INTERVAL_S / 2:
+                continue
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError, RefusedError):
+                if (await self._probe_node(attempt.name)).is_active:
+                    for other_attempt in self._attempts_by_node[attempt.name]:
+                        other_attempt.record_progress()
+
+    async def _probe_node(self, name: str) -> UploadState:
+        path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
+        start_s = time.monotonic()
+        state = await self._transport.send_request(
+            name, "GET", path, UploadState, timeout=_PROBE_TIMEOUT
+        )
+        self._probe_latency_s = max(self._probe_latency_s, time.monotonic() - start_s)
+        return state

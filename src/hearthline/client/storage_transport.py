@@ -1,0 +1,136 @@
+"""The list of storage nodes, and single requests to one of them."""
+
+import contextlib
+from collections.abc import AsyncIterator, Iterable
+from typing import Any, Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import create_session
+from hearthline.client.hedging import (
+    Attempt,
+    NodeHealth,
+)
+from hearthline.protocol.crypto import Digest, Signed
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.placement import Placement
+from hearthline.protocol.records import Status
+from hearthline.protocol.tensors import Buffer
+
+ResultT = TypeVar("ResultT")
+
+MESSAGE_HEADER = "Hearthline-Message"
+CHUNK_SIZE = 256 * 1024
+
+
+class StorageTransport:
+    """Addresses storage nodes by name. It closes the HTTP session unless one is supplied."""
+
+    def __init__(
+        self,
+        nodes: Iterable[StorageNode],
+        operator_token: str | None,
+        session: aiohttp.ClientSession | None,
+    ) -> None:
+        self.health = NodeHealth()
+        self.departed_urls: dict[str, str] = {}  # of nodes that left the pool and hand over blobs
+        self._headers = {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
+        self._session = session
+        self._owns_session = session is None
+        self._storage_version: int | None = None
+        self.set_nodes(nodes)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        if self._owns_session and self._session is not None:
+            await self._session.close()
+
+    def set_nodes(self, nodes: Iterable[StorageNode], down: Iterable[str] = ()) -> None:
+        """Replace the list of nodes. Nodes named in `down` are tried last."""
+        self.urls = {node.name: node.url.rstrip("/") for node in nodes}
+        self.placement = Placement(self.urls)
+        self.health.down_names = frozenset(down)
+
+    async def follow_status(self, status: Status, coordinator_client: CoordinatorClient) -> None:
+        """Adopt the list of nodes and the down nodes of `status`."""
+        if status.storage_version != self._storage_version:
+            if nodes := (await coordinator_client.get_pool()).storage_nodes:
+                self.set_nodes(nodes)
+            self._storage_version = status.storage_version
+        self.health.down_names = frozenset(status.down_storage_nodes)
+
+    def rank_live_nodes(self, digest: Digest) -> list[str]:
+        """Return the nodes that are not down, in the rendezvous order of `digest`."""
+        ranking = self.placement.rank_nodes(digest)
+        return [name for name in ranking if name not in self.health.down_names]
+
+    async def send_request(
+        self, name: str, method: str, path: str, result_type: type[ResultT], **options: Any
+    ) -> ResultT:
+        """Send one request to the node `name` and decode its response."""
+        async with self._open_response(name, method, path, **options) as response:
+            return _decode_body(await response.read(), result_type, response.status)
+
+    @contextlib.asynccontextmanager
+    async def _open_response(
+        self,
+        name: str,
+        method: str,
+        path: str,
+        headers: dict[str, str] | None = None,
+        **options: Any,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        url = self.urls.get(name) or self.departed_urls.get(name)
+        if url is None:
+            raise RefusedError(ErrorCode.NOT_FOUND, f"storage node {name} has left the pool")
+        if self._session is None:
+            self._session = create_session()
+        options.setdefault("timeout", aiohttp.ClientTimeout())
+        async with self._session.request(
+            method, url + path, headers=self._headers | (headers or {}), **options
+        ) as response:
+            if response.status != 200:
+                refusal = _decode_body(await response.read(), Refusal, response.status)
+                raise RefusedError(refusal.code, refusal.message)
+            yield response
+
+    async def put_chunks(
+        self,
+        attempt: Attempt,
+        path: str,
+        chunks: Iterable[Buffer],
+        size: int,
+        result_type: type[ResultT],
+        message: Signed[Any] | None = None,
+    ) -> ResultT:
+        """Upload the `size` bytes of `chunks` with the signed `message`; decode the response."""
+
+        async def generate_body() -> AsyncIterator[Buffer]:
+            for chunk in chunks:
+                yield chunk
+                attempt.record_progress()
+
+        headers = {"Content-Length": str(size)}
+        if message is not None:
+            headers[MESSAGE_HEADER] = msgspec.json.encode(message).decode()
+        return await self.send_request(
+            attempt.name, "PUT", path, result_type, headers=headers, data=generate_body()
+        )
+
+
+def split_buffer(data: memoryview) -> Iterable[memoryview]:
+    """Return views of `data` of at most `CHUNK_SIZE` bytes."""
+    return (data[start : start + CHUNK_SIZE] for start in range(0, len(data), CHUNK_SIZE))
+
+
+def _decode_body(body: bytes, result_type: type[ResultT], http_status: int) -> ResultT:
+    try:
+        return msgspec.json.decode(body, type=result_type)
+    except msgspec.DecodeError as error:
+        message = f"unexpected response with HTTP status {http_status}: {error}"
+        raise RefusedError(ErrorCode.UNAVAILABLE, message) from error
