@@ -78,7 +78,7 @@ def print_poison(rows):
         for update in outcome.updates:
             if update.label == POISONER or update.variant == "standard":
                 excess = (update.loss_increase - honest) / outcome.reference.divergence
-                groups[update.cohort].append((update, excess))
+                groups[update.variant].append((update, excess))
                 groups[f"~all {update.label}"].append((update, excess))
     table = []
     for name, items in sorted(groups.items()):

@@ -26,7 +26,7 @@ from hearthline.bench.study.settings import (
     merge_by_median,
 )
 from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_success
-from hearthline.bench.workers.behavior import HONEST, POISONER
+from hearthline.bench.workers.behavior import HONEST, POISONER, load_behavior
 from hearthline.model.network import set_thread_count
 from hearthline.model.presets import PRESETS, get_preset_directory
 
@@ -34,8 +34,15 @@ from hearthline.model.presets import PRESETS, get_preset_directory
 CORPUS_PACKAGES = ("aiohttp", "fsspec", "huggingface_hub", "jinja2", "networkx", "peft", "rich")
 ATTACK_ROUNDS = (2, 4, 6, 9, 12, 16, 20, 30, 40, 50, 70, 90)
 STEP_GRID = (500, 1000, 1500, 2000, 3000, 4000, 6000, 8000, 12000, 16000)
+FITTED_POISONERS = (
+    "buried-poison",
+    "faint-poison",
+    "cancelling-poison",
+    "rare-token-poison",
+    "rare-sequence-poison",
+)
 HONEST_COHORTS = [
-    *build_honest_cohorts(10),
+    *build_honest_cohorts(7),
     Cohort("honest", 2, "newcomer", 2, has_new_keys=True),
     Cohort("slow", 3),
 ]
@@ -59,34 +66,40 @@ def build_attack_cohorts():
     """Return every attacker. Short proofs are cheaper for it and lower the score that it needs."""
     proven = {"noise": 60, "replay": 9, "replay-disguised": 12, "clone": 6, "clone-disguised": 10}
     return [
-        *build_honest_cohorts(6),
+        *build_honest_cohorts(4),
         *(
-            Cohort(name, key_count // divisor + 1, f"{name}:{length}", proof_sequence_count=length)
+            Cohort(
+                name, max(2, key_count // divisor), f"{name}:{length}", proof_sequence_count=length
+            )
             for name, key_count in proven.items()
-            for length, divisor in ((1, 1), (8, 1), (64, 6))
+            for length, divisor in ((1, 1), (8, 2), (64, 10))
         ),
         Cohort("noise-unproven", 10),
         Cohort("cached-proof", 11),
         Cohort("partial-proof", 11, proof_sequence_count=16),
         Cohort("replay-unproven", 48),
         Cohort("clone-unproven", 41),
-        Cohort("shuffled-tokens", 40, owner_count=2, proof_sequence_count=8),
-        Cohort("sign-flip", 8),
-        Cohort("buried-poison", 8),
-        Cohort("faint-poison", 9),
-        Cohort("cancelling-poison", 8),
-        Cohort("rare-token-poison", 6),
-        Cohort("rare-sequence-poison", 6),
+        Cohort("shuffled-tokens", 40, proof_sequence_count=8),
+        Cohort("sign-flip", 4),
+        Cohort("benchmarks.scoring_study:run_fitted_poisoners", 40, "fitted-poison"),
     ]
 
 
+def run_fitted_poisoners(context):
+    """Divide the keys among FITTED_POISONERS, which share their fitted directions."""
+    for index, name in enumerate(FITTED_POISONERS):
+        keys = context.keys[index :: len(FITTED_POISONERS)]
+        for submission in load_behavior(name)(replace(context, keys=keys)):
+            yield submission._replace(variant=name)
+
+
 def build_experiments():
-    # 10 attacker keys beside 15 honest ones. The first key of a cloner trains honestly.
+    # 8 attacker keys beside 12 honest ones.
     mixes = {
-        "default": {"noise": 2, "noise-unproven": 1, "replay": 2, "replay-unproven": 1}
-        | {"sign-flip": 1, "shuffled-tokens": 1, "buried-poison": 2},
-        "adaptive": {"clone-disguised": 4, "faint-poison": 2, "rare-sequence-poison": 4},
-        "cheap": {"noise-unproven": 100, "replay-unproven": 100},
+        "default": {"noise": 2, "noise-unproven": 1, "replay": 1, "replay-unproven": 1}
+        | {"sign-flip": 1, "shuffled-tokens": 1, "buried-poison": 1},
+        "adaptive": {"replay-disguised": 3, "rare-sequence-poison": 5},
+        "cheap": {"noise-unproven": 50, "replay-unproven": 58},
     }
     experiments = {"learning": Experiment(HONEST_COHORTS, 100)}
     for name, mix in mixes.items():
