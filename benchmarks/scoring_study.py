@@ -109,8 +109,9 @@ def build_experiments():
     audit = StudySettings(audited_labels=(HONEST, POISONER))
     for number in ATTACK_ROUNDS:
         experiments[f"attacks-{number}"] = Experiment(build_attack_cohorts(), 1, number, audit)
-    for momentum, step in ((0, 1000), (900, 700), (900, 300), (700, 1000), (700, None)):
-        settings = StudySettings(momentum=momentum, fixed_step=step)
+    for momentum, step in ((0, None), (0, 1000), (900, 700), (900, 300), (700, 1000), (700, None)):
+        parameters = msgspec.structs.replace(StudySettings().parameters, momentum=momentum)
+        settings = StudySettings(parameters=parameters, fixed_step=step)
         name = f"outer-{momentum}-{step or 'search'}"
         experiments[name] = Experiment(HONEST_COHORTS, 50, 1, settings)
     grid = msgspec.structs.replace(StudySettings().parameters, step_candidates=STEP_GRID)

@@ -38,6 +38,7 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
             pool, lambda connection: connection.coordinator.get_record(next_round)
         ).body
         assert body.opening.model.digest == saved.model.digest
+        assert body.opening.velocity.digest == saved.velocity.digest
         verdicts = invoke_json("verify", url, "--first-round", saved.round_number + 1)
         assert verdicts[0]["round_number"] == next_round
 

@@ -96,6 +96,8 @@ def list_problems(pool, record):
         ("header.step", 1, "step is 1"),
         ("header.step_losses", lambda losses: losses[1:], "the list of steps"),
         ("opening.model.digest", OTHER_DIGEST, "the opening's model"),
+        ("header.velocity", None, "must name a velocity"),
+        ("opening.velocity", {"digest": OTHER_DIGEST, "size": 1}, "the opening's velocity is"),
         ("opening.reference.gain", 1, "the opening's reference"),
         ("opening.data.0.held_out_root", OTHER_DIGEST, "earlier data segment"),
         ("challenge.seed", OTHER_DIGEST, "seed_digest"),
@@ -120,10 +122,11 @@ def test_modified_record_fails_verification(trained, path, value, problem):
     assert any(problem in text for text in problems), problems
 
 
-def test_substituted_model_fails_verification(trained):
-    model = msgspec.to_builtins(trained.first.header.model)
-    (problem,) = list_problems(trained.pool, modify_record(trained.last, "header.model", model))
-    assert f"the accepted updates give {trained.last.header.model.digest}" in problem
+@pytest.mark.parametrize("field", ["model", "velocity"])
+def test_substituted_output_fails_verification(trained, field):
+    blob = msgspec.to_builtins(getattr(trained.first.header, field))
+    (problem,) = list_problems(trained.pool, modify_record(trained.last, f"header.{field}", blob))
+    assert f"the accepted updates give {getattr(trained.last.header, field).digest}" in problem
 
 
 def test_lost_update_fails_verification_unless_only_records_are_checked(trained, tmp_path):

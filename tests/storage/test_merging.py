@@ -9,7 +9,13 @@ from hearthline.protocol import tensors
 from hearthline.protocol.crypto import compute_digest, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import CHECKSUM_MODULUS, apply_step, compute_mean
+from hearthline.protocol.merge import (
+    CHECKSUM_MODULUS,
+    apply_momentum,
+    apply_step,
+    compute_mean,
+)
+from hearthline.protocol.parameters import MAX_MOMENTUM
 from tests.support.storage_cluster import run_cluster, wait_until
 
 
@@ -26,29 +32,64 @@ async def upload_root_sum(cluster, task):
 async def check_model(cluster, previous_data, mean):
     header = await cluster.coordinator.get_header(cluster.round_number, wait=True)
     assert header.step > 0
+    opening, velocity = await cluster.coordinator.get_opening(cluster.round_number), None
+    if opening.velocity:
+        velocity_data = await cluster.client.fetch_blob(opening.velocity)
+        velocity = tensors.decode_velocity(cluster.spec, velocity_data)
+    direction, velocity = apply_momentum(mean, velocity, opening.parameters.momentum)
+    expected_velocity = tensors.encode_velocity(cluster.spec, velocity)
+    assert await cluster.client.fetch_blob(header.velocity) == expected_velocity
+    assert len(cluster.list_holders(header.velocity) & set(header.velocity.holders)) >= 2
     adapter = tensors.decode_model(cluster.spec, previous_data)
     expected = tensors.encode_model(
-        cluster.spec, apply_step(cluster.spec, adapter, mean, header.step)
+        cluster.spec, apply_step(cluster.spec, adapter, direction, header.step)
     )
     assert await cluster.client.fetch_blob(header.model, is_popular=True) == expected
     assert len(cluster.list_holders(header.model) & set(header.model.holders)) >= 2
-    return header.model, expected
+    return [header.model, header.velocity], expected
 
 
 async def test_models_equal_the_reference_arithmetic_despite_corrupt_inputs(tmp_path):
     async with run_cluster(tmp_path, value_count=600_001) as cluster:
         model = cluster.pool.genesis.initial_model
         data, mean_blobs = await cluster.client.fetch_blob(model), []
+        inputs = [model]
         for _ in range(2):
             await cluster.reveal_before_seal(3)
             async for task in cluster.answer_tasks():
                 mean, mean_blob = await upload_root_sum(cluster, task)
                 mean_blobs.append(mean_blob)
-                for name in set(cluster.names) - set(model.holders[:1]):
-                    for path in cluster.find_files(name, model):
-                        path.write_bytes(data[:-4] + bytes(4))
-            model, data = await check_model(cluster, data, mean)
+                for blob in inputs:
+                    for name in set(cluster.names) - set(blob.holders[:1]):
+                        for path in cluster.find_files(name, blob):
+                            path.write_bytes(path.read_bytes()[:-4] + b"\x7f" * 4)
+            inputs, data = await check_model(cluster, data, mean)
         await wait_until(lambda: not cluster.list_holders(mean_blobs[0]))
+
+
+async def test_copies_of_the_mean_direction_and_velocity_are_duplicates(single_node_cluster):
+    cluster, velocity = single_node_cluster, None
+
+    async def run_round(updates):
+        await cluster.reveal_before_seal(updates, momentum=MAX_MOMENTUM)
+        async for task in cluster.answer_tasks():
+            mean, _ = await upload_root_sum(cluster, task)
+        await cluster.coordinator.get_header(cluster.round_number, wait=True)
+        return mean
+
+    for _ in range(3):
+        mean = await run_round(1)
+        direction, velocity = apply_momentum(mean, velocity, MAX_MOMENTUM)
+    original = cluster.build_update()
+    _, proof = tensors.decode_update(cluster.spec, cluster.spec.shard_sequence_count, original)
+    copies = [
+        tensors.encode_update(cluster.spec, (values // 8).astype(np.int16), proof)
+        for values in (mean, direction, velocity)
+    ]
+    await run_round([original, *copies])
+    updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
+    duplicates = {update.reveal.digest for update in updates if update.zero_reason == "duplicate"}
+    assert duplicates == set(map(compute_digest, copies))
 
 
 async def test_model_is_built_while_a_builder_is_paused(cluster):

@@ -16,7 +16,7 @@ from hearthline.pool.training_set import TrainingSet, map_training_tokens
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec
-from hearthline.protocol.tensors import decode_model, decode_tokens
+from hearthline.protocol.tensors import decode_model, decode_tokens, decode_velocity
 
 # Data files only: a pool can make its clients store neither code nor pickles.
 BASE_FILE_PATTERN = re.compile(r"\w[\w.-]*\.(json|safetensors|txt|model|jinja|tiktoken)")
@@ -97,6 +97,13 @@ class AssetCache:
         spec = self._genesis.model
         path = await self.fetch_file(self._genesis.evaluation_set)
         return decode_tokens(spec.batch_sequence_count, spec.sequence_length, path.read_bytes())
+
+    async def fetch_velocity(self, blob: BlobRef | None) -> NDArray[np.int32] | None:
+        """Return the velocity in `blob`, if there is one. It is not cached."""
+        if blob is None:
+            return None
+        data = await self._storage.fetch_blob(blob, is_popular=True)
+        return decode_velocity(self._genesis.model, data)
 
     async def fetch_adapter(self, blob: BlobRef) -> NDArray[np.float32]:
         """Return the flat adapter in the model file `blob`.

@@ -79,7 +79,7 @@ class StorageClient(StorageTransport):
     async def restore_blob(
         self, path: Path, round_number: int = 0, worker: str | None = None
     ) -> BlobRef:
-        """Upload a lost blob again: the update of `worker`, a round's model, or a public file."""
+        """Upload a lost blob: the update of `worker`, a model, a velocity or a public file."""
         query = f"?round_number={round_number}" + (f"&worker={worker}" if worker else "")
         return await self._upload_file(path, "/v1/blobs/{digest}" + query)
 

@@ -1,4 +1,4 @@
-"""Backs up a running pool: its directory, a coordinator's database and the latest model."""
+"""Backs up a running pool: its directory, a coordinator's database, its model and velocity."""
 
 import asyncio
 import shutil
@@ -63,8 +63,10 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
             snapshot = await _fetch_snapshot(connection, pool)
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
-        round_number, model = await _write_database(connection, snapshot, path / DATABASE_FILE_NAME)
-        await connection.storage.download_blob(model, path / layout.PUBLIC_DIRECTORY / model.digest)
+        round_number, blobs = await _write_database(connection, snapshot, path / DATABASE_FILE_NAME)
+        for blob in blobs:
+            blob_path = path / layout.PUBLIC_DIRECTORY / blob.digest
+            await connection.storage.download_blob(blob, blob_path)
         state = _replay_snapshot(pool, snapshot, path / DATABASE_FILE_NAME)
         manifest = Manifest(
             pool_id=pool.pool_id,
@@ -134,10 +136,10 @@ async def _fetch_snapshot(connection: Connection, pool: PoolDirectory) -> Snapsh
 
 async def _write_database(
     connection: Connection, snapshot: Snapshot, path: Path
-) -> tuple[int, BlobRef]:
-    """Write `snapshot` and its final rounds. Return the last round's number and model."""
+) -> tuple[int, list[BlobRef]]:
+    """Write `snapshot` and its final rounds. Return the last one's number, model and velocity."""
     last_round = snapshot.checkpoint.final_round_number if snapshot.checkpoint else 0
-    model = connection.info.genesis.initial_model
+    blobs = [connection.info.genesis.initial_model]
     path.touch(0o600)
     with closing(sqlite3.connect(path)) as database:
         prepare_schema(database, connection.info.pool_id)
@@ -149,11 +151,11 @@ async def _write_database(
                 raise HearthlineError(f"the record of round {header.round_number} is corrupt")
             with database:
                 write_changes(database, Changes(rounds=[record]))
-            model = header.model
+            blobs = [blob for blob in (header.model, header.velocity) if blob is not None]
         changes = Changes(snapshot.records, [], snapshot.address_changes, snapshot.checkpoint)
         with database:
             write_changes(database, changes)
-    return last_round, model
+    return last_round, blobs
 
 
 def _replay_snapshot(pool: PoolDirectory, snapshot: Snapshot, database_path: Path) -> PoolState:

@@ -53,6 +53,7 @@ def _check_chain(
     header, opening = record.header, record.body.opening
     digest = compute_header_digest(previous.header) if previous else compute_pool_id(genesis)
     model = previous.header.model if previous else genesis.initial_model
+    velocity = previous.header.velocity if previous and opening.parameters.momentum else None
     reference = compute_next_reference(previous.body) if previous else genesis.reference
     data = previous.body.opening.data if previous else (genesis.data,)
     yield from _compare_values("body_digest", header.body_digest, compute_body_digest(record.body))
@@ -60,6 +61,7 @@ def _check_chain(
     yield from _compare_values("the opening's previous_digest", opening.previous_digest, digest)
     yield from _compare_values("the opening's round", opening.round_number, header.round_number)
     yield from _compare_values("the opening's model", opening.model.digest, model.digest)
+    yield from _compare_values("the opening's velocity", opening.velocity, velocity)
     yield from _compare_values("the opening's reference", opening.reference, reference)
     if opening.data[: len(data)] != data:
         yield "the opening changes an earlier data segment"
@@ -142,5 +144,7 @@ def _check_step(record: RoundRecord) -> Iterator[str]:
     steps = sorted({0, *opening.parameters.step_candidates}) if header.accepted_count else []
     yield from _compare_values("the list of steps", [step for step, _ in header.step_losses], steps)
     yield from _compare_values("step", header.step, choose_step(header.step_losses))
+    if (header.velocity is not None) != bool(header.step and opening.parameters.momentum):
+        yield "the header must name a velocity exactly if neither step nor momentum is 0"
     if header.step == 0:
         yield from _compare_values("the model at step 0", header.model.digest, opening.model.digest)

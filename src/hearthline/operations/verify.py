@@ -16,9 +16,16 @@ from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.crypto import Digest, compute_digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_step, compute_mean, compute_weighted_sum
+from hearthline.protocol.merge import apply_momentum, apply_step, compute_mean, compute_weighted_sum
 from hearthline.protocol.records import PoolInfo, RoundRecord, UpdateResult
-from hearthline.protocol.tensors import Buffer, decode_model, decode_update, encode_model
+from hearthline.protocol.tensors import (
+    Buffer,
+    decode_model,
+    decode_update,
+    decode_velocity,
+    encode_model,
+    encode_velocity,
+)
 
 MAX_PROBLEM_COUNT = 20  # per round
 
@@ -104,21 +111,25 @@ class RoundVerifier:
             decode_held_out_batch(self._genesis.model, record.body.opening.data, batch)
 
     async def _check_model(self, record: RoundRecord) -> None:
-        """Raise unless the accepted updates give the bytes of the published model."""
-        spec, header = self._genesis.model, record.header
+        """Raise unless the accepted updates give the bytes of the published model and velocity."""
+        spec, header, opening = self._genesis.model, record.header, record.body.opening
         published = await self._fetch_blob(header.model, "the published model")
         accepted = [update for update in record.body.updates if update.weight]
         if not accepted:
             return
-        start = await self._fetch_blob(record.body.opening.model, "the opening's model")
+        start = await self._fetch_blob(opening.model, "the opening's model")
+        velocity = None
+        if opening.velocity is not None:
+            data = await self._fetch_blob(opening.velocity, "the opening's velocity")
+            velocity = decode_velocity(spec, data)
         total = await self._sum_updates(accepted)
         mean = compute_mean(total, sum(update.weight for update in accepted))
-        model = encode_model(spec, apply_step(spec, decode_model(spec, start), mean, header.step))
-        if model != published:
-            raise HearthlineError(
-                f"the published model is {header.model.digest}, "
-                f"but the accepted updates give {compute_digest(model)}"
-            )
+        direction, velocity = apply_momentum(mean, velocity, opening.parameters.momentum)
+        adapter = apply_step(spec, decode_model(spec, start), direction, header.step)
+        _check_bytes("model", published, encode_model(spec, adapter))
+        if header.velocity is not None:
+            published = await self._fetch_blob(header.velocity, "the published velocity")
+            _check_bytes("velocity", published, encode_velocity(spec, velocity))
 
     async def _sum_updates(self, accepted: Sequence[UpdateResult]) -> NDArray[np.int64]:
         """Stream `accepted` into their weighted sum, in memory independent of their number."""
@@ -157,6 +168,14 @@ class RoundVerifier:
                 f"no storage node has {description}; a round past retention_rounds can be "
                 "checked with --records-only"
             ) from error
+
+
+def _check_bytes(name: str, published: Buffer, expected: bytes) -> None:
+    if expected != published:
+        raise HearthlineError(
+            f"the published {name} is {compute_digest(published)}, "
+            f"but the accepted updates give {compute_digest(expected)}"
+        )
 
 
 async def verify_rounds(

@@ -57,11 +57,13 @@ class SumEntry(_Entry, frozen=True):
 
 
 class ModelEntry(_Entry, frozen=True):
-    """A storage node's statement that the model of `recipe` is fsynced on a write quorum."""
+    """A storage node's statement that the outputs of `recipe` are fsynced on a write quorum."""
 
     round_number: Count
     recipe: ModelRecipe
     model: BlobRef
+    velocity: BlobRef | None = None  # None if `recipe.momentum` is 0
+    sketches: tuple[bytes, ...] = ()  # of the direction and of `velocity`, if that is set
 
 
 class HeartbeatEntry(_Entry, frozen=True):

@@ -16,7 +16,7 @@ from hearthline.protocol.round import Round
 from hearthline.protocol.scoring import Reference, advance_reference
 
 UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
-MEAN_HISTORY_ROUNDS = 1024  # the same for model differences
+MEAN_HISTORY_ROUNDS = 1024  # the same for means, model differences and velocities
 
 
 def finalize_round(pool: PoolState, round_: Round) -> RoundRecord:
@@ -35,7 +35,7 @@ def finalize_round(pool: PoolState, round_: Round) -> RoundRecord:
     header = _build_header(round_, body, pool.time_ms)
     pool.final_round_number = round_.number
     pool.previous_digest = compute_header_digest(header)
-    pool.model = header.model
+    pool.model, pool.velocity = header.model, header.velocity
     _record_history(pool, round_, body)
     return RoundRecord(header, body)
 
@@ -88,7 +88,8 @@ def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
         body_digest=compute_body_digest(body),
-        model=round_.final_model,
+        model=round_.final_model.model,
+        velocity=round_.final_model.velocity,
         step=choose_step(step_losses),
         step_losses=step_losses,
         evaluation_loss=int(evaluation.row[0]) if evaluation else None,
@@ -127,5 +128,6 @@ def _record_history(pool: PoolState, round_: Round, body: RoundBody) -> None:
     pool.paid_workers = [update.commit.key for update in paid] or pool.paid_workers
     sketches = b"".join(update.entry.sketch for update in submissions.reveals.values())
     pool.update_sketches = [*pool.update_sketches, sketches][-UPDATE_HISTORY_ROUNDS:]
-    mean_sketch = round_.attempt.tree.mean_sketch
-    pool.mean_sketches = [*pool.mean_sketches, mean_sketch][-MEAN_HISTORY_ROUNDS:]
+    assert round_.final_model is not None
+    published = b"".join([round_.attempt.tree.mean_sketch, *round_.final_model.sketches])
+    pool.mean_sketches = [*pool.mean_sketches, published][-MEAN_HISTORY_ROUNDS:]

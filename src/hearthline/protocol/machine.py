@@ -29,6 +29,7 @@ FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filli
 VERSIONS_PER_ROUND = 2**20  # keeps `Status.version` growing across rounds skipped after a restore
 
 _LATE_CODES: dict[type, ErrorCode] = {Commit: ErrorCode.COMMIT_LATE, Reveal: ErrorCode.REVEAL_LATE}
+_MALFORMED_SKETCH = Refusal(ErrorCode.MALFORMED, f"sketch must have {SKETCH_SIZE} bytes")
 
 Outcome = Receipt | Refusal | None
 
@@ -216,6 +217,8 @@ class StateMachine:
                 drained_ms = min(entry.drained_ms, self.time_ms)
                 self.pool.storage_health.process_heartbeat(entry.node, drained_ms)
             case entries.ModelEntry():
+                if any(len(sketch) != SKETCH_SIZE for sketch in entry.sketches):
+                    return _MALFORMED_SKETCH
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.process_model(entry)
             case entries.LeaveEntry():
@@ -244,7 +247,7 @@ class StateMachine:
             case entries.SumEntry() if len(entry.sketch) in (0, SKETCH_SIZE):
                 self._round.registry.process_sum(entry)
             case _:
-                return Refusal(ErrorCode.MALFORMED, f"sketch must have {SKETCH_SIZE} bytes")
+                return _MALFORMED_SKETCH
         return None
 
     def _abandon_round(self, next_round_number: int) -> None:

@@ -10,6 +10,7 @@ from hearthline.protocol.genesis import ModelSpec
 
 MAX_WEIGHT = 1023
 STEP_DENOMINATOR = 1000
+MOMENTUM_DENOMINATOR = 1000
 CHECKSUM_MODULUS = 2**61 - 1
 
 
@@ -39,14 +40,30 @@ def compute_mean(total: NDArray[np.signedinteger[Any]], total_weight: int) -> ND
     return ((total.astype(np.int64) + total_weight // 2) // total_weight).astype(np.int16)
 
 
+def apply_momentum(
+    mean: NDArray[np.int16], velocity: NDArray[np.int32] | None, momentum: int
+) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+    """Return the direction of a Nesterov step and the next velocity. None is a zero `velocity`."""
+
+    def add_to_mean(values: NDArray[np.int32]) -> NDArray[np.int32]:
+        result = values * np.int32(momentum)
+        result += MOMENTUM_DENOMINATOR // 2
+        result //= MOMENTUM_DENOMINATOR
+        result += mean
+        return result
+
+    next_velocity = mean.astype(np.int32) if velocity is None else add_to_mean(velocity)
+    return add_to_mean(next_velocity), next_velocity
+
+
 def apply_step(
-    spec: ModelSpec, adapter: NDArray[np.float32], mean: NDArray[np.int16], step: int
+    spec: ModelSpec, adapter: NDArray[np.float32], direction: NDArray[np.int32], step: int
 ) -> NDArray[np.float32]:
-    """Return `adapter + step / 1000 * mean`, from correctly rounded elementwise operations."""
+    """Return `adapter + step / 1000 * direction`; each operation is correctly rounded."""
     if step == 0:
         return adapter
     factor = np.float32(step / STEP_DENOMINATOR * 2.0**-spec.scale_exponent)
-    return adapter + mean.astype(np.float32) * factor
+    return adapter + direction.astype(np.float32) * factor
 
 
 def combine_checksums(terms: Iterable[tuple[int, int]]) -> int:

@@ -8,6 +8,8 @@ from msgspec import Meta
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.scoring import ScoringConfig
 
+MAX_MOMENTUM = 950  # keeps velocities below 2**20, so that their products fit in int32
+
 
 def _describe(description: str, minimum: int = 1, maximum: int = 2**40) -> Meta:
     return Meta(description=description, ge=minimum, le=maximum)
@@ -50,6 +52,12 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],
         Meta(description="Step sizes tried beside 0, in thousandths.", min_length=1, max_length=8),
     ] = (500, 1000, 2000, 4000)
+    momentum: Annotated[
+        int,
+        _describe(
+            "Nesterov momentum across rounds, in thousandths; 0 disables it.", 0, MAX_MOMENTUM
+        ),
+    ] = 700
 
     max_workers: Annotated[int, _describe("Commitments admitted per round.", 1, 10**6)] = 25_000
     reserved_percent: Annotated[

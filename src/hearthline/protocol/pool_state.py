@@ -27,6 +27,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     next_round_number: int = 1
     previous_digest: Digest
     model: BlobRef
+    velocity: BlobRef | None = None
     reference: Reference
     parameters: Parameters
     is_paused: bool = False
@@ -39,7 +40,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     used_batch_count: int = 0
     paid_workers: list[str] = []  # of the last round that paid any, highest credit first
     update_sketches: list[bytes] = []  # one concatenation per recent round
-    mean_sketches: list[bytes] = []
+    mean_sketches: list[bytes] = []  # per round: of its mean, direction and velocity
 
     @property
     def remaining_round_count(self) -> int:

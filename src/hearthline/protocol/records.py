@@ -45,6 +45,7 @@ class RoundOpening(msgspec.Struct, frozen=True):
     data: tuple[DataSegment, ...]
     parameters: Parameters
     reference: Reference
+    velocity: BlobRef | None = None  # of the previous round; None stands for zeros
 
 
 class RoundChallenge(msgspec.Struct, frozen=True):
@@ -64,11 +65,13 @@ class HeldOutBatch(msgspec.Struct, frozen=True):
 
 
 class ModelRecipe(msgspec.Struct, frozen=True):
-    """The inputs of `apply_step` from which storage nodes build the round's model."""
+    """The inputs from which storage nodes build the round's model and velocity."""
 
     model: BlobRef
     mean: BlobRef
     step: int
+    velocity: BlobRef | None
+    momentum: int
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -137,6 +140,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     previous_digest: Digest
     body_digest: Digest
     model: BlobRef
+    velocity: BlobRef | None = None  # None if `step` or the parameter `momentum` is 0
     step: int
     step_losses: tuple[tuple[int, int], ...]  # (step, loss); empty when no update was accepted
     evaluation_loss: int | None  # of the model that the round started from
@@ -207,6 +211,11 @@ class TreeView(msgspec.Struct, frozen=True):
     juries: list[JuryRecord]
     token_counts: list[int]
     reveals_per_second: list[int]
+
+
+def build_recipe(opening: RoundOpening, mean: BlobRef, step: int) -> ModelRecipe:
+    """Return the recipe of the round of `opening`."""
+    return ModelRecipe(opening.model, mean, step, opening.velocity, opening.parameters.momentum)
 
 
 def compute_header_digest(header: RoundHeader) -> Digest:

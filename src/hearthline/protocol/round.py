@@ -1,6 +1,7 @@
 """One open round, from its opening to its stored model."""
 
 from collections import Counter
+from typing import NamedTuple
 
 from hearthline.protocol.assignment import Assignment
 from hearthline.protocol.attempt import Attempt
@@ -18,6 +19,7 @@ from hearthline.protocol.records import (
     RoundChallenge,
     RoundOpening,
     TreeView,
+    build_recipe,
 )
 from hearthline.protocol.rewards import choose_step
 from hearthline.protocol.step_search import open_evaluation_vote
@@ -28,6 +30,14 @@ from hearthline.protocol.votes import Vote
 from hearthline.protocol.windows import Windows
 
 RETRY_TIMEOUT_FACTOR = 10  # task timeouts between a mass suspension and the next attempt
+
+
+class FinalModel(NamedTuple):
+    """What a round publishes. A round that leaves `model` unchanged resets the velocity."""
+
+    model: BlobRef
+    velocity: BlobRef | None = None
+    sketches: tuple[bytes, ...] = ()
 
 
 class Round:
@@ -46,6 +56,7 @@ class Round:
             data=pool.data,
             parameters=pool.parameters,
             reference=pool.reference,
+            velocity=pool.velocity if pool.parameters.momentum else None,
         )
         self.windows = Windows(pool.parameters, pool.storage_health, pool.time_ms)
         self.submissions = Submissions(pool_id, spec, self.opening, pool.paid_workers)
@@ -54,7 +65,7 @@ class Round:
         self.disclosed_batches: dict[BatchPurpose, tuple[int, int]] = {}
         self.evaluation_vote: Vote | None = None
         self.attempt: Attempt | None = None
-        self.final_model: BlobRef | None = None
+        self.final_model: FinalModel | None = None
         self.timeline_ms = {"opened": pool.time_ms}
         self._milestones: dict[str, int] = {}
         self._pool = pool
@@ -78,7 +89,7 @@ class Round:
         if self.attempt is None or self._retry_ms is not None:
             return None
         step, mean = choose_step(self.attempt.step_losses), self.attempt.tree.mean
-        return ModelRecipe(self.opening.model, mean, step) if step and mean else None
+        return build_recipe(self.opening, mean, step) if step and mean else None
 
     def process_time(self, uptime_ms: int, *, outage_ms: int) -> None:
         """Account for the time since the previous batch, before this batch's entries."""
@@ -111,7 +122,9 @@ class Round:
         """Accept the stored model if it was built from the current recipe."""
         recipe, built = self.recipe, entry.recipe
         if recipe and (built.mean.digest, built.step) == (recipe.mean.digest, recipe.step):
-            self.final_model = self.final_model or entry.model
+            self.final_model = self.final_model or FinalModel(
+                entry.model, entry.velocity, entry.sketches
+            )
 
     def advance(self) -> None:
         """Make the transitions that follow a batch's entries; the last one sets `final_model`."""
@@ -136,7 +149,7 @@ class Round:
             delay_ms = RETRY_TIMEOUT_FACTOR * self.opening.parameters.task_timeout_ms
             self._retry_ms, self.final_model = self.registry.clock_ms + delay_ms, None
         elif self.attempt.is_complete and self.recipe is None:
-            self.final_model = self.opening.model
+            self.final_model = FinalModel(self.opening.model)
 
     def describe_delay(self) -> str | None:
         """Return what the round is waiting for, other than a deadline."""
@@ -185,7 +198,7 @@ class Round:
         self.timeline_ms["reveal_deadline"] = self.windows.reveal_deadline_ms
         self.timeline_ms["sealed"] = self._pool.time_ms
         if self._duplicate_index is None or not self.submissions.reveals:
-            self.final_model = self.opening.model
+            self.final_model = FinalModel(self.opening.model)
             return
         self.disclosed_batches["step"] = self._pool.take_batch()
         self._duplicates = self._duplicate_index.find_duplicates()

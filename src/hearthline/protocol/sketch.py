@@ -64,7 +64,12 @@ class SketchBuilder:
         self._block_index = 0
         self._buckets = np.zeros(2 * _BUCKET_COUNT, np.float32)
 
-    def add_block(self, block: NDArray[np.int16]) -> None:
+    def add_blocks(self, values: Block) -> None:
+        """Add `values`, whose length is a multiple of `BLOCK_LENGTH` unless they end the vector."""
+        for start in range(0, len(values), BLOCK_LENGTH):
+            self.add_block(values[start : start + BLOCK_LENGTH])
+
+    def add_block(self, block: Block) -> None:
         """Add the next `BLOCK_LENGTH` values; only the last block may be shorter."""
         integer = self._key.draw_integer("sketch", self._block_index)
         integer, sign_offset = divmod(integer, _SIGN_OFFSET_COUNT)

@@ -45,7 +45,7 @@ class SumTask(_Event, frozen=True):
 
 
 class StepTask(_Event, frozen=True):
-    """Report the loss on the step batch of the round's model plus `step` / 1000 of `mean`."""
+    """Report the loss on the step batch after `step` in the direction that `mean` gives."""
 
     task_id: int
     mean: BlobRef

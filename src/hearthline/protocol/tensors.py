@@ -1,4 +1,4 @@
-"""Canonical safetensors files for updates, sums, means, models and tokens."""
+"""Canonical safetensors files for updates, sums, means, velocities, models and tokens."""
 
 import math
 from collections.abc import Sequence
@@ -106,6 +106,25 @@ def encode_mean(values: NDArray[np.int16]) -> bytes:
 def decode_mean(spec: ModelSpec, data: Buffer) -> NDArray[np.int16]:
     """Return a view of the weighted mean update in `data`."""
     return np.frombuffer(_get_payload("mean", [("mean", "<i2", (spec.value_count,))], data), "<i2")
+
+
+def _get_velocity_schema(spec: ModelSpec) -> _Schema:
+    return [("velocity", "<i4", (spec.value_count,))]
+
+
+def build_velocity_header(spec: ModelSpec) -> tuple[bytes, int]:
+    """Return the header and file size of a velocity."""
+    return _build_header("velocity", _get_velocity_schema(spec))
+
+
+def encode_velocity(spec: ModelSpec, values: NDArray[np.int32]) -> bytes:
+    """Encode the momentum state that one round passes to the next."""
+    return _encode_arrays("velocity", _get_velocity_schema(spec), values)
+
+
+def decode_velocity(spec: ModelSpec, data: Buffer) -> NDArray[np.int32]:
+    """Return a view of the velocity in `data`."""
+    return np.frombuffer(_get_payload("velocity", _get_velocity_schema(spec), data), "<i4")
 
 
 def _get_model_schema(spec: ModelSpec) -> _Schema:

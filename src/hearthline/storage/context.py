@@ -10,7 +10,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.parameters import compute_write_quorum
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.sketch import SketchKey
@@ -38,6 +38,7 @@ class NodeContext:
         self.genesis = pool.genesis
         self.operator_token = pool.operator_token
         self.parameters = pool.genesis.parameters
+        self.velocity: BlobRef | None = None  # of the latest opening
         self.sketch_key = SketchKey(pool.secret)
         self._pool_id = pool.pool_id
         self._status: Status | None = None
@@ -80,7 +81,7 @@ class NodeContext:
                 self.parameters = await self.coordinator.get_parameters()
             elif previous is None or previous.round_number != status.round_number:
                 opening = await self.coordinator.get_opening(status.round_number)
-                self.parameters = opening.parameters
+                self.parameters, self.velocity = opening.parameters, opening.velocity
             self._status = status
             self._status_changed.set()
             self._status_changed = asyncio.Event()

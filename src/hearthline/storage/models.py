@@ -1,5 +1,6 @@
-"""Builds each round's model from its recipe."""
+"""Builds each round's model and velocity from its recipe."""
 
+import asyncio
 import logging
 from collections.abc import AsyncIterator
 from functools import partial
@@ -7,13 +8,15 @@ from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_step
+from hearthline.protocol.merge import apply_momentum, apply_step
 from hearthline.protocol.records import ModelRecipe, Status
-from hearthline.protocol.tensors import build_mean_header, build_model_header
+from hearthline.protocol.sketch import BLOCK_LENGTH, SketchBuilder
+from hearthline.protocol.tensors import build_mean_header, build_model_header, build_velocity_header
 from hearthline.storage.appender import EntryAppender
 from hearthline.storage.context import NodeContext
 from hearthline.storage.replication import Replicator
@@ -24,7 +27,7 @@ BUILDER_COUNT = 3
 _SUBSTITUTE_DELAY_S = 1.0  # between the starts of further builders
 _MIN_BUILD_BYTES_PER_S = 20_000_000
 _RETRY_DELAY_S = 0.2
-_VALUES_PER_READ = 2**18
+_VALUES_PER_READ = 4 * BLOCK_LENGTH
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +49,8 @@ class ModelBuilder:
             status = context.status
             # Any node may become a builder, and every node relays the model to workers.
             context.start_task(self._replicator.cache_popular_blob(status.model))
+            if context.velocity is not None:
+                context.start_task(self._replicator.cache_popular_blob(context.velocity))
             if status.recipe is not None and status.recipe != recipe:
                 context.start_task(self._serve_recipe(status.round_number, status.recipe))
             recipe = status.recipe
@@ -60,9 +65,7 @@ class ModelBuilder:
             await context.wait_for_status(is_obsolete, delay_s)
         while not is_obsolete(context.status):
             try:
-                model = await self._build_model(recipe)
-                model = await self._replicator.store_on_quorum(model, PERMANENT)
-                await self._appender.append_entry(ModelEntry(round_number, recipe, model))
+                await self._appender.append_entry(await self._store_outputs(round_number, recipe))
                 await context.wait_for_status(is_obsolete, _SUBSTITUTE_DELAY_S)
             except RefusedError as error:
                 logger.warning("cannot build the model of round %d: %s", round_number, error)
@@ -79,20 +82,59 @@ class ModelBuilder:
         interval_s = _SUBSTITUTE_DELAY_S + recipe.model.size / _MIN_BUILD_BYTES_PER_S
         return max(0, rank + 1 - BUILDER_COUNT) * interval_s
 
-    async def _build_model(self, recipe: ModelRecipe) -> BlobRef:
-        store, spec = self._context.store, self._context.genesis.model
-        for blob in (recipe.mean, recipe.model):
+    async def _store_outputs(self, round_number: int, recipe: ModelRecipe) -> ModelEntry:
+        """Build the outputs of `recipe`, and fsync them on write quorums concurrently."""
+        for blob in filter(None, (recipe.mean, recipe.model, recipe.velocity)):
             await self._replicator.cache_popular_blob(blob, searches_all_nodes=True)
-        header, size = build_model_header(spec)
-        mean_chunks = self._read_values(recipe.mean, len(build_mean_header(spec)[0]), 2)
-        with store.disk.create_partial_file(size) as file:
-            file.append(header)
-            async for chunk in self._read_values(recipe.model, len(header), 4):
-                mean = np.frombuffer(await anext(mean_chunks), "<i2")
-                adapter = apply_step(spec, np.frombuffer(chunk, "<f4"), mean, recipe.step)
-                file.append(adapter.tobytes())
-                await file.drain()
-            return await store.add_file(file, PERMANENT)
+        blobs, sketches = await self._build_outputs(recipe)
+        model, *velocities = await asyncio.gather(
+            *(self._replicator.store_on_quorum(blob, PERMANENT) for blob in blobs)
+        )
+        return ModelEntry(round_number, recipe, model, next(iter(velocities), None), sketches)
+
+    async def _build_outputs(self, recipe: ModelRecipe) -> tuple[list[BlobRef], tuple[bytes, ...]]:
+        """Return the local model and, with momentum, the velocity and `ModelEntry.sketches`."""
+        store, spec = self._context.store, self._context.genesis.model
+        model_header, model_size = build_model_header(spec)
+        velocity_header, velocity_size = build_velocity_header(spec)
+        direction_sketch = SketchBuilder(self._context.sketch_key)
+        velocity_sketch = SketchBuilder(self._context.sketch_key)
+        with (
+            store.disk.create_partial_file(model_size) as model_file,
+            store.disk.create_partial_file(velocity_size) as velocity_file,
+        ):
+            model_file.append(model_header)
+            velocity_file.append(velocity_header)
+            async for adapter, mean, previous_velocity in self._read_inputs(recipe):
+                direction, velocity = apply_momentum(mean, previous_velocity, recipe.momentum)
+                model_file.append(apply_step(spec, adapter, direction, recipe.step).tobytes())
+                await model_file.drain()
+                if recipe.momentum:
+                    velocity_file.append(velocity.tobytes())
+                    await velocity_file.drain()
+                    direction_sketch.add_blocks(direction)
+                    velocity_sketch.add_blocks(velocity)
+            model = await store.add_file(model_file, PERMANENT)
+            if not recipe.momentum:
+                return [model], ()
+            sketches = (direction_sketch.compute_sketch(), velocity_sketch.compute_sketch())
+            return [model, await store.add_file(velocity_file, PERMANENT)], sketches
+
+    async def _read_inputs(
+        self, recipe: ModelRecipe
+    ) -> AsyncIterator[tuple[NDArray[np.float32], NDArray[np.int16], NDArray[np.int32] | None]]:
+        """Yield aligned chunks of the adapter, mean and velocity of `recipe`."""
+        spec = self._context.genesis.model
+        means = self._read_values(recipe.mean, len(build_mean_header(spec)[0]), 2)
+        velocities = None
+        if recipe.velocity is not None:
+            velocities = self._read_values(recipe.velocity, len(build_velocity_header(spec)[0]), 4)
+        async for chunk in self._read_values(recipe.model, len(build_model_header(spec)[0]), 4):
+            yield (
+                np.frombuffer(chunk, "<f4"),
+                np.frombuffer(await anext(means), "<i2"),
+                np.frombuffer(await anext(velocities), "<i4") if velocities else None,
+            )
 
     async def _read_values(
         self, blob: BlobRef, header_size: int, value_size: int

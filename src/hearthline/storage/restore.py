@@ -71,5 +71,11 @@ class FileReceiver:
             blobs = [genesis.initial_model, genesis.data.training, genesis.evaluation_set]
             return [*blobs, *genesis.model.base_files.values()]
         opening = await coordinator.get_opening(round_number)
-        blobs = [opening.model, *(segment.training for segment in opening.data)]
-        return blobs + [header.model for header in await coordinator.get_headers(round_number, 1)]
+        recorded = [
+            opening.model,
+            opening.velocity,
+            *(segment.training for segment in opening.data),
+        ]
+        for header in await coordinator.get_headers(round_number, 1):
+            recorded += [header.model, header.velocity]
+        return [blob for blob in recorded if blob is not None]

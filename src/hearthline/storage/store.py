@@ -32,7 +32,7 @@ class BlobKind(IntEnum):
     SUM = 0
     RELAYED = 1  # a mean, or a cached copy of a mean or of a permanent blob
     UPDATE = 2
-    PERMANENT = 3  # a model or a public file
+    PERMANENT = 3  # a model, a velocity or a public file
 
 
 class Location(msgspec.Struct, frozen=True, order=True):

@@ -122,9 +122,10 @@ async def _serve_rounds(
             if context.key in opening.validators:
                 with recorder.record_round(number):
                     adapter = await context.assets.fetch_adapter(opening.model)
+                    velocity = await context.assets.fetch_velocity(opening.velocity)
                     await context.assets.fetch_training_set(opening.data)
                     await follower.wait_for_commit_close(number)
-                    await round_class(context, opening, adapter).run_until_final()
+                    await round_class(context, opening, adapter, velocity).run_until_final()
                 _logger.info("served round %d", number)
             else:
                 _logger.info("key %s has no active stake in round %d", context.key, number)

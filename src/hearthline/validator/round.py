@@ -14,7 +14,7 @@ from hearthline.protocol import tasks
 from hearthline.protocol.crypto import compute_digest, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_step, compute_weighted_sum
+from hearthline.protocol.merge import apply_momentum, apply_step, compute_weighted_sum
 from hearthline.protocol.messages import Report, SumClaim
 from hearthline.protocol.records import BatchPurpose, RoundOpening
 from hearthline.protocol.tensors import (
@@ -30,7 +30,7 @@ from hearthline.validator.measurer import Measurer
 
 ReportRows = Sequence[tuple[int, ...]]
 SumValues = NDArray[np.signedinteger[Any]]
-_StepInputs = tuple[NDArray[np.int16], NDArray[np.int32]]  # the mean and the step batch
+_StepInputs = tuple[NDArray[np.int32], NDArray[np.int32]]  # the direction and the step batch
 
 _logger = logging.getLogger(__name__)
 
@@ -39,12 +39,17 @@ class ValidatorRound:
     """Runs from the close of commits until the round is final."""
 
     def __init__(
-        self, context: ValidatorContext, opening: RoundOpening, adapter: NDArray[np.float32]
+        self,
+        context: ValidatorContext,
+        opening: RoundOpening,
+        adapter: NDArray[np.float32],
+        velocity: NDArray[np.int32] | None,
     ) -> None:
         self.context = context
         self.opening = opening
         self.spec = context.pool.genesis.model
         self._adapter = adapter
+        self._velocity = velocity
         self._initial_token_count = context.network.token_count
         self._downloads = Downloads(context.storage, context.directory)
         self._measurer = Measurer(context, self._downloads, opening.seed_digest)
@@ -143,8 +148,8 @@ class ValidatorRound:
                 self._step_inputs[task.mean] = self._group.create_task(
                     self._fetch_step_inputs(task)
                 )
-            mean, tokens = await asyncio.shield(self._step_inputs[task.mean])
-            adapter = apply_step(self.spec, self._adapter, mean, task.step)
+            direction, tokens = await asyncio.shield(self._step_inputs[task.mean])
+            adapter = apply_step(self.spec, self._adapter, direction, task.step)
         return await self.context.run_model(self.context.network.compute_loss, adapter, tokens)
 
     async def submit_report(self, task_id: int, rows: ReportRows) -> None:
@@ -172,7 +177,9 @@ class ValidatorRound:
         data, tokens = await asyncio.gather(
             self._downloads.fetch_blob(task.mean, is_popular=True), self._fetch_batch("step")
         )
-        return decode_mean(self.spec, data), tokens
+        momentum = self.opening.parameters.momentum
+        direction, _ = apply_momentum(decode_mean(self.spec, data), self._velocity, momentum)
+        return direction, tokens
 
     def _cancel_task(self, task_id: int) -> None:
         if task_id not in self._tasks:

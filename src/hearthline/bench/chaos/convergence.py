@@ -55,7 +55,8 @@ async def _check_copies(
     digests: set[Digest] = set()
     for number in range(1, context.plan.scenario.rounds + 1):
         record = await client.get_record(number)
-        digests.add(record.header.model.digest)
+        outputs = (record.header.model, record.header.velocity)
+        digests.update(blob.digest for blob in outputs if blob is not None)
         if not context.pool.genesis.parameters.retention_rounds:
             updates = record.body.updates
             digests.update(item.reveal.digest for item in updates if item.reveal and item.weight)

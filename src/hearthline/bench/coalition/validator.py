@@ -28,9 +28,13 @@ class ColludingRound(ValidatorRound):
     _sent_reports: ClassVar[deque[Report]] = deque(maxlen=4)
 
     def __init__(
-        self, context: ValidatorContext, opening: RoundOpening, adapter: NDArray[np.float32]
+        self,
+        context: ValidatorContext,
+        opening: RoundOpening,
+        adapter: NDArray[np.float32],
+        velocity: NDArray[np.int32] | None,
     ) -> None:
-        super().__init__(context, opening, adapter)
+        super().__init__(context, opening, adapter, velocity)
         self._index = opening.validators.index(context.key)
         self._workers: dict[int, PublicKey] = {}
 

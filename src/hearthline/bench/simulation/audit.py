@@ -5,7 +5,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.merge import combine_checksums
 from hearthline.protocol.parameters import compute_score_quorum
-from hearthline.protocol.records import ModelRecipe, RoundRecord
+from hearthline.protocol.records import RoundRecord, build_recipe
 from hearthline.protocol.rewards import choose_step
 from hearthline.protocol.tasks import StepTask
 
@@ -28,6 +28,7 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
     parameters = body.opening.parameters
     quorum = compute_score_quorum(parameters, len(body.opening.validators))
     total_reward = header.worker_reward + header.validator_reward
+    model, velocity = _compute_expected_outputs(record)
     checks = {
         "a score is outside the tolerance": count_wrong_scores(record) > 0,
         "a revealed update lacks a quorum": any(
@@ -42,12 +43,13 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
         ),
         "there are more juries than colluders": header.jury_count > len(colluders),
         "rewards exceed round_reward": total_reward > parameters.round_reward,
-        "the model is wrong": header.model.digest != _compute_expected_model(record).digest,
+        "the model is wrong": header.model.digest != model.digest,
+        "the velocity is wrong": header.velocity != velocity,
     }
     return [description for description, is_violated in checks.items() if is_violated]
 
 
-def _compute_expected_model(record: RoundRecord) -> BlobRef:
+def _compute_expected_outputs(record: RoundRecord) -> tuple[BlobRef, BlobRef | None]:
     opening = record.body.opening
     terms = [
         (world.get_checksum(update.reveal.digest), update.weight)
@@ -58,5 +60,6 @@ def _compute_expected_model(record: RoundRecord) -> BlobRef:
     steps = (0, *opening.parameters.step_candidates)
     step = choose_step((step, world.compute_true_loss(StepTask(0, mean, step))) for step in steps)
     if not terms or not step:
-        return opening.model
-    return world.build_model(opening.round_number, ModelRecipe(opening.model, mean, step)).model
+        return opening.model, None
+    entry = world.build_model(opening.round_number, build_recipe(opening, mean, step))
+    return entry.model, entry.velocity

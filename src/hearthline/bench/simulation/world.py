@@ -133,5 +133,10 @@ def build_sum(key: PublicKey, round_number: int, task: SumTask, error: int = 0) 
 
 def build_model(round_number: int, recipe: ModelRecipe) -> entries.ModelEntry:
     """Return the entry of the model that storage nodes build from `recipe`."""
-    digest = hash_tagged("model", recipe.model.digest, recipe.mean.digest, recipe.step)
-    return entries.ModelEntry(round_number, recipe, BlobRef(digest, 2 * UPDATE_SIZE))
+    inputs = (recipe.mean.digest, recipe.velocity, recipe.momentum)
+    model = BlobRef(hash_tagged("model", recipe.model.digest, recipe.step, inputs), 2 * UPDATE_SIZE)
+    if not recipe.momentum:
+        return entries.ModelEntry(round_number, recipe, model)
+    velocity = BlobRef(hash_tagged("velocity", inputs), 2 * UPDATE_SIZE)
+    sketches = tuple(expand_seed(blob.digest, SKETCH_SIZE) for blob in (model, velocity))
+    return entries.ModelEntry(round_number, recipe, model, velocity, sketches)

@@ -59,7 +59,7 @@ class StudyState:
     history: tuple[PastRound, ...] = ()
     update_sketches: tuple[bytes, ...] = ()
     mean_sketches: tuple[bytes, ...] = ()
-    velocity: NDArray[np.int64] | int = 0  # of outer momentum, in int16 units
+    velocity: NDArray[np.int32] | None = None
 
 
 def load_study(directory: PoolDirectory) -> tuple[StudyPool, StudyState]:

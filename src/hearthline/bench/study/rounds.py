@@ -18,7 +18,7 @@ from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.duplicates import DuplicateIndex
 from hearthline.protocol.finality import MEAN_HISTORY_ROUNDS, UPDATE_HISTORY_ROUNDS
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import STEP_DENOMINATOR, apply_step
+from hearthline.protocol.merge import apply_momentum, apply_step
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.rewards import (
     choose_step,
@@ -27,7 +27,7 @@ from hearthline.protocol.rewards import (
     split_reward,
 )
 from hearthline.protocol.scoring import advance_reference, compute_rules, judge_update
-from hearthline.protocol.sketch import BLOCK_LENGTH, SketchBuilder
+from hearthline.protocol.sketch import Block, SketchBuilder
 from hearthline.protocol.tensors import decode_update
 
 _PUBLIC_UPDATE_COUNT = 8  # accepted updates per round that behaviors can copy
@@ -99,10 +99,9 @@ class StudyRound:
             history=self._state.history,
         )
 
-    def _compute_sketch(self, values: NDArray[np.int16]) -> bytes:
+    def _compute_sketch(self, values: Block) -> bytes:
         builder = SketchBuilder(self._pool.sketch_key)
-        for start in range(0, len(values), BLOCK_LENGTH):
-            builder.add_block(values[start : start + BLOCK_LENGTH])
+        builder.add_blocks(values)
         return builder.compute_sketch()
 
     def _score_submission(self, cohort: Cohort, submission: Submission) -> _ScoredUpdate:
@@ -149,9 +148,9 @@ class StudyRound:
         for outcome, reward in zip(outcomes, rewards, strict=True):
             outcome.reward = reward
 
-    def _measure_steps(self, mean: NDArray[np.int16]) -> dict[int, int]:
+    def _measure_steps(self, direction: NDArray[np.int32]) -> dict[int, int]:
         def compute_loss(step: int) -> int:
-            adapter = apply_step(self._spec, self._state.adapter, mean, step)
+            adapter = apply_step(self._spec, self._state.adapter, direction, step)
             return self._pool.network.compute_loss(adapter, self._step_batch)
 
         steps = self._settings.parameters.step_candidates
@@ -162,19 +161,18 @@ class StudyRound:
         """Merge `accepted`, record the step in `outcome`, and return the state with that model."""
         state, settings = self._state, self._settings
         if not accepted:
-            return state
+            return replace(state, velocity=None)
         mean = settings.merge_updates(accepted)
-        velocity = state.velocity * settings.momentum // STEP_DENOMINATOR + mean.astype(np.int64)
-        lookahead = mean + velocity * settings.momentum // STEP_DENOMINATOR
-        direction = lookahead.clip(-(2**15), 2**15 - 1).astype(np.int16)
+        direction, velocity = apply_momentum(mean, state.velocity, settings.parameters.momentum)
         if settings.fixed_step is None:
             outcome.step_losses = self._measure_steps(direction)
         outcome.step = settings.fixed_step or choose_step(outcome.step_losses.items())
+        published: list[Block] = [mean, direction, velocity] if outcome.step else [mean]
         return replace(
             state,
             adapter=apply_step(self._spec, state.adapter, direction, outcome.step),
-            velocity=velocity,
-            mean_sketches=(*state.mean_sketches, self._compute_sketch(direction)),
+            velocity=velocity if outcome.step else None,
+            mean_sketches=(*state.mean_sketches, b"".join(map(self._compute_sketch, published))),
         )
 
     def run_cohorts(self, cohorts: Sequence[Cohort]) -> tuple[StudyState, RoundOutcome]:
