@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import json
 import resource
+import shutil
 import socket
 import statistics
 import tempfile
@@ -16,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 import psutil
+from playwright.async_api import async_playwright
 from yarl import URL
 
 from hearthline.client.coordinator import STATEMENT_POLLS_PER_S, CoordinatorClient
@@ -179,6 +181,18 @@ class RoundDriver:
             await asyncio.sleep(0.02)
             self.report["model_to_all_headers_ms"] = round((time.monotonic() - model_time) * 1000)
 
+    async def measure_dashboard(self, key):
+        async with async_playwright() as playwright:
+            browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+            page = await browser.new_page()
+            await page.goto(f"{self.urls[0]}/#{key}")
+            for selector in ("#tree .cell", "#account table"):
+                await page.wait_for_selector(selector)
+            self.report["dashboard_ms"] = round(await page.evaluate("performance.now()"))
+            sizes = await page.evaluate("performance.getEntries().map(e => e.transferSize ?? 0)")
+            self.report["dashboard_kb"] = sum(sizes) // 1000
+            await page.screenshot(path=self.arguments.screenshot, full_page=True)
+
     def append_heartbeat(self):
         """Use a blocking socket, so that the load on this event loop is not part of the latency."""
         url, token = URL(self.urls[0]), self.cluster.pool.operator_token
@@ -192,6 +206,9 @@ class RoundDriver:
     async def run_round(self):
         number, keys = await self.submit_updates()
         await self.finalize_round(number, keys)
+        await self.cluster.client.append_entries([entries.SetPaused(True)])
+        if self.arguments.screenshot:
+            await self.measure_dashboard(keys[0])
         paths = ("/v1/status", f"/v1/rounds/{number}/opening", f"/v1/rounds/{number}/updates/{{}}")
         requests = [encode_request(path.format(key)) for key in keys for path in paths]
         reads = asyncio.create_task(
@@ -209,7 +226,6 @@ class RoundDriver:
         record = await self.cluster.client.get_record(number)
         assert compute_body_digest(record.body) == record.header.body_digest
         assert record.header.accepted_count == len(keys) - len(keys) // 5
-        await self.cluster.client.append_entries([entries.SetPaused(True)])
         await synthetic.wait_for_status(
             self.cluster.client, lambda item: item.phase is Phase.REVEAL
         )
@@ -247,6 +263,7 @@ def main():
     parser.add_argument("--commit-window-s", type=int, default=25)
     parser.add_argument("--reveals-per-request", type=int, default=4)
     parser.add_argument("--readers", type=int, default=4000, help="concurrent reads after a round")
+    parser.add_argument("--screenshot", help="time the dashboard and save its image here")
     parser.add_argument("--reconnect", action="store_true", help="one connection per commit")
     parser.add_argument("--waiting-workers", action="store_true", help="one long poll per worker")
     with tempfile.TemporaryDirectory() as directory:
