@@ -104,7 +104,7 @@ def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, se
         credit, reason = judge_update(rules, measurement, sequence_count, False)
         assert 0 <= credit <= rules.max_credit
         assert (credit == 0) == (reason is not None)
-    assert advanced.max_divergence <= 7 * RULES.max_divergence
+    assert advanced.max_divergence <= 2 * RULES.max_divergence
     assert advanced.max_gain <= 3 * RULES.max_gain
     assert advanced.min_agreement <= RULES.min_agreement
 

@@ -46,13 +46,14 @@ class EffectEstimator:
         self._batch = batch_tokens
         self._slices = network.split_passes(slice_tokens)
         self._slice_weights = [len(rows) / len(slice_tokens) for rows in self._slices]
+        self._mode = rules.mode
         self._beta = rules.beta / RATIO_SCALE
         self._unit = 2.0**-network.spec.scale_exponent
         self._gradient = torch.zeros_like(adapter)
         trainable = network.split_trainable_adapter(adapter, self._gradient)
         self._batch_loss = network.accumulate_gradient(trainable, batch_tokens)
         self._mean_squared_gradient = self._gradient.square().mean().item()
-        self._slice_gradient = torch.zeros_like(adapter) if rules.mode == "bounded" else None
+        self._slice_gradient = torch.zeros_like(adapter)
         self._baselines = [
             self._measure_baseline(rows, weight)
             for rows, weight in zip(self._slices, self._slice_weights, strict=True)
@@ -65,12 +66,9 @@ class EffectEstimator:
     def _measure_baseline(self, rows: Tokens, weight: float) -> tuple[Tensor, float, float]:
         """Return the round's model's probabilities, entropy and loss on `rows` of the slice."""
         network = self._network
-        if self._slice_gradient is None:
-            logits = network.compute_logits(network.split_adapter(self._adapter), rows)
-        else:
-            factors = network.split_trainable_adapter(self._adapter, self._slice_gradient)
-            logits = network.compute_logits(factors, rows)
-            torch.autograd.backward(weight * compute_token_losses(logits, rows).mean())
+        factors = network.split_trainable_adapter(self._adapter, self._slice_gradient)
+        logits = network.compute_logits(factors, rows)
+        torch.autograd.backward(weight * compute_token_losses(logits, rows).mean())
         logits = logits.detach()
         probabilities = logits.softmax(-1, torch.float64)
         entropy = _compute_mean(torch.special.entr(probabilities).sum(-1))
@@ -91,16 +89,16 @@ class EffectEstimator:
         return total * self._unit, total / math.sqrt(variance)
 
     def _measure_slice(self, update: Tensor) -> tuple[float, float]:
-        """Return the divergence and the loss increase on the slice at the full step."""
+        """Return the KL divergence, and the loss increase beyond first order, at the full step."""
         torch.add(self._adapter, update, alpha=self._unit, out=self._buffer)
-        divergence = loss_increase = 0.0
+        divergence, curvature = 0.0, -update.dot(self._slice_gradient).item() * self._unit
         passes = zip(self._slices, self._slice_weights, self._baselines, strict=True)
         for rows, weight, (probabilities, entropy, loss) in passes:
             logits = self._network.compute_logits(self._matrices, rows)
             cross_entropies = -logits.log_softmax(-1, torch.float64).mul_(probabilities).sum(-1)
             divergence += weight * (_compute_mean(cross_entropies) - entropy)
-            loss_increase += weight * (_compute_mean(compute_token_losses(logits, rows)) - loss)
-        return divergence, loss_increase
+            curvature += weight * (_compute_mean(compute_token_losses(logits, rows)) - loss)
+        return divergence, curvature
 
     @torch.inference_mode()
     def measure_effect(self, values: NDArray[np.int16], norm: int) -> Effect:
@@ -108,12 +106,11 @@ class EffectEstimator:
         np.copyto(self._update, values)
         update, beta = torch.from_numpy(self._update).to(self._adapter), self._beta
         gain, z = self._measure_gain(update, norm)
-        if self._slice_gradient is None:
-            divergence, _ = self._measure_slice(update)
+        divergence, curvature = self._measure_slice(update)
+        if self._mode == "exact":
             torch.add(self._adapter, update, alpha=beta * self._unit, out=self._buffer)
             score = self._batch_loss - self._network.compute_mean_loss(self._matrices, self._batch)
         else:
-            slope = update.dot(self._slice_gradient).item()
-            divergence, loss_increase = self._measure_slice(update)
-            score = beta * gain - beta**2 * (loss_increase - slope * self._unit)
-        return Effect(score, gain, z, divergence)
+            score = beta * gain - beta**2 * curvature
+        # Sharpening an overconfident model raises the loss by more than its KL divergence.
+        return Effect(score, gain, z, max(divergence, curvature - max(0.0, gain)))

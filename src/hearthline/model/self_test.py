@@ -24,7 +24,7 @@ from hearthline.protocol.tensors import encode_update
 _SEED = hash_tagged("self-test")
 _CASE_COUNT = 3
 _SEQUENCE_COUNT = 2
-_TOLERANCE_DIVISOR = 16
+_TOLERANCE_DIVISOR = 32  # two validators that pass differ by at most a sixteenth
 
 
 def _build_rules(spec: ModelSpec, reference: Reference) -> ScoringRules:

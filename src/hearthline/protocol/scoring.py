@@ -18,7 +18,7 @@ MALFORMED_NORM = -1
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 PROOF_BITS_PER_TOKEN = 8
 NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
-_MAX_DIVERGENCE_RELIEF = 2  # a large gain raises an update's divergence limit up to this factor
+_MAX_DIVERGENCE_RELIEF = 4  # a large gain raises an update's divergence limit up to this factor
 _MAX_GAIN_FACTOR = 4
 _SMALL_POOL_SHARE_COUNT = 176
 
@@ -32,7 +32,7 @@ class Measurement(NamedTuple):
     score: int = 0  # held-out loss drop at the scoring step `beta`
     gain: int = 0  # first-order held-out loss drop at the full step
     z: int = 0  # `gain` over the standard deviation that it would have with random row signs
-    divergence: int = 0  # mean KL divergence from the round's model at the full step
+    divergence: int = 0  # at the full step: mean KL divergence, or the loss increase if larger
     agreement: int = 0  # correlation of the shard proof with its recomputation; 0 is chance
 
 
@@ -214,7 +214,7 @@ def _compute_tolerance(reference: Reference, slice_token_count: int) -> Measurem
         score=reference.score // 50 + rounding,
         gain=reference.gain // 50 + rounding,
         z=RATIO_SCALE // 2,
-        divergence=reference.divergence // 20 + rounding,
+        divergence=reference.divergence // 20 + reference.gain // 50 + rounding,
         agreement=RATIO_SCALE // 50,
     )
 
@@ -260,8 +260,7 @@ def compute_rules(
         tolerance=_compute_tolerance(reference, slice_tokens),
         tokens_per_update=slice_tokens + is_exact * batch_tokens,
         challenge_tokens_per_update=GRADIENT_PASS_COST * challenge_count * challenge_length,
-        shared_token_count=GRADIENT_PASS_COST * batch_tokens
-        + (1 if is_exact else GRADIENT_PASS_COST) * slice_tokens,
+        shared_token_count=GRADIENT_PASS_COST * (batch_tokens + slice_tokens),
     )
 
 
@@ -338,7 +337,7 @@ def advance_reference(
     if not rows:
         return reference
     median = Measurement(*(sorted(column)[len(rows) // 2] for column in zip(*rows, strict=True)))
-    divergence = max(0, min(median.divergence, rules.divergence_ceiling))
+    divergence = max(0, min(median.divergence, rules.max_divergence))
     agreement = min(RATIO_SCALE, *(row.agreement for row in rows))
     return build_reference(
         gain=(reference.gain + max(0, min(median.gain, rules.max_gain))) // 2,
