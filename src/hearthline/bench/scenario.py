@@ -77,6 +77,7 @@ class Placement(_Section, frozen=True, kw_only=True):
     dedicated_coordinators: bool = False  # each coordinator has a machine to itself
     dedicated_storage_nodes: NonNegative = 0  # this many storage nodes do, too
     generators_per_machine: Positive | None = None  # None: one per core of the preparing machine
+    threads_per_validator: Positive = 1
     probe_count: Positive = 3
     base_port: Annotated[int, Meta(ge=1024, le=15_000)] = 12_000
 

@@ -25,5 +25,6 @@ async def run_planned_validator(
         # A shared cache would let the validators of a machine download each model only once.
         cache_directory=directory / "cache",
         evaluation_floor_s=scenario.evaluation_floor_s,
+        thread_count=scenario.placement.threads_per_validator,
         round_class=round_class,
     )

@@ -172,8 +172,16 @@ class ScoreAgreement:
         if self._registry.clock_ms < leaf.spare_deadline_ms:
             return False
         missing_count = self._get_quorum() - len(leaf.reports.keys() & leaf.committee)
-        return missing_count > 0 and missing_count > sum(
-            not self._is_grace_over({validator}) for validator in silent
+        if missing_count > 0 and not self._are_reports_arriving():
+            silent = {validator for validator in silent if not self._is_grace_over({validator})}
+        return missing_count > len(silent)
+
+    def _are_reports_arriving(self) -> bool:
+        """Return whether silence may still be mere slowness, which spares would make worse."""
+        progress, parameters, clock_ms = self._progress, self._parameters, self._registry.clock_ms
+        return progress.end_ms is None or clock_ms < min(
+            progress.last_report_ms + parameters.grace_ms,
+            progress.end_ms + parameters.task_timeout_ms // 2,
         )
 
     def _add_spares(self, leaf: Leaf) -> None:

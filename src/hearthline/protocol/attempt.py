@@ -54,11 +54,11 @@ class Attempt:
         """Whether the step losses are known, or no update was accepted."""
         return self.tree.is_complete and (self.tree.mean is None or bool(self.step_losses))
 
-    def advance(self) -> None:
+    def advance(self, down_storage_nodes: tuple[str, ...]) -> None:
         """Make every transition that the answers and the clock allow."""
         for leaf in self.agreement.advance():
             self._judge_leaf(leaf)
-        self.tree.advance()
+        self.tree.advance(down_storage_nodes)
         if (mean := self.tree.mean) is None:
             return
         clock_ms = self._registry.clock_ms

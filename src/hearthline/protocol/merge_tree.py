@@ -13,6 +13,8 @@ from hearthline.protocol.submissions import RevealedUpdate
 from hearthline.protocol.task_registry import OpenSumTask, TaskRegistry
 from hearthline.protocol.tasks import SumTask
 
+LOST_INPUT_TIMEOUT_COUNT = 3
+
 
 @dataclass(slots=True, eq=False)
 class _Node:
@@ -76,15 +78,21 @@ class MergeTree:
         else:
             self._complete_node(node, None)
 
-    def advance(self) -> None:
-        """Give timed-out tasks more seats, and recompute their inputs, which may be lost."""
+    def advance(self, down_storage_nodes: tuple[str, ...]) -> None:
+        """Give timed-out tasks more seats, and recompute the inputs that are probably lost.
+
+        Recomputing every input at every timeout would multiply the load of a merely slow pool.
+        """
         clock_ms = self._registry.clock_ms
         for node in [node for node in self._open_nodes if clock_ms >= node.deadline_ms]:
             node.timeout_count += 1
             node.seats += self._registry.draw_spares(self._parameters.committee_size, node.seats)
             self._issue_task(node)
             for child in node.children:
-                if child.blob and child.task_id is None:
+                if child.blob is None or child.task_id is not None:
+                    continue
+                is_down = any(name in down_storage_nodes for name in child.blob.holders)
+                if is_down or node.timeout_count >= LOST_INPUT_TIMEOUT_COUNT:
                     self._issue_task(child)
 
     def recompute_mean(self) -> None:

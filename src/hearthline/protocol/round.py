@@ -141,7 +141,7 @@ class Round:
                 self.registry.start_attempt()
                 self._start_attempt()
             return
-        self.attempt.advance()
+        self.attempt.advance(self.windows.get_down_nodes())
         for name, value in self.attempt.get_milestones().items():
             if value != self._milestones.get(name, 0):
                 self._milestones[name], self.timeline_ms[name] = value, now_ms

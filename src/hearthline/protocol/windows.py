@@ -28,7 +28,7 @@ class Windows:
 
     def open_reveal_window(self) -> None:
         """Note the storage nodes that are already down; clients avoid them from the start."""
-        self._failed_nodes = set(self._get_down_nodes())
+        self._failed_nodes = set(self.get_down_nodes())
 
     def process_storage_faults(self, now_ms: int, elapsed_ms: int) -> None:
         """Stop the reveal window's countdown while no reveal can be stored.
@@ -36,7 +36,7 @@ class Windows:
         A node that fails near the deadline may lose uploads in flight, so their senders get
         `storage_timeout_ms` to retry, once per node and round.
         """
-        down_nodes = self._get_down_nodes()
+        down_nodes = self.get_down_nodes()
         if not down_nodes:
             return
         if self._count_missing_nodes():
@@ -65,7 +65,7 @@ class Windows:
     def describe_delay(self, now_ms: int) -> str | None:
         """Return what the reveal phase is waiting for, other than its deadline."""
         if missing_count := self._count_missing_nodes():
-            down_nodes = ", ".join(self._get_down_nodes())
+            down_nodes = ", ".join(self.get_down_nodes())
             return f"{missing_count} more storage nodes for a write quorum (down: {down_nodes})"
         if now_ms > self.reveal_deadline_ms:
             return f"storage nodes to log their reveals: {', '.join(self._get_draining_nodes())}"
@@ -75,15 +75,16 @@ class Windows:
         self.reveal_deadline_ms += duration_ms
         self.extension_ms += duration_ms
 
-    def _get_down_nodes(self) -> tuple[str, ...]:
+    def get_down_nodes(self) -> tuple[str, ...]:
+        """Return the storage nodes without a recent heartbeat."""
         return self._storage.get_down_nodes(self._parameters.storage_timeout_ms)
 
     def _get_draining_nodes(self) -> list[str]:
-        down_nodes = self._get_down_nodes()
+        down_nodes = self.get_down_nodes()
         undrained_nodes = self._storage.get_undrained_nodes(self.reveal_deadline_ms)
         return [name for name in undrained_nodes if name not in down_nodes]
 
     def _count_missing_nodes(self) -> int:
         node_count = len(self._storage.nodes)
         quorum = compute_write_quorum(self._parameters.replica_count, node_count)
-        return max(0, quorum - node_count + len(self._get_down_nodes()))
+        return max(0, quorum - node_count + len(self.get_down_nodes()))
