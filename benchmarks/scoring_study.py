@@ -104,7 +104,7 @@ def build_experiments():
     experiments = {"learning": Experiment(HONEST_COHORTS, 100)}
     for name, mix in mixes.items():
         attackers = [Cohort(*item) for item in mix.items()]
-        round_count = 5 if name == "cheap" else 20
+        round_count = 5 if name == "cheap" else 10
         experiments[f"mixed-{name}"] = Experiment([*attackers, *HONEST_COHORTS], round_count)
     audit = StudySettings(audited_labels=(HONEST, POISONER))
     for number in ATTACK_ROUNDS:
@@ -115,16 +115,16 @@ def build_experiments():
         name = f"outer-{momentum}-{step or 'search'}"
         experiments[name] = Experiment(HONEST_COHORTS, 50, 1, settings)
     grid = msgspec.structs.replace(StudySettings().parameters, step_candidates=STEP_GRID)
-    for number in (1, 20, 50):
+    for number in (1, 20):
         settings = StudySettings(parameters=grid)
-        experiments[f"steps-{number}"] = Experiment(build_honest_cohorts(64), 4, number, settings)
+        experiments[f"steps-{number}"] = Experiment(build_honest_cohorts(48), 3, number, settings)
     defences = {"mean": StudySettings(), "median": StudySettings(merge_updates=merge_by_median)}
     for behavior in ("backdoor", "fitted-backdoor"):
         for defence, settings in defences.items():
             for count in (1, 2, 4):
                 cohorts = [Cohort(behavior, count), *build_honest_cohorts(10 - count)]
                 name = f"{behavior}-{defence}-{10 * count}"
-                experiments[name] = Experiment(cohorts, 10, 6, settings)
+                experiments[name] = Experiment(cohorts, 7, 4, settings)
     return experiments
 
 
