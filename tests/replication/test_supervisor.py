@@ -7,6 +7,7 @@ import pytest
 from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
 from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import build_local_config
+from hearthline.pool.files import write_atomically
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import LogCluster
 
@@ -90,6 +91,21 @@ def test_member_rejoins_while_another_stays_down(cluster):
     cluster.wait_for_appends([restarted])
     cluster.kill(others[0])
     cluster.wait_for_appends([restarted, *others[1:]])
+
+
+def test_recovery_ignores_a_learner_and_a_member_with_incomplete_files(cluster):
+    learner, *voters = cluster.member_names  # the first name wins a tie between equal logs
+    cluster.kill(learner)
+    arguments = {"config": cluster.config, "name": learner, "directory": cluster.directory}
+    cluster.start(learner, "tests.support.log_cluster:run_unpromoted_node", arguments)
+    cluster.wait_for_message(learner, "running as a learner")
+    cluster.wait_for_appends(voters)
+    cluster.kill_members(voters)
+    cluster.kill(learner)
+    wal_name = f"{0:016}-{0:016}.wal"
+    write_atomically(cluster.directory / learner / "etcd-0/member/wal" / wal_name, bytes(4096))
+    cluster.start_members(cluster.member_names)
+    cluster.wait_for_appends(cluster.member_names)
 
 
 def test_loss_of_most_disks_needs_the_operators_consent(cluster):

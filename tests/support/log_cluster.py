@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from hearthline.coordinator.replication import membership
 from hearthline.coordinator.replication.factory import open_configured_log
 from hearthline.coordinator.replication.log import LOG_START, LogUnavailableError
 from hearthline.local.processes import ProcessGroup
@@ -54,6 +55,14 @@ async def run_log_node(config, name, directory):
                         write_observation("append", start_s, record.position)
 
 
+async def run_unpromoted_node(**arguments):
+    async def report_learner(peers, member_id):
+        print("running as a learner", flush=True)
+
+    membership.promote_learner = report_learner
+    await run_log_node(**arguments)
+
+
 class LogCluster(ProcessGroup):
     def __init__(self, directory, member_count):
         super().__init__(directory)
@@ -74,11 +83,7 @@ class LogCluster(ProcessGroup):
 
     def copy_disk(self, name):
         self.pause(name)
-        shutil.copytree(
-            self.directory / name,
-            self.directory / f"{name}.copy",
-            ignore=shutil.ignore_patterns("localhost:*"),
-        )
+        shutil.copytree(self.directory / name, self.directory / f"{name}.copy")
         self.resume(name)
 
     def erase_disk(self, name):

@@ -4,35 +4,22 @@ import asyncio
 import ctypes
 import ipaddress
 import os
-import re
 import shutil
 import signal
 import sys
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
 
 from yarl import URL
 
 from hearthline.coordinator.replication.certificates import Credentials
-from hearthline.coordinator.replication.log import MAX_RECORD_SIZE, LogUnavailableError
+from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
 from hearthline.pool.config import CoordinatorConfig, EtcdConfig
 from hearthline.protocol.errors import HearthlineError
 
 QUOTA_SIZE = 8 * 2**30
 _PR_SET_PDEATHSIG = 1
-_RAFT_START_PATTERN = re.compile(rb"newRaft .* lastindex: (\d+), lastterm: (\d+)\]")
-
-
-class RaftPosition(NamedTuple):
-    """The last entry of a member's Raft log. A greater position is a more advanced log."""
-
-    term: int
-    entry_index: int
-
-
-EMPTY_POSITION = RaftPosition(0, 0)
 
 
 class EtcdLauncher:
@@ -72,38 +59,21 @@ class EtcdLauncher:
         self, directory: Path, options: dict[str, str]
     ) -> AbstractAsyncContextManager[asyncio.subprocess.Process]:
         """Run a member on `directory` with the additional `options` while the context is open."""
-        return self._run_process(directory, self._options | options, stderr=None)
+        return self._run_process(directory, self._options | options)
 
-    async def read_position(self, directory: Path) -> RaftPosition:
-        """Return the end of the Raft log in `directory`, including uncommitted entries.
-
-        etcd has no API for this without a quorum, but logs it on startup. This process has no
-        certificates and no TCP listener, so it cannot vote or serve.
-        """
-        if not any(directory.glob("member/wal/*.wal")):
-            return EMPTY_POSITION
-        options: dict[str, object] = {
-            "listen-peer-urls": "unix://localhost:1",
-            "listen-client-urls": "unix://localhost:2",
-            "advertise-client-urls": "unix://localhost:2",
-            "election-timeout": 50_000,
-            "initial-election-tick-advance": "false",
-        }
-        output = b""
-        async with self._run_process(directory, options, asyncio.subprocess.PIPE) as process:
-            assert process.stderr is not None
-            while chunk := await process.stderr.read(2**16):
-                output += chunk
-                if match := _RAFT_START_PATTERN.search(output):
-                    return RaftPosition(term=int(match[2]), entry_index=int(match[1]))
-        raise LogUnavailableError(
-            f"etcd cannot read {directory}; free disk space, or delete the directory if it is "
-            f"corrupt: {output[-1000:].decode(errors='replace')}"
-        )
+    def run_isolated(
+        self, directory: Path, options: dict[str, object], working_directory: Path
+    ) -> AbstractAsyncContextManager[asyncio.subprocess.Process]:
+        """Run etcd with only `options`. Without certificates, it cannot talk to any member."""
+        return self._run_process(directory, options, working_directory, asyncio.subprocess.PIPE)
 
     @asynccontextmanager
     async def _run_process(
-        self, directory: Path, options: dict[str, object], stderr: int | None
+        self,
+        directory: Path,
+        options: dict[str, object],
+        working_directory: Path | None = None,
+        stderr: int | None = None,
     ) -> AsyncIterator[asyncio.subprocess.Process]:
         parent_id = os.getpid()
         libc = ctypes.CDLL(None)
@@ -118,7 +88,7 @@ class EtcdLauncher:
             f"--data-dir={directory}",
             "--logger=zap",
             *(f"--{name}={value}" for name, value in options.items()),
-            cwd=directory,
+            cwd=working_directory,
             env={key: value for key, value in os.environ.items() if not _is_etcd_setting(key)},
             stdin=asyncio.subprocess.DEVNULL,
             stderr=stderr,
@@ -131,8 +101,6 @@ class EtcdLauncher:
                 with suppress(ProcessLookupError):
                     os.kill(process.pid, signal.SIGKILL)
             await process.communicate()
-            for socket_path in directory.glob("localhost:*"):
-                socket_path.unlink()
 
 
 def _is_etcd_setting(variable: str) -> bool:

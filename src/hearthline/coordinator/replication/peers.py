@@ -14,7 +14,8 @@ from aiohttp import web
 from yarl import URL
 
 from hearthline.coordinator.replication.etcd_client import EtcdClient, Member, request_json
-from hearthline.coordinator.replication.etcd_process import RaftPosition, get_listen_url
+from hearthline.coordinator.replication.etcd_process import get_listen_url
+from hearthline.coordinator.replication.inspection import RaftPosition
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import HearthlineError
@@ -46,6 +47,7 @@ class PeerState(msgspec.Struct):
     attempt_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
     stage: Stage = Stage.STOPPED
     position: RaftPosition | None = None  # None until the disk has been read
+    is_erased: bool = False  # the disk shows no trace of a voter
     reserved_by: str | None = None  # the only attempt whose invitation this supervisor accepts
     invitation: Invitation | None = None
     format_version: Literal[1] = 1

@@ -6,9 +6,11 @@ themselves, so they cannot elect a shorter log if the source fails. The rest joi
 """
 
 import asyncio
+import random
+from contextlib import suppress
 
 from hearthline.coordinator.replication.etcd_client import Member, request_json
-from hearthline.coordinator.replication.etcd_process import EMPTY_POSITION
+from hearthline.coordinator.replication.inspection import EMPTY_POSITION
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.membership import get_peer_urls
 from hearthline.coordinator.replication.peers import (
@@ -40,7 +42,7 @@ def is_majority_erased(states: dict[str, PeerState]) -> bool:
     """Return whether a cluster once had a leader, and most of its disks are now empty."""
     positions = [state.position or EMPTY_POSITION for state in states.values()]
     has_history = max(positions).term > _BOOTSTRAP_TERM
-    return has_history and positions.count(EMPTY_POSITION) > len(positions) // 2
+    return has_history and sum(state.is_erased for state in states.values()) > len(states) // 2
 
 
 async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
@@ -67,25 +69,21 @@ def find_invitation(peers: PeerGroup, states: dict[str, PeerState]) -> Invitatio
     return None
 
 
-async def publish_invitation(peers: PeerGroup) -> None:
-    """Invite a quorum minus one of the voters that the restarted source lists."""
-    members = await _read_replayed_members(peers)
+def build_invitation(peers: PeerGroup, members: list[Member]) -> Invitation:
+    """Invite a quorum minus one of the voters among the source's `members`."""
     voters = [peers.get_member_name(member) for member in members if not member.is_learner]
-    candidates = sorted((peers.coordinators.keys() & voters) - {peers.own.name})
+    candidates = list((peers.coordinators.keys() & voters) - {peers.own.name})
+    random.shuffle(candidates)  # an uncommitted entry may remove one; the next attempt differs
     names = candidates[: len(voters) // 2]
-    peers.state.invitation = Invitation(names, get_peer_urls(peers, members), is_new_cluster=False)
+    return Invitation(names, get_peer_urls(peers, members), is_new_cluster=False)
 
 
-async def _read_replayed_members(peers: PeerGroup) -> list[Member]:
-    """Poll the peer port, which answers without a quorum, until the member list is stable."""
-    url = f"{peers.own.etcd_peer_url.rstrip('/')}/members"
-    previous: list[Member] = []
-    while True:
-        await asyncio.sleep(2 * POLL_INTERVAL_S)
-        try:
+async def publish_invitation(peers: PeerGroup, invitation: Invitation) -> None:
+    """Publish `invitation` once the source's peer port serves the member list to empty voters."""
+    while peers.state.invitation is None:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        with suppress(LogUnavailableError):
+            url = f"{peers.own.etcd_peer_url}/members"
             members = await request_json(peers.session, url, None, list[Member])
-        except LogUnavailableError:
-            continue
-        if members and members == previous:
-            return members
-        previous = members
+            if get_peer_urls(peers, members) == invitation.peer_urls:
+                peers.state.invitation = invitation

@@ -15,7 +15,13 @@ from pathlib import Path
 
 from hearthline.coordinator.replication import membership, recovery
 from hearthline.coordinator.replication.etcd_log import EtcdLog
-from hearthline.coordinator.replication.etcd_process import EMPTY_POSITION, QUOTA_SIZE, EtcdLauncher
+from hearthline.coordinator.replication.etcd_process import QUOTA_SIZE, EtcdLauncher
+from hearthline.coordinator.replication.inspection import (
+    EMPTY_POSITION,
+    SERVED_MARKER,
+    VoterDisk,
+    inspect_directory,
+)
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.peers import (
     POLL_INTERVAL_S,
@@ -24,6 +30,7 @@ from hearthline.coordinator.replication.peers import (
     PeerState,
     Stage,
 )
+from hearthline.pool.files import write_atomically
 
 _logger = logging.getLogger(__name__)
 
@@ -51,7 +58,7 @@ class MemberSupervisor:
         self._directory = directory
         self._client = peers.get_client(peers.own.name)
         self._election_s = election_ms / 1000
-        self._best_directory: Path | None = None
+        self._best_disk: VoterDisk | None = None
         self._failure_count = 0  # consecutive starts after which the member never served
         self._status_failure_count = 0
         self._leader = (0, 0)  # member ID and term
@@ -99,13 +106,15 @@ class MemberSupervisor:
         await self._run_empty_member(membership.get_peer_urls(self._peers, members), "existing")
 
     async def _read_disk(self) -> None:
-        positions = {
-            directory: await self._launcher.read_position(directory)
+        disks = [
+            await inspect_directory(self._launcher, directory)
             for directory in self._directory.glob("etcd-*")
-        }
-        self._best_directory = max(positions, key=positions.__getitem__, default=None)
-        await self._delete_directories(keep=self._best_directory)
-        self._peers.state.position = max(positions.values(), default=EMPTY_POSITION)
+        ]
+        best = max(filter(None, disks), key=lambda disk: disk.position, default=None)
+        await self._delete_directories(keep=best.directory if best else None)
+        self._best_disk = best
+        self._peers.state.position = best.position if best else EMPTY_POSITION
+        self._peers.state.is_erased = not (best or (self._directory / SERVED_MARKER).exists())
 
     async def _recover_cluster(self, states: dict[str, PeerState]) -> None:
         marker = self._directory / DATA_LOSS_MARKER
@@ -116,14 +125,15 @@ class MemberSupervisor:
             )
         await recovery.reserve_peers(self._peers, states)
         state = self._peers.state
-        if self._best_directory is None or state.position == EMPTY_POSITION:
+        if self._best_disk is None:
             urls = {name: item.etcd_peer_url for name, item in self._peers.coordinators.items()}
             state.reserved_by = state.attempt_id
             state.invitation = Invitation(list(urls), urls, is_new_cluster=True)
             await self._accept_invitation(state.invitation)
         else:
             _logger.info("recovering the etcd cluster from this log at %s", state.position)
-            await self._run_member(self._best_directory, {}, is_source=True)
+            invitation = recovery.build_invitation(self._peers, self._best_disk.members)
+            await self._run_member(self._best_disk.directory, {}, invitation)
 
     async def _accept_invitation(self, invitation: Invitation) -> None:
         self._peers.state.stage = Stage.JOINING
@@ -140,9 +150,11 @@ class MemberSupervisor:
             "initial-cluster-state": cluster_state,
             "initial-cluster-token": f"hearthline-{self._peers.state.reserved_by}",
         }
-        await self._run_member(directory, options, is_source=False)
+        await self._run_member(directory, options)
 
-    async def _run_member(self, directory: Path, options: dict[str, str], is_source: bool) -> None:
+    async def _run_member(
+        self, directory: Path, options: dict[str, str], invitation: Invitation | None = None
+    ) -> None:
         """Run etcd until it exits or must stop, and raise the reason."""
         self._failure_count += 1
         try:
@@ -150,8 +162,8 @@ class MemberSupervisor:
                 self._launcher.run_member(directory, options) as process,
                 asyncio.TaskGroup() as tasks,
             ):
-                if is_source:
-                    tasks.create_task(recovery.publish_invitation(self._peers))
+                if invitation is not None:
+                    tasks.create_task(recovery.publish_invitation(self._peers, invitation))
                 tasks.create_task(_repeat_call(self._update_leader, POLL_INTERVAL_S))
                 tasks.create_task(self._stop_when_stalled())
                 tasks.create_task(self._maintain_member(directory))
@@ -217,6 +229,8 @@ class MemberSupervisor:
         self._failure_count = 0
         self._last_message = ""
         self._peers.state.invitation = None
+        for path in (directory / SERVED_MARKER, self._directory / SERVED_MARKER):
+            await asyncio.to_thread(write_atomically, path, b"")
         (self._directory / DATA_LOSS_MARKER).unlink(missing_ok=True)
         await self._delete_directories(keep=directory)
         await _repeat_call(self._run_maintenance, _MAINTENANCE_INTERVAL_S)
