@@ -87,7 +87,7 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     mode: Annotated[
         ScoringMode,
         Meta(description='"bounded": flat work per validator. "exact": linear in the updates.'),
-    ] = "exact"
+    ] = "bounded"
     evaluation_budget: Annotated[
         int, _describe("Evaluations per validator and round for its leaf seats.", 8)
     ] = 40
