@@ -85,6 +85,19 @@ async def test_disk_below_its_reserve_is_full(tmp_path):
     monitor.cancel()
 
 
+async def test_disk_that_hangs_is_unavailable_until_it_recovers(tmp_path, monkeypatch):
+    monkeypatch.setattr("hearthline.storage.disk.PROBE_TIMEOUT_S", 0.05)
+    disk = open_store(tmp_path).disk
+    os.mkfifo(probe_path := tmp_path / "partial" / "probe")  # a write blocks until it is read
+    monitor = asyncio.create_task(disk.monitor_health())
+    await wait_until(lambda: disk.error)
+    with pytest.raises(RefusedError, match=r"unavailable.* no write in"):
+        disk.check_writable()
+    await asyncio.to_thread(probe_path.read_bytes)
+    await wait_until(lambda: disk.error is None)
+    monitor.cancel()
+
+
 @settings(deadline=None)
 @given(
     value_count=st.sampled_from([1, BLOCK_LENGTH - 1, BLOCK_LENGTH, 5 * BLOCK_LENGTH + 1]),

@@ -95,7 +95,10 @@ class DuplicateIndex:
     def _search_table(self, table: _Table, entries: _Table, *, stop_at_match: bool) -> _Positions:
         """Compare each of `entries` with its bucket in `table`, and return the bucket sizes."""
         starts = table.searchsorted(entries & ~_POSITION_MASK)
-        ends = table.searchsorted(entries | _POSITION_MASK, "right")
+        ends = starts.copy()
+        if len(table):
+            hits = np.flatnonzero((table.take(starts, mode="clip") ^ entries) <= _POSITION_MASK)
+            ends[hits] = table.searchsorted(entries[hits] | _POSITION_MASK, "right")
         bucket_sizes = ends - starts
         positions = _get_positions(entries)
         depth = 1

@@ -7,7 +7,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.bodies import (
     ConcurrencyLimit,
-    check_content_length,
+    accept_body,
     read_chunks,
     wait_for_coordinator,
 )
@@ -32,7 +32,7 @@ class FileReceiver:
         self, request: web.Request, blob: BlobRef, location: Location
     ) -> BlobRef:
         """Store the body of `request`, which must match `blob`, and return it with its holders."""
-        check_content_length(request, blob.size)
+        accept_body(request, blob.size)
         store = self._context.store
         with store.disk.create_partial_file(blob.size) as file:
             async for chunk in read_chunks(request.content, blob.size):

@@ -22,7 +22,7 @@ from hearthline.storage.appender import EntryAppender, check_outcome
 from hearthline.storage.bodies import (
     ConcurrencyLimit,
     VectorParser,
-    check_content_length,
+    accept_body,
     read_chunks,
     wait_for_coordinator,
 )
@@ -155,7 +155,7 @@ class RevealReceiver:
             with self._precheck_limit.acquire_slot():
                 outcome = await wait_for_coordinator(context.coordinator.check_reveal(message))
             check_outcome(outcome)
-            check_content_length(request, max(0, message.body.size - offset))
+            accept_body(request, max(0, message.body.size - offset))
             if outcome.receipt is not None:
                 return outcome.receipt
             if key not in self._finishing:

@@ -18,7 +18,7 @@ from hearthline.storage.appender import EntryAppender, check_outcome
 from hearthline.storage.bodies import (
     ConcurrencyLimit,
     VectorParser,
-    check_content_length,
+    accept_body,
     read_chunks,
     wait_for_coordinator,
 )
@@ -98,7 +98,7 @@ class SumReceiver:
         context.check_signature(message)
         with self._precheck_limit.acquire_slot():
             check_outcome(await wait_for_coordinator(context.coordinator.check_sum(message)))
-        check_content_length(request, claim.size)
+        accept_body(request, claim.size)
         with (
             self._upload_limit.acquire_slot(message.key),
             context.store.disk.create_partial_file(0) as file,
