@@ -1,4 +1,3 @@
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -14,6 +13,7 @@ from hearthline.pool.config import (
 )
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
+from scripts.generate_parameter_tables import PAGE_PATH, format_page
 
 
 @pytest.fixture
@@ -41,9 +41,14 @@ def test_every_setting_has_a_comment(path):
 
 
 def test_every_node_setting_is_documented():
-    text = (Path(__file__).parents[2] / "docs/configuration.md").read_text()
+    text = PAGE_PATH.read_text()
     for struct_type in (CoordinatorConfig, TlsConfig, EtcdConfig):
         assert [name for name in struct_type.__struct_fields__ if f"`{name}`" not in text] == []
+
+
+def test_documented_parameters_are_current():
+    page = PAGE_PATH.read_text()
+    assert format_page(page) == page, "run scripts/generate_parameter_tables.py"
 
 
 def test_byte_order_mark_and_crlf_change_nothing(path):
