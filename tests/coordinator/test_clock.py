@@ -30,12 +30,12 @@ def test_fast_clock_stays_with_the_writer_for_a_day(local_time):
     assert clock.get_time_ms() == pytest.approx(86_400_000, abs=1)
 
 
-def test_delayed_batch_does_not_set_the_clock_back(local_time):
+def test_delayed_batch_only_slews_the_clock(local_time):
     clock = PoolClock()
     clock.observe_timestamp(0)
     local_time.now_s += 2
     clock.observe_timestamp(250)
-    assert clock.get_time_ms() == pytest.approx(2000, abs=2)
+    assert clock.get_time_ms() == 2000 * (1 - clock_module.SLEW_RATE)
 
 
 def test_writer_keeps_real_time(local_time):

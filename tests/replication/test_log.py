@@ -9,6 +9,7 @@ import msgspec
 import psutil
 import pytest
 
+from hearthline.coordinator.replication import etcd_process, supervisor
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.factory import open_configured_log
 from hearthline.coordinator.replication.log import (
@@ -153,6 +154,25 @@ async def test_last_append_survives_a_crash_before_its_commit_index_is_saved(log
         for member in members:
             member.kill()
         assert [await log.read_head() for log in logs] == [record.position] * 3
+
+
+@pytest.fixture
+def small_quota(monkeypatch):
+    for module in (etcd_process, supervisor):
+        monkeypatch.setattr(module, "QUOTA_SIZE", 8 * 2**20)
+
+
+@pytest.mark.parametrize("config", [3], indirect=True)
+async def test_appends_resume_after_an_exhausted_quota_is_trimmed(small_quota, logs):
+    error_text = ""
+    while "space exceeded" not in error_text:
+        try:
+            await logs[0].log.append(await logs[0].read_head(), os.urandom(2**19))
+        except LogUnavailableError as error:
+            error_text = str(error)
+    head = await logs[0].read_head()
+    await logs[0].trim(head.index)
+    assert await logs[0].append(head, b"data") is not None
 
 
 async def test_sqlite_log_is_durable_and_exclusive(tmp_path):

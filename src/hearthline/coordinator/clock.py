@@ -2,15 +2,15 @@
 
 import time
 
-MAX_DRIFT = 0.001  # relative; twice the largest correction that NTP applies to a clock's rate
+SLEW_RATE = 0.05  # share of real time by which a clock that is ahead of the writer's slows down
 
 
 class PoolClock:
     """Monotonic time plus an offset that follows the clock of whichever coordinator appends."""
 
     def __init__(self) -> None:
-        # Cleared after an outage and when the writer changes. The next writer may have resumed the
-        # pool time later than this coordinator did, so its clock may be behind.
+        # Cleared after an outage: the next writer may have resumed the pool time later than this
+        # coordinator did, so its clock may be far behind.
         self.is_synchronized = False
         self._observed_ms = time.monotonic() * 1000
         self._offset_ms = -self._observed_ms
@@ -30,7 +30,7 @@ class PoolClock:
         now_ms = time.monotonic() * 1000
         offset_ms = self._offset_ms
         if time_ms != self._own_timestamp_ms:
-            drift_ms = MAX_DRIFT * (now_ms - self._observed_ms)
-            offset_ms = offset_ms - drift_ms if self.is_synchronized else time_ms - now_ms
+            slew_ms = SLEW_RATE * (now_ms - self._observed_ms)
+            offset_ms = offset_ms - slew_ms if self.is_synchronized else time_ms - now_ms
         self._offset_ms = max(offset_ms, time_ms - now_ms)
         self._observed_ms, self.is_synchronized = now_ms, True

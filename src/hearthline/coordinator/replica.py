@@ -75,6 +75,16 @@ class Replica:
             self._status = self.machine.get_status()
         return msgspec.structs.replace(self._status, now_ms=self.clock.get_time_ms())
 
+    def is_time_confirmed(self, status: Status) -> bool:
+        """Return whether the log has passed every deadline that `status.now_ms` has passed.
+
+        Until then, a writer with a slower clock could still accept a message as timely.
+        """
+        deadlines_ms = (status.commit_deadline_ms, status.reveal_deadline_ms)
+        return self.clock.is_synchronized and not any(
+            self.machine.time_ms <= deadline_ms < status.now_ms for deadline_ms in deadlines_ms
+        )
+
     def is_round_over(self, round_number: int) -> bool:
         """Return whether the round is final or was skipped."""
         opening = self.machine.get_opening()
@@ -150,7 +160,6 @@ class Replica:
         self.origin = None
 
     def _apply_batch(self, batch: LogBatch[Proposal]) -> RoundRecord | None:
-        self.clock.is_synchronized &= batch.writer == self.writer
         self.clock.observe_timestamp(batch.time_ms)
         entries: list[Entry] = []
         offsets: list[int | None] = []  # of each proposal in `entries`; None for a duplicate

@@ -121,10 +121,10 @@ async def get_status(
 async def _read_status(coordinator: Coordinator, arrival_time: float) -> Status:
     replica = coordinator.replica
     await coordinator.follower.wait_for_barrier(arrival_time)
-    while not replica.clock.is_synchronized:
+    while not replica.is_time_confirmed(status := replica.get_status()):
         coordinator.follower.require_available()
         await replica.waiters.wait_for_topic("applied")
-    return replica.get_status()
+    return status
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/segments", tuple[DataSegment, ...])

@@ -240,9 +240,10 @@ class MemberSupervisor:
         has_alarm = any("NOSPACE" in error for error in status.errors)
         is_leader = status.leader == status.header.member_id
         free_size = status.db_size - status.db_size_in_use
-        if free_size > max(_MIN_FREE_SIZE, status.db_size_in_use) and (has_alarm or not is_leader):
+        # `db_size_in_use` includes deleted data until the next write, which an alarm prevents.
+        if has_alarm or (free_size > max(_MIN_FREE_SIZE, status.db_size_in_use) and not is_leader):
             await self._client.defragment_database()
-        elif has_alarm and status.db_size < QUOTA_SIZE * 3 // 4:
+        if has_alarm and (await self._client.get_status()).db_size < QUOTA_SIZE * 3 // 4:
             await self._client.clear_space_alarm(status.header.member_id)
         await membership.remove_unlisted_members(self._peers)
 
