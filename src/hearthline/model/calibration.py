@@ -19,7 +19,13 @@ from hearthline.model.adapter import (
 from hearthline.model.challenges import record_passes
 from hearthline.model.effects import EffectEstimator
 from hearthline.model.layers import find_target_layers, get_weight_matrix
-from hearthline.model.network import Network, Tokens, compute_token_losses, load_base_model
+from hearthline.model.network import (
+    Network,
+    Tokens,
+    compute_token_losses,
+    limit_thread_count,
+    load_base_model,
+)
 from hearthline.model.presets import ModelOptions
 from hearthline.model.proof import compute_agreement
 from hearthline.model.slices import draw_slice
@@ -176,11 +182,10 @@ def calibrate_model(
         )
     exponent = math.floor(math.log2(_TYPICAL_MAX_VALUE / largest))
     network.spec = msgspec.structs.replace(network.spec, scale_exponent=exponent)
-    reference = _measure_reference(network, adapter, differences, batch)
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)  # a validator's default
+    with limit_thread_count(network.max_thread_count):
+        reference = _measure_reference(network, adapter, differences, batch)
     start_s = time.monotonic()
-    network.compute_loss(adapter, batch)
+    with limit_thread_count(1):  # a validator's default
+        network.compute_loss(adapter, batch)
     evaluation_time_ms = math.ceil(1000 * (time.monotonic() - start_s))
-    torch.set_num_threads(thread_count)
     return Calibration(network.spec, adapter, reference, evaluation_time_ms, network)

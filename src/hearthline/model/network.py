@@ -24,11 +24,23 @@ Tokens = NDArray[np.int32]
 MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss
 _CPU_PASS_TOKEN_COUNT = 256  # bounds the activations that a pass keeps in memory
 _ACCELERATOR_PASS_TOKEN_COUNT = 2048
+_WEIGHTS_PER_THREAD = 2**16  # with less of a layer per thread, synchronization dominates
 
 
 def set_thread_count(thread_count: int) -> None:
     """Set how many threads this process uses for model passes."""
     torch.set_num_threads(thread_count)
+
+
+@contextmanager
+def limit_thread_count(max_thread_count: int) -> Iterator[None]:
+    """Use at most `max_thread_count` threads inside the block."""
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(min(thread_count, max_thread_count))
+    try:
+        yield
+    finally:
+        torch.set_num_threads(thread_count)
 
 
 def load_base_model(base_directory: Path) -> Any:
@@ -85,6 +97,11 @@ class Network:
             layer = LoraLinear(base, spec.alpha / spec.rank)
             self.model.set_submodule(path, layer)
             self._layers.append((layer, build_tensor_name(path, "A"), build_tensor_name(path, "B")))
+
+    @property
+    def max_thread_count(self) -> int:
+        """The number of threads that the model's largest layer can keep busy."""
+        return max(1, *(layer.weight.numel() // _WEIGHTS_PER_THREAD for layer, *_ in self._layers))
 
     def load_vector(self, vector: NDArray[Any]) -> Tensor:
         """Return a copy of `vector` on the model's device, in the model's precision."""

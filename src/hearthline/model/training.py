@@ -9,7 +9,7 @@ from torch.optim.adam import adam
 
 from hearthline.model.adapter import Adapter, quantize_update
 from hearthline.model.challenges import record_passes
-from hearthline.model.network import Network, Tokens
+from hearthline.model.network import Network, Tokens, limit_thread_count
 from hearthline.model.proof import ProofRecorder
 from hearthline.protocol.crypto import PublicKey, Seed
 
@@ -28,7 +28,8 @@ def train_difference(
     factors = network.split_trainable_adapter(values, gradient)
     for start in range(0, len(tokens), spec.training_batch_size):
         gradient.zero_()
-        network.accumulate_gradient(factors, tokens[start : start + spec.training_batch_size])
+        with limit_thread_count(network.max_thread_count):
+            network.accumulate_gradient(factors, tokens[start : start + spec.training_batch_size])
         # The functional form avoids the optimizer class's import of the compiler stack.
         adam(
             [values],
