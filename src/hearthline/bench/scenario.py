@@ -69,6 +69,7 @@ class CoalitionOptions(_Section, frozen=True, kw_only=True):
     # Called with (strategy, validator_keys, worker_keys, seed); returns a ValidatorRound subclass.
     factory: str = "hearthline.bench.coalition.validator:build_round_class"
     strategy: str = "mixed"
+    first_starving_round: Positive = 1  # from which its workers time their reveals, if they do
 
 
 class Placement(_Section, frozen=True, kw_only=True):

@@ -78,6 +78,7 @@ class RevealTiming:
         if (
             worker_index >= plan.honest_worker_count
             and plan.scenario.colluder_count
+            and self._opening.round_number >= plan.scenario.coalition.first_starving_round
             and plan.scenario.coalition.strategy in _STARVING_STRATEGIES
         ):
             self._knowledge = self._knowledge or asyncio.create_task(self._build_knowledge())

@@ -1,6 +1,7 @@
 """Idempotent requests to any of several equivalent nodes, with hedging and retries."""
 
 import asyncio
+import math
 import random
 import socket
 import ssl
@@ -18,6 +19,8 @@ T = TypeVar("T")
 
 _MIN_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 0.5
+_BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests are not hedged
+_MAX_BUSY_DELAY_S = 3.0
 _MAX_EXTRA_DELAY_S = 4.0
 _LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
 if sys.platform == "darwin":
@@ -65,6 +68,7 @@ class Failover:
         self.urls: list[str] = []
         self._timeout_s = timeout_s
         self._last_failure = "no response"
+        self._answer_times: dict[str, float] = {}  # of each node's last answer to any request
         self._extra_delay_s = 0.0
         self.add_urls(urls)
         if not self.urls:
@@ -83,7 +87,8 @@ class Failover:
         """Return the first result of `send(url)`, or raise the first final refusal.
 
         An attempt that is silent for `hedge_delay_s` keeps running while the next node is tried,
-        so a paused node costs one delay and a slow pool still answers.
+        so a paused node costs one delay and a slow pool still answers. A node that answers other
+        requests meanwhile is only busy; hedging then would multiply the load of a busy pool.
         """
         attempts: dict[asyncio.Task[T | Refusal], str] = {}
         try:
@@ -108,7 +113,12 @@ class Failover:
         loop = asyncio.get_running_loop()
         failure_count, start_times = 0, {}
         next_attempt_time = loop.time()
+        latest_hedge_time = next_attempt_time + hedge_delay_s + _MAX_BUSY_DELAY_S
         while True:
+            if len(attempts) == 1:
+                answer_time = self._answer_times.get(next(iter(attempts.values())), -math.inf)
+                busy_until = min(answer_time + _BUSY_DELAY_S, latest_hedge_time)
+                next_attempt_time = max(next_attempt_time, busy_until)
             if not attempts or loop.time() >= next_attempt_time:
                 if not attempts and failure_count:
                     await asyncio.sleep(next_attempt_time - loop.time())
@@ -134,6 +144,7 @@ class Failover:
                     next_attempt_time = loop.time() + backoff_s
                     continue
                 self.urls.insert(0, url)
+                self._answer_times[url] = loop.time()
                 self._adapt_delay(loop.time() - start_times[url] - hedge_delay_s)
                 if isinstance(result, Refusal):
                     raise RefusedError(result.code, result.message)

@@ -29,6 +29,8 @@ MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
 TAKEOVER_DELAY_S = 0.5  # of silence in the log while an append is due
 FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's proposals
 FORWARDER_COUNT = 2  # concurrent requests to the writer
+# Every append and forward has a fixed cost, so a busy coordinator collects proposals this long.
+MIN_BATCH_INTERVAL_S = 0.02
 
 
 class Writer:
@@ -50,6 +52,7 @@ class Writer:
         self._forwarded: dict[str, tuple[Raw, float]] = {}  # with the time of forwarding
         self._forward_target: str | None = None
         self._has_forward_failed = False
+        self._append_time = 0.0
         self._forward_tasks: set[asyncio.Task[None]] = set()
         self._futures: dict[str, asyncio.Future[list[Outcome]]] = {}
         replica.on_outcomes = self._resolve_proposal
@@ -118,7 +121,7 @@ class Writer:
         replica = self._replica
         tick_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
         if self._forward_target is None:
-            return 0.0 if self._queued else tick_time
+            return self._append_time + MIN_BATCH_INTERVAL_S if self._queued else tick_time
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
@@ -136,6 +139,7 @@ class Writer:
 
     async def _append_batch(self) -> None:
         replica, previous = self._replica, self._replica.position
+        self._append_time = time.monotonic()
         if previous == LOG_START and replica.origin is None:
             await restore_from_peers(replica, self._peers)  # a peer may hold a restored state
             previous = replica.position
@@ -157,10 +161,12 @@ class Writer:
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))
+        end_time = time.monotonic() + FORWARDER_COUNT * MIN_BATCH_INTERVAL_S
         try:
             await self._peers.send_request(
                 target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body
             )
+            await asyncio.sleep(end_time - time.monotonic())
         except RefusedError:
             self._has_forward_failed |= not proposals.keys().isdisjoint(self._forwarded)
         self._forward_tasks -= {asyncio.current_task()}

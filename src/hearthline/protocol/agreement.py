@@ -17,7 +17,7 @@ from hearthline.protocol.task_registry import OpenReportTask, Rows, TaskRegistry
 from hearthline.protocol.tasks import ScoreTask
 
 LEAF_PAY_UNITS = 16  # a vote, a sum or a spare's report is 1
-SPARE_PART_COUNT = 16  # a missing seat is split among this many spares, to finish sooner
+SPARE_PART_COUNT = 8  # a missing seat is split among this many spares, to finish sooner
 EXTRA_SPARE_COUNT = 3  # spares beyond the missing reports, since spares may be silent too
 
 

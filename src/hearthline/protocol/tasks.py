@@ -33,7 +33,7 @@ class ScoreTask(_Event, frozen=True):
 
 
 class SumTask(_Event, frozen=True):
-    """After `delay_ms`, unless the task has closed, upload the weighted sum of `inputs`."""
+    """Upload the weighted sum of `inputs`."""
 
     task_id: int
     level: int  # 0: inputs are updates; above: inputs are sums
@@ -41,7 +41,6 @@ class SumTask(_Event, frozen=True):
     weights: tuple[int, ...]
     sequence_counts: tuple[int, ...]  # of each input, at level 0
     divisor: int  # the total weight at the root, else 0
-    delay_ms: int
 
 
 class StepTask(_Event, frozen=True):

@@ -1,6 +1,7 @@
 """Downloads of a round's blobs, which are kept until their leaf is summed."""
 
 import asyncio
+import contextlib
 import logging
 import mmap
 import tempfile
@@ -58,12 +59,12 @@ class Downloads:
                 _logger.warning("cannot fetch blob %s yet: %s", blob.digest, error)
                 await asyncio.sleep(RETRY_DELAY_S)
 
-    async def fetch_update(self, blob: BlobRef) -> Buffer:
+    async def fetch_update(self, blob: BlobRef, *, is_urgent: bool = False) -> Buffer:
         """Return the update `blob`, downloading it unless it is kept."""
         if blob.digest in self._in_memory:
             return self._in_memory[blob.digest]
         if blob.digest not in self._spill_offsets:
-            async with self._semaphore:
+            async with contextlib.nullcontext() if is_urgent else self._semaphore:
                 data = await self.fetch_blob(blob)
             if self._free_buffers:
                 buffer = self._free_buffers.pop()[: blob.size]

@@ -16,7 +16,7 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.usage import append_line
 
-MAX_BATCH_SIZE = 8
+MAX_BATCH_SIZE = 3
 
 
 class _SavedBatch(msgspec.Struct, frozen=True):
@@ -72,6 +72,7 @@ class Measurer:
         self._downloads_by_index: dict[int, asyncio.Task[None]] = {}
         self._downloaded: dict[int, tuple[PublicKey, int, Buffer]] = {}
         self._unprepared_leaves: list[tuple[tuple[PublicKey, int], ...]] = []
+        self._urgent_indexes: set[int] = set()
         self._has_work = asyncio.Event()
 
     def add_leaf(self, commitments: tuple[tuple[PublicKey, int], ...]) -> None:
@@ -84,6 +85,10 @@ class Measurer:
         index = update.update_index
         if index not in self._measurements and index not in self._downloads_by_index:
             self._downloads_by_index[index] = group.create_task(self._download_update(update))
+
+    def prioritize_update(self, update_index: int) -> None:
+        """Download and measure one update ahead of the backlog."""
+        self._urgent_indexes.add(update_index)
 
     def cancel_updates(self, update_indexes: Iterable[int]) -> None:
         """Stop work on updates that no task needs any more."""
@@ -112,12 +117,14 @@ class Measurer:
                 await self._has_work.wait()
 
     async def _download_update(self, update: UpdateRevealed) -> None:
-        data = await self._downloads.fetch_update(update.blob)
+        is_urgent = update.update_index in self._urgent_indexes
+        data = await self._downloads.fetch_update(update.blob, is_urgent=is_urgent)
         self._downloaded[update.update_index] = (update.worker, update.sequence_count, data)
         self._has_work.set()
 
     async def _measure_batch(self, scorer: RoundScorer) -> None:
-        indexes = list(self._downloaded)[:MAX_BATCH_SIZE]
+        indexes = list(self._downloaded.keys() & self._urgent_indexes or self._downloaded)
+        del indexes[MAX_BATCH_SIZE:]
         updates = [self._downloaded.pop(index) for index in indexes]
         results = await self._context.run_model(scorer.measure_updates, updates)
         measurements = dict(zip(indexes, results, strict=True))

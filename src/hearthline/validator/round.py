@@ -55,6 +55,7 @@ class ValidatorRound:
         self._measurer = Measurer(context, self._downloads, opening.seed_digest)
         self._group = asyncio.TaskGroup()
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
+        self._updates: dict[int, tasks.UpdateRevealed] = {}
         self._step_inputs: dict[BlobRef, asyncio.Task[_StepInputs]] = {}
 
     async def run_until_final(self) -> None:
@@ -105,17 +106,23 @@ class ValidatorRound:
                 reservation = self._downloads.reserve_buffers(len(event.commitments), size)
                 self._group.create_task(reservation)
             case tasks.UpdateRevealed():
+                self._updates[event.update_index] = event
                 self._measurer.add_update(event, self._group)
             case tasks.TaskClosed():
                 self._cancel_task(event.task_id)
             case _:
+                if isinstance(event, tasks.ScoreTask) and len(event.update_indexes) == 1:
+                    self._measurer.prioritize_update(event.update_indexes[0])  # a jury seat
                 self._cancel_task(event.task_id)  # a repeated task names new holders
+                if isinstance(event, tasks.ScoreTask):
+                    # A new attempt repeats no `UpdateRevealed`, and closed tasks cancel updates.
+                    for index in event.update_indexes:
+                        self._measurer.add_update(self._updates[index], self._group)
                 self._tasks[event.task_id] = event, self._group.create_task(self.answer_task(event))
 
     async def answer_task(self, task: tasks.Task) -> None:
         """Compute and submit the answer to `task`."""
         if isinstance(task, tasks.SumTask):
-            await asyncio.sleep(task.delay_ms / 1000)
             await self.submit_sum(task, await self.compute_sum(task))
         elif isinstance(task, tasks.ScoreTask):
             await self.submit_report(task.task_id, await self.compute_scores(task))
@@ -158,7 +165,8 @@ class ValidatorRound:
         token_count = context.network.token_count - self._initial_token_count
         report = Report(self.opening.round_number, task_id, tuple(rows), token_count)
         message = sign_message(context.signing_key, context.pool.pool_id, report)
-        await _log_refusal(task_id, context.coordinator.submit_report(message))
+        # Cancelling a request would close its connection.
+        await asyncio.shield(_log_refusal(task_id, context.coordinator.submit_report(message)))
 
     async def submit_sum(self, task: tasks.SumTask, values: SumValues) -> None:
         """Sign and upload `values` as the answer to `task`."""

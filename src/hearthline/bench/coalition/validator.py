@@ -72,8 +72,7 @@ class ColludingRound(ValidatorRound):
             await self._replay_reports()
 
     async def _answer_sum(self, task: tasks.SumTask, action: Action) -> None:
-        if not action.error:  # a corrupt sum tries to arrive first
-            await asyncio.sleep((task.delay_ms + action.delay_ms) / 1000)
+        await asyncio.sleep(action.delay_ms / 1000)
         values = await self.compute_sum(task)
         # The two errors cancel in any checksum that weighs both coordinates equally.
         values[task.task_id % len(values)] += int(action.error)

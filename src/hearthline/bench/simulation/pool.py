@@ -174,7 +174,7 @@ class SimulatedPool:
         """Return the time until `validator` has the answer to `task`."""
         now_ms = self.machine.time_ms
         if isinstance(task, tasks.SumTask):
-            return SUM_TIME_MS + (0 if action.error else task.delay_ms)
+            return SUM_TIME_MS
         if not isinstance(task, tasks.ScoreTask):
             return validator.run_tokens(world.SPEC.batch_token_count, now_ms) - now_ms
         end_times = [validator.updates[index][1] for index in task.update_indexes]
