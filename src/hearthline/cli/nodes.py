@@ -94,7 +94,7 @@ def start_worker(
     cache_directory: CacheDirectoryOption = None,
     device: Annotated[str, typer.Option(help="A torch device, such as cuda:0.")] = "cpu",
     threads: Annotated[
-        int | None, typer.Option(min=1, help="CPU threads for training.  [default: one per core]")
+        int | None, typer.Option(min=1, help="Most CPU threads to use.  [default: one per core]")
     ] = None,
     pool_id: Annotated[str | None, typer.Option(help="Refuse a pool with another ID.")] = None,
     rounds: Annotated[int | None, typer.Option(min=1, help="Exit after this many rounds.")] = None,
