@@ -48,7 +48,7 @@ class Downloads:
         count = min(count, (MEMORY_LIMIT - self._memory_size) // size)
         self._memory_size += count * size
         buffers = await asyncio.to_thread(np.ones, (count, size), np.uint8)
-        self._free_buffers += map(memoryview, buffers)
+        self._free_buffers += [buffer.data for buffer in buffers]
 
     async def fetch_blob(self, blob: BlobRef, *, is_popular: bool = False) -> Buffer:
         """Download `blob` without keeping it."""
