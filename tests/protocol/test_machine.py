@@ -182,3 +182,43 @@ def test_skipped_rounds_and_their_batches_are_never_used(machine, reveal):
     advance_time(machine, machine.time_ms + 2100)
     assert machine.get_opening().round_number == 5
     assert machine.get_disclosed_batches() == {"score": (0, 8)}
+
+
+def test_waiting_stake_is_drawn_once_every_serving_validator_has_left(machine):
+    amount = machine.pool.parameters.minimum_stake
+    apply_entry(machine, entries.RegisterValidator(WORKER, amount, "deposit-1"))
+    for key in machine.get_opening().validators:
+        apply_entry(machine, entries.RetireValidator(key))
+    advance_time(machine, REVEAL_DEADLINE_MS + 1000)
+    assert machine.get_status().round_number == 2
+
+    apply_entry(machine, entries.RegisterValidator(OTHER_WORKER, amount, "deposit-2"))
+    validators = [set(record.body.opening.validators) for record in advance_time(machine, 75_000)]
+    assert validators == [{WORKER}] * 3 + [{WORKER, OTHER_WORKER}]
+
+
+def test_released_stake_cannot_back_a_new_seat(machine):
+    returning_key, released_key = machine.get_opening().validators[:2]
+    for key in (returning_key, released_key):
+        apply_entry(machine, entries.RetireValidator(key))
+    assert apply_entry(machine, entries.RegisterValidator(returning_key, 1, "deposit-1")) is None
+    advance_time(machine, 50_000)
+    refusal = apply_entry(machine, entries.RegisterValidator(released_key, 1, "deposit-2"))
+    advance_time(machine, 110_000)
+    assert returning_key in machine.get_opening().validators
+    assert released_key not in machine.get_opening().validators
+    assert "use a new key" in refusal.message
+
+
+def test_suspension_of_the_only_validator_starts_a_new_attempt():
+    pool = create_pool(1)
+    sums = []
+    pool.is_entry_lost = lambda entry: (
+        isinstance(entry, entries.SumEntry) and not sums.append(entry)
+    )
+    pool.start_round(world.build_keys("worker", 8))
+    assert pool.run_until_final(timeout_ms=20_000) is None
+    apply_entry(pool.machine, replace(sums[0], checksum=sums[0].checksum + 1))
+    pool.is_entry_lost = lambda entry: False
+    assert "new attempt" in pool.machine.get_status().waiting_for
+    assert pool.run_until_final().header.accepted_count > 0

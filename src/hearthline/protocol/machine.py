@@ -80,7 +80,7 @@ class StateMachine:
         elif pool.get_opening_blocker() is None:
             self._round = Round(self.pool_id, self._spec, self._secret, pool)
             pool.status_version = max(pool.status_version, self._round.number * VERSIONS_PER_ROUND)
-            pool.next_round_number += 1
+            pool.advance_round_number()
         pool.status_version += self._get_status_key() != previous_key
         return BatchResult(outcomes, record)
 

@@ -58,12 +58,20 @@ class PoolState(msgspec.Struct, kw_only=True):
         return segment_index, batch_index
 
     def get_active_validators(self) -> tuple[PublicKey, ...]:
-        """Return the validators of the next round, sorted."""
-        return tuple(
-            key
-            for key, stake in sorted(self.stakes.items())
-            if self._is_seated(stake) and stake.first_round <= self.next_round_number
-        )
+        """Return the validators of the next round, sorted.
+
+        If all stake is waiting, it is drawn at once: no round would open to end its delay.
+        """
+        keys = [key for key, stake in sorted(self.stakes.items()) if self._is_seated(stake)]
+        due_keys = [key for key in keys if self.stakes[key].first_round <= self.next_round_number]
+        return tuple(due_keys or keys)
+
+    def advance_round_number(self) -> None:
+        """Record that round `next_round_number` has opened, which ends its validators' delays."""
+        for key in self.get_active_validators():
+            if self.stakes[key].first_round > self.next_round_number:
+                self.stakes[key] = replace(self.stakes[key], first_round=self.next_round_number)
+        self.next_round_number += 1
 
     def get_opening_blocker(self) -> str | None:
         """Return what the next round is waiting for, if it cannot open."""
@@ -138,6 +146,10 @@ class PoolState(msgspec.Struct, kw_only=True):
         stake = self.stakes.get(entry.key, Stake(0, 0))
         if stake.is_ejected:
             return Refusal(ErrorCode.UNAUTHORIZED, f"key {entry.key} was ejected; use a new key")
+        if stake.release_round is not None and stake.release_round <= self.next_round_number:
+            # The ledger does not record withdrawals, so `stake.amount` may have been refunded.
+            message = f"the stake of key {entry.key} is free from round {stake.release_round}"
+            return Refusal(ErrorCode.UNAUTHORIZED, f"{message}; use a new key")
         self.deposit_ids.append(entry.deposit_id)
         if self._is_seated(stake):
             first_round = stake.first_round

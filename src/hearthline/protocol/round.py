@@ -145,7 +145,7 @@ class Round:
         for name, value in self.attempt.get_milestones().items():
             if value != self._milestones.get(name, 0):
                 self._milestones[name], self.timeline_ms[name] = value, now_ms
-        if len(self.registry.suspended) > max(1, len(self.opening.validators) // 3):
+        if self._is_mass_suspension():
             delay_ms = RETRY_TIMEOUT_FACTOR * self.opening.parameters.task_timeout_ms
             self._retry_ms, self.final_model = self.registry.clock_ms + delay_ms, None
         elif self.attempt.is_complete and self.recipe is None:
@@ -175,6 +175,10 @@ class Round:
             token_counts=[conduct.token_count for conduct in self.registry.conduct],
             reveals_per_second=[seconds[index] for index in range(max(seconds, default=-1) + 1)],
         )
+
+    def _is_mass_suspension(self) -> bool:
+        count, validator_count = len(self.registry.suspended), len(self.opening.validators)
+        return count > max(1, validator_count // 3) or count == validator_count
 
     def _close_commits(self) -> None:
         pool, commits, clock_ms = self._pool, self.submissions.commits, self.registry.clock_ms
