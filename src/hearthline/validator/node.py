@@ -104,6 +104,9 @@ class _StatusFollower:
             while self._status.round_number == round_number and self._is_phase(Phase.COMMIT):
                 await self._changed.wait()
 
+    def has_commits(self, round_number: int) -> bool:
+        return self._status.round_number == round_number and self._status.commit_count > 0
+
     def _is_phase(self, phase: Phase) -> bool:
         return self._status.phase is phase
 
@@ -125,7 +128,8 @@ async def _serve_rounds(
                     velocity = await context.assets.fetch_velocity(opening.velocity)
                     await context.assets.fetch_training_set(opening.data)
                     await follower.wait_for_commit_close(number)
-                    await round_class(context, opening, adapter, velocity).run_until_final()
+                    if follower.has_commits(number):
+                        await round_class(context, opening, adapter, velocity).run_until_final()
                 _logger.info("served round %d", number)
             else:
                 _logger.info("key %s has no active stake in round %d", context.key, number)

@@ -116,8 +116,8 @@ class ValidatorRound:
                 self._cancel_task(event.task_id)  # a repeated task names new holders
                 if isinstance(event, tasks.ScoreTask):
                     # A new attempt repeats no `UpdateRevealed`, and closed tasks cancel updates.
-                    for index in event.update_indexes:
-                        self._measurer.add_update(self._updates[index], self._group)
+                    for update in filter(None, map(self._updates.get, event.update_indexes)):
+                        self._measurer.add_update(update, self._group)
                 self._tasks[event.task_id] = event, self._group.create_task(self.answer_task(event))
 
     async def answer_task(self, task: tasks.Task) -> None:
