@@ -104,3 +104,13 @@ async def test_incomplete_bodies_share_a_memory_limit(port, monkeypatch):
     assert sorted(status for status, _ in await asyncio.gather(*incomplete)) == [408, 429]
     status, _ = await exchange_bytes(port, "POST /sum", "Content-Length: 63\r\n", b" " * 60, b"[1]")
     assert status == 200
+
+
+@pytest.mark.parametrize("data", [b"", b"GET /healthz HTTP/1.1\r\nHost:"])
+async def test_connection_without_a_complete_first_request_is_closed(monkeypatch, data):
+    monkeypatch.setattr("hearthline.service.application._KEEPALIVE_TIMEOUT_S", 0.5)
+    async with serve_application(create_application("test"), "127.0.0.1:0") as port:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(data)
+        assert await asyncio.wait_for(reader.read(), 15) == b""
+        writer.close()

@@ -114,7 +114,7 @@ def find_binary(binary: str) -> str:
     if path is None:
         raise HearthlineError(
             f"a pool with several coordinators needs etcd, but {binary!r} is not on PATH: "
-            "install etcd 3.4 or later, or set etcd.binary in pool.toml"
+            "install etcd 3.4 to 3.6, or set etcd.binary in pool.toml"
         )
     return os.path.abspath(path)
 
