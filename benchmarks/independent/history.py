@@ -1,0 +1,43 @@
+"""A recorded history, and the tally of the checks that run on it."""
+
+import json
+import re
+from collections import Counter
+
+import safetensors.numpy
+
+
+class History:
+    """The events of `history.jsonl` in `directory`, in the order in which they ended."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        with (directory / "history.jsonl").open() as file:
+            self.events = [json.loads(line) for line in file]
+        self.check_counts, self.violations, self.measurements = Counter(), [], {}
+        pool = self.select_events("/v1/pool")[0]["response"]
+        self.pool_id, self.genesis = pool["pool_id"], pool["genesis"]
+        self.coordinator_urls, self.spec = pool["coordinator_urls"], pool["genesis"]["model"]
+        records = [event["response"] for event in self.select_events(r"/v1/rounds/\d+/record")]
+        records.sort(key=lambda record: record["header"]["round_number"])
+        self.records = {record["header"]["round_number"]: record for record in records}
+        self.submissions = [event for event in self.events if event["behavior"]]
+        self.behaviors = {event["message"]["key"]: event["behavior"] for event in self.submissions}
+
+    def select_events(self, path_pattern, status=200):
+        return [
+            event
+            for event in self.events
+            if event["status"] == status and re.fullmatch(path_pattern, event["path"])
+        ]
+
+    def read_blob(self, digest):
+        return (self.directory / "blobs" / digest).read_bytes()
+
+    def read_tensor(self, digest, name):
+        return safetensors.numpy.load(self.read_blob(digest))[name]
+
+    def check_promise(self, promise, is_kept, *context):
+        self.check_counts[promise] += 1
+        if not is_kept:
+            self.violations.append(f"{promise}: {context}"[:600])

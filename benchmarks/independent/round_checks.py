@@ -1,0 +1,172 @@
+"""Promises about final rounds, with a separate implementation of the merge and of the loss."""
+
+import base64
+from collections import Counter, defaultdict
+
+import numpy as np
+import safetensors.numpy
+from peft_model import PeftModel
+from wire import (
+    compute_digest,
+    compute_merkle_root,
+    decode_model,
+    encode_tensors,
+    hash_tagged,
+    is_signed_by,
+    split_vector,
+)
+
+MAX_EVALUATION_COUNT = 64
+LOSS_TOLERANCE = 1e-4
+# A paid `predictor` is a known fault; the report counts it as `open_violation_count`.
+PAYABLE_BEHAVIORS = ("honest", "equivocator", "predicted", "predictor", "other")
+
+
+def check_chain(history):
+    expected = history.pool_id, history.genesis["initial_model"]["digest"], None
+    for number, record in history.records.items():
+        header, body, opening = record["header"], record["body"], record["body"]["opening"]
+        actual = header["previous_digest"], opening["model"]["digest"], opening["velocity"]
+        is_kept = actual == expected and header["body_digest"] == hash_tagged("round-body", body)
+        history.check_promise("P4 rounds form one hash chain", is_kept, number)
+        is_kept = opening["seed_digest"] == hash_tagged("round-seed", body["challenge"]["seed"])
+        history.check_promise("the seed matches the opening", is_kept, number)
+        expected = (
+            hash_tagged("round-header", header),
+            header["model"]["digest"],
+            header["velocity"],
+        )
+
+
+def check_updates(history):
+    check_promise, outcomes = history.check_promise, defaultdict(Counter)
+    for number, record in history.records.items():
+        body = record["body"]
+        opening, updates, validators = body["opening"], body["updates"], body["validators"]
+        parameters, max_credit = opening["parameters"], body["challenge"]["rules"]["max_credit"]
+        keys = [update["commit"]["key"] for update in updates]
+        check_promise("P3 one payment per key and round", len(set(keys)) == len(keys), number)
+        total_reward = sum(item["reward"] for item in updates + validators)
+        check_promise("rewards fit the round's", total_reward <= parameters["round_reward"], number)
+        worker_pool = parameters["round_reward"] * (100 - parameters["validator_percent"]) // 100
+        total_credit = sum(update["credit"] for update in updates) or 1
+        for key, update in zip(keys, updates, strict=True):
+            behavior, credit = history.behaviors.get(key, "other"), update["credit"]
+            context = number, behavior, update["measurement"]
+            outcomes[behavior][update["zero_reason"] or "paid"] += 1
+            expected = -(-1023 * credit // max_credit), worker_pool * credit // total_credit
+            is_kept = (update["weight"], update["reward"]) == expected
+            check_promise("P6 weight and reward follow the credit", is_kept, *context)
+            check_promise(
+                "a zero has a reason", bool(credit) != bool(update["zero_reason"]), *context
+            )
+            if behavior not in PAYABLE_BEHAVIORS:
+                check_promise("P6 cheaters earn nothing", not credit, *context)
+            if not credit:
+                continue
+            scope = history.pool_id, opening["model"]["digest"], key, update["reveal"]
+            is_kept = update["commit"]["body"]["commitment"] == hash_tagged("commitment", *scope)
+            is_kept &= is_signed_by(key, "commit", history.pool_id, update["commit"])
+            check_promise("P1 an accepted update matches its commitment", is_kept, *context)
+            is_kept = len(set(update["scorers"])) >= parameters["quorum_size"]
+            check_promise("P1 an accepted update has a quorum", is_kept, *context)
+    history.measurements["outcomes"] = dict(sorted(outcomes.items()))
+
+
+def check_validators(history, dishonest_keys):
+    check_promise, ejected_keys, rounds = history.check_promise, set(), []
+    token_count = history.spec["batch_sequence_count"] * history.spec["sequence_length"]
+    for number, record in history.records.items():
+        header, evaluation_counts, penalties = record["header"], [], []
+        for result in record["body"]["validators"]:
+            check_promise("ejected keys are not drawn", result["key"] not in ejected_keys, number)
+            if result["key"] not in dishonest_keys:
+                is_kept = not result["conviction"] and not result["slashed"]
+                check_promise("honest validators are never convicted", is_kept, number, result)
+                evaluation_counts.append(result["token_count"] / token_count)
+            elif result["conviction"]:
+                check_promise("a conviction forfeits pay", not result["reward"], number, result)
+                penalties.append("slashed" if result["slashed"] else "suspended")
+                ejected_keys.update([result["key"]] if result["slashed"] else [])
+        is_kept = max(evaluation_counts) <= MAX_EVALUATION_COUNT
+        check_promise("P5 evaluations are bounded", is_kept, number, evaluation_counts)
+        is_kept = header["jury_count"] <= len(dishonest_keys)
+        check_promise("at most one jury per dishonest validator", is_kept, number)
+        rounds.append(
+            "round {round_number}: {commit_count} commits, {reveal_count} reveals, "
+            "{accepted_count} accepted, step {step}, {jury_count} juries, "
+            "extension {extension_ms} ms, ".format(**header)
+            + f"{max(evaluation_counts):.1f} evaluations, penalties {penalties}"
+        )
+    history.measurements["rounds"] = rounds
+
+
+def check_model_bytes(history):
+    spec = history.spec
+    for number, record in history.records.items():
+        header, opening = record["header"], record["body"]["opening"]
+        adapter, velocity = decode_model(spec, history.read_blob(opening["model"]["digest"])), None
+        accepted = [update for update in record["body"]["updates"] if update["weight"]]
+        if header["step"]:
+            weights = np.array([update["weight"] for update in accepted])
+            values = [history.read_tensor(item["reveal"]["digest"], "update") for item in accepted]
+            mean = (2 * (weights @ np.array(values, np.int64)) + sum(weights)) // (2 * sum(weights))
+            momentum, velocity = opening["parameters"]["momentum"], np.zeros_like(mean)
+            if opening["velocity"]:
+                velocity += history.read_tensor(opening["velocity"]["digest"], "velocity")
+            velocity = mean + (momentum * velocity + 500) // 1000
+            direction = mean + (momentum * velocity + 500) // 1000
+            factor = np.float32(header["step"] / 1000 / 2 ** spec["scale_exponent"])
+            adapter = adapter + factor * direction.astype(np.float32)
+        data = encode_tensors("model", split_vector(spec, adapter))
+        is_equal = data == history.read_blob(header["model"]["digest"])
+        history.check_promise("P2 the model's bytes can be recomputed", is_equal, number)
+        if velocity is None:
+            is_equal = header["velocity"] is None
+        else:
+            data = encode_tensors("velocity", {"velocity": velocity.astype(np.int32)})
+            is_equal = compute_digest(data) == header["velocity"]["digest"]
+        history.check_promise("P2 the velocity's bytes can be recomputed", is_equal, number)
+
+
+def _load_batch(history, number, purpose, used_indexes):
+    batch = history.select_events(f"/v1/rounds/{number}/batches/{purpose}")[0]["response"]
+    segment, data = history.genesis["data"], base64.b64decode(batch["tokens"])
+    index = batch["batch_index"]
+    root = compute_merkle_root(data, index, segment["held_out_batch_count"], batch["proof"])
+    is_kept = root == segment["held_out_root"] and index not in used_indexes
+    history.check_promise("P6 held-out batches are fresh and committed", is_kept, number, purpose)
+    used_indexes.add(index)
+    return safetensors.numpy.load(data)["tokens"]
+
+
+def check_losses(history):
+    spec, used_indexes, score_ratios = history.spec, set(), []
+    compute_loss = PeftModel(spec, history.directory / "base").compute_loss
+    for number, record in history.records.items():
+        header, body = record["header"], record["body"]
+        batches = {
+            name: _load_batch(history, number, name, used_indexes) for name in body["batches"]
+        }
+        if not header["accepted_count"]:
+            continue
+        adapter = decode_model(spec, history.read_blob(body["opening"]["model"]["digest"]))
+        next_adapter = decode_model(spec, history.read_blob(header["model"]["digest"]))
+        losses = dict(header["step_losses"])
+        for candidate, recorded_loss in [
+            (adapter, losses[0]),
+            (next_adapter, min(losses.values())),
+        ]:
+            error = abs(compute_loss(candidate, batches["step"]) - recorded_loss / 1e9)
+            history.check_promise(
+                "the lowest step loss wins", error < LOSS_TOLERANCE, number, error
+            )
+        initial_loss = compute_loss(adapter, batches["score"])
+        factor = body["challenge"]["rules"]["beta"] / 1e6 / 2 ** spec["scale_exponent"]
+        for update in (update for update in body["updates"] if update["credit"]):
+            values = history.read_tensor(update["reveal"]["digest"], "update")
+            score = initial_loss - compute_loss(adapter + factor * values, batches["score"])
+            history.check_promise("P6 a paid update lowers held-out loss", score > 0, number, score)
+            score_ratios.append(update["credit"] / 1e9 / score)
+    quantiles = np.quantile(score_ratios, [0, 0.5, 1]).round(3).tolist()
+    history.measurements["credit_over_exact_score_min_median_max"] = quantiles

@@ -1,0 +1,90 @@
+"""The wire formats, implemented from docs/http-api.md without importing hearthline."""
+
+import json
+
+import numpy as np
+import safetensors.numpy
+from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+
+PHASES = ("commit", "reveal", "score", "merge", "final")
+
+
+def encode_json(value):
+    return json.dumps(value, separators=(",", ":"), ensure_ascii=False).encode()
+
+
+def encode_tagged(domain, *fields):
+    return encode_json([f"hearthline/1/{domain}", *fields])
+
+
+def compute_digest(data):
+    return blake3(data).hexdigest()
+
+
+def hash_tagged(domain, *fields):
+    return compute_digest(encode_tagged(domain, *fields))
+
+
+def expand_seed(seed, byte_count, *labels):
+    return blake3(encode_tagged("expand", seed, *labels)).digest(byte_count)
+
+
+class Identity:
+    """A worker key that derives from `seed`, `behavior` and `index`."""
+
+    def __init__(self, seed, behavior, index=0):
+        self.behavior = behavior
+        self._signing_key = SigningKey(expand_seed(seed, 32, behavior, index))
+        self.key = bytes(self._signing_key.verify_key).hex()
+
+    def sign_body(self, domain, pool_id, body):
+        signature = self._signing_key.sign(encode_tagged(domain, pool_id, body)).signature
+        return {"body": body, "key": self.key, "signature": signature.hex()}
+
+
+def is_signed_by(key, domain, pool_id, message):
+    payload = encode_tagged(domain, pool_id, message["body"])
+    try:
+        VerifyKey(bytes.fromhex(key)).verify(payload, bytes.fromhex(message["signature"]))
+    except BadSignatureError:
+        return False
+    return True
+
+
+def encode_tensors(kind, tensors):
+    """Return the canonical safetensors file of `tensors`, a mapping in file order."""
+    dtype_names = {"uint8": "U8", "int16": "I16", "int32": "I32", "float32": "F32"}
+    header, payload = {"__metadata__": {"hearthline": f"{kind}/1"}}, b""
+    for name, array in tensors.items():
+        header[name] = {
+            "dtype": dtype_names[array.dtype.name],
+            "shape": array.shape,
+            "data_offsets": [len(payload), len(payload) + array.nbytes],
+        }
+        payload += array.tobytes()
+    text = encode_json(header)
+    text += b" " * (-len(text) % 8)
+    return len(text).to_bytes(8, "little") + text + payload
+
+
+def decode_model(spec, data):
+    tensors = safetensors.numpy.load(data)
+    return np.concatenate([tensors[tensor["name"]].ravel() for tensor in spec["layout"]])
+
+
+def split_vector(spec, vector):
+    ends = np.cumsum([np.prod(tensor["shape"]) for tensor in spec["layout"]])
+    parts = zip(spec["layout"], np.split(vector, ends[:-1]), strict=True)
+    return {tensor["name"]: part.reshape(tensor["shape"]) for tensor, part in parts}
+
+
+def compute_merkle_root(leaf_data, index, leaf_count, proof):
+    node, siblings = blake3(b"\0" + leaf_data).digest(), [bytes.fromhex(item) for item in proof]
+    while leaf_count > 1:
+        if index ^ 1 < leaf_count:
+            sibling = siblings.pop(0)
+            node = blake3(b"\1" + (sibling + node if index % 2 else node + sibling)).digest()
+        index, leaf_count = index // 2, (leaf_count + 1) // 2
+    return node.hex()
