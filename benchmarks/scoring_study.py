@@ -33,6 +33,12 @@ from hearthline.model.presets import PRESETS, get_preset_directory
 # The presets are pretrained and the thresholds calibrated on the standard library, not on these.
 CORPUS_PACKAGES = ("aiohttp", "fsspec", "huggingface_hub", "jinja2", "networkx", "peft", "rich")
 ATTACK_ROUNDS = (2, 4, 6, 9, 12, 16, 20, 30, 40, 50, 70, 90)
+STEP_CANDIDATES = (
+    (500, 1000, 2000, 4000),
+    (750, 1000, 1500, 2500),
+    (1000, 1400, 2000, 3000),
+    (250, 1000, 1500, 2500),
+)
 STEP_GRID = (500, 1000, 1500, 2000, 3000, 4000, 6000, 8000, 12000, 16000)
 FITTED_POISONERS = (
     "buried-poison",
@@ -93,7 +99,7 @@ def run_fitted_poisoners(context):
             yield submission._replace(variant=name)
 
 
-def build_experiments():
+def build_attack_experiments():
     # 8 attacker keys beside 12 honest ones.
     mixes = {
         "default": {"noise": 2, "noise-unproven": 1, "replay": 1, "replay-unproven": 1}
@@ -101,7 +107,7 @@ def build_experiments():
         "adaptive": {"replay-disguised": 3, "rare-sequence-poison": 5},
         "cheap": {"noise-unproven": 50, "replay-unproven": 58},
     }
-    experiments = {"learning": Experiment(HONEST_COHORTS, 100)}
+    experiments = {}
     for name, mix in mixes.items():
         attackers = [Cohort(*item) for item in mix.items()]
         round_count = 5 if name == "cheap" else 10
@@ -109,6 +115,11 @@ def build_experiments():
     audit = StudySettings(audited_labels=(HONEST, POISONER))
     for number in ATTACK_ROUNDS:
         experiments[f"attacks-{number}"] = Experiment(build_attack_cohorts(), 1, number, audit)
+    return experiments
+
+
+def build_step_experiments():
+    experiments = {}
     for momentum, step in ((0, None), (0, 1000), (900, 700), (900, 300), (700, 1000), (700, None)):
         parameters = msgspec.structs.replace(StudySettings().parameters, momentum=momentum)
         settings = StudySettings(parameters=parameters, fixed_step=step)
@@ -118,6 +129,20 @@ def build_experiments():
     for number in (1, 20):
         settings = StudySettings(parameters=grid)
         experiments[f"steps-{number}"] = Experiment(build_honest_cohorts(48), 3, number, settings)
+    for candidates in STEP_CANDIDATES:
+        settings = StudySettings(
+            parameters=msgspec.structs.replace(grid, step_candidates=candidates)
+        )
+        for worker_count, round_count in ((12, 50), (96, 20)):
+            name = f"outer-candidates-{worker_count}-{candidates[0]}"
+            experiments[name] = Experiment(
+                build_honest_cohorts(worker_count), round_count, 1, settings
+            )
+    return experiments
+
+
+def build_backdoor_experiments():
+    experiments = {}
     defences = {"mean": StudySettings(), "median": StudySettings(merge_updates=merge_by_median)}
     for behavior in ("backdoor", "fitted-backdoor"):
         for defence, settings in defences.items():
@@ -150,7 +175,8 @@ def run_experiment(pool, state, name, experiment, output_directory, process_coun
 
 
 def main():
-    experiments = build_experiments()
+    experiments = {"learning": Experiment(HONEST_COHORTS, 100)} | build_attack_experiments()
+    experiments |= build_step_experiments() | build_backdoor_experiments()
     parser = argparse.ArgumentParser(description="Run scoring experiments.")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("patterns", nargs="+", help=f"glob patterns over: {' '.join(experiments)}")
