@@ -30,7 +30,7 @@ class DishonestRound(ValidatorRound):
                 await self.submit_report(task.task_id, rows)
             await self.submit_report(2**53, [(0,)])
         if self.mode != "silent":
-            await super().answer_task(replace(task, delay_ms=0) if hasattr(task, "level") else task)
+            await super().answer_task(task)
 
     async def compute_scores(self, task):
         challenge = await self.context.coordinator.get_challenge(self.opening.round_number)
