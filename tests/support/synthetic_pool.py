@@ -125,7 +125,6 @@ def measure_update(update_index):
 async def answer_task(client, pool_id, key, number, task):
     with contextlib.suppress(RefusedError):
         if isinstance(task, tasks.SumTask):
-            await asyncio.sleep(task.delay_ms / 1000)
             blob = BlobRef(hash_tagged("sum", number, task.task_id), 1)
             claim = SumClaim(number, task.task_id, blob.digest, blob.size, task.divisor)
             message = sign_message(key, pool_id, claim)
@@ -144,19 +143,13 @@ async def answer_task(client, pool_id, key, number, task):
 
 async def run_scripted_validator(client, pool_id, key, number):
     """Answer the tasks of round `number`. All checksums are 0, so every sum is correct."""
-    cursor, answers = 0, {}
+    cursor = 0
     async with asyncio.TaskGroup() as group:
         while not (feed := await client.get_feed(number, get_public_key(key), cursor)).is_finished:
             cursor += len(feed.events)
             for event in feed.events:
                 if isinstance(event, tasks.Task):
-                    answer = group.create_task(answer_task(client, pool_id, key, number, event))
-                    if isinstance(event, tasks.SumTask) and event.delay_ms:
-                        answers[event.task_id] = answer
-                elif isinstance(event, tasks.TaskClosed) and event.task_id in answers:
-                    answers.pop(event.task_id).cancel()
-        for answer in answers.values():
-            answer.cancel()
+                    group.create_task(answer_task(client, pool_id, key, number, event))
 
 
 async def wait_for_status(client, predicate):

@@ -47,6 +47,7 @@ from hearthline.protocol.tasks import Feed
 
 T = TypeVar("T")
 
+WRITER_HEADER = "Hearthline-Writer"  # every write waits for this coordinator, so prefer the others
 MAX_PAGE_SIZE = 1000
 MAX_WAIT_MS = 30_000
 STATEMENT_POLLS_PER_S = 1000
@@ -93,6 +94,7 @@ class CoordinatorClient:
         self._owns_session = session is None
         self.latest_status: Status | None = None
         self._opening: RoundOpening | None = None
+        self._writer_url: str | None = None
         self._clock_offset_ms = -math.inf
 
     async def __aenter__(self) -> Self:
@@ -337,6 +339,9 @@ class CoordinatorClient:
             async with self._get_session().request(
                 method, url + path, data=body, headers=headers, timeout=timeout
             ) as response:
+                if WRITER_HEADER in response.headers and url != self._writer_url:
+                    self._writer_url = url
+                    self._failover.demote_url(url)
                 return msgspec.json.decode(await read_response(response), type=response_type)
 
         return await self._failover.run_request(send_attempt, hedge_delay_s + wait_s)

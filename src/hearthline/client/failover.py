@@ -83,6 +83,10 @@ class Failover:
                 rank = random.SystemRandom().randint(0, len(self.urls))
                 self.urls.insert(rank, url.rstrip("/"))
 
+    def demote_url(self, url: str) -> None:
+        """Try `url` last, until it answers a request that another node did not."""
+        self.urls.append(self.urls.pop(self.urls.index(url)))
+
     async def run_request(self, send: Callable[[str], Awaitable[T]], hedge_delay_s: float) -> T:
         """Return the first result of `send(url)`, or raise the first final refusal.
 
@@ -135,15 +139,15 @@ class Failover:
             )
             for attempt in finished:
                 url, result = attempts.pop(attempt), attempt.result()
-                self.urls.remove(url)
                 if isinstance(result, Refusal) and result.code.is_retryable:
-                    self.urls.append(url)
+                    self.demote_url(url)
                     self._last_failure = f"{url}: {result.message}"
                     failure_count += 1
                     backoff_s = self._compute_backoff_s(failure_count, hedge_delay_s)
                     next_attempt_time = loop.time() + backoff_s
                     continue
-                self.urls.insert(0, url)
+                if len(start_times) > 1:
+                    self.urls.insert(0, self.urls.pop(self.urls.index(url)))
                 self._answer_times[url] = loop.time()
                 self._adapt_delay(loop.time() - start_times[url] - hedge_delay_s)
                 if isinstance(result, Refusal):

@@ -14,7 +14,7 @@ from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
 
-Caller = Literal["operator", "validator", "public"]
+Caller = Literal["operator", "validator", "committer", "public"]
 
 
 class Coordinator:
@@ -36,5 +36,6 @@ class Coordinator:
         self.admission_queues: dict[Caller, AdmissionQueue] = {
             "operator": AdmissionQueue(requests_per_iteration=16),
             "validator": AdmissionQueue(requests_per_iteration=16),
+            "committer": AdmissionQueue(requests_per_iteration=64),  # larger appends cost less
             "public": AdmissionQueue(requests_per_iteration=8),
         }

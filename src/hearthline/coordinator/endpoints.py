@@ -8,6 +8,7 @@ from typing import Any, TypeVar, get_type_hints
 
 from aiohttp import web
 
+from hearthline.client.coordinator import WRITER_HEADER
 from hearthline.coordinator.components import Caller, Coordinator
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service import (
@@ -76,7 +77,10 @@ class Endpoint:
                 )
             return await self._send_bulk_response(coordinator, request, arguments)
         result = await self.function(coordinator, **arguments)
-        return result if isinstance(result, web.StreamResponse) else encode_response(result)
+        response = result if isinstance(result, web.StreamResponse) else encode_response(result)
+        if coordinator.replica.writer == coordinator.name:
+            response.headers[WRITER_HEADER] = "1"
+        return response
 
     async def _send_bulk_response(
         self, coordinator: Coordinator, request: web.Request, arguments: dict[str, object]

@@ -42,6 +42,7 @@ from hearthline.protocol.records import UpdateResult
 
 MAX_PENDING_PROPOSALS = 10_000  # beyond this, commits are refused; other entries are not
 _CACHED_SIGNATURE_COUNT = 8192
+_PERMANENT_CODES = (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED)  # these need no barrier
 
 
 class Intake:
@@ -163,7 +164,7 @@ class Intake:
     async def _precheck_message(self, message: Signed[Any]) -> Outcome:
         """Check `message`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
         outcome = self._replica.machine.check_message(message)
-        if isinstance(outcome, Refusal):
+        if isinstance(outcome, Refusal) and outcome.code not in _PERMANENT_CODES:
             await self._follower.wait_for_barrier()
             outcome = self._replica.machine.check_message(message)
         if isinstance(outcome, Refusal):

@@ -12,7 +12,7 @@ MAX_REPORT_SIZE = MAX_PROPOSAL_SIZE // 2
 ENDPOINTS = EndpointTable()
 
 
-@ENDPOINTS.add_endpoint("POST", "/v1/commits", Signed[Receipt])
+@ENDPOINTS.add_endpoint("POST", "/v1/commits", Signed[Receipt], caller="committer")
 async def submit_commit(coordinator: Coordinator, message: Signed[Commit]) -> Signed[Receipt]:
     """Commit to an update. An identical retry returns the same receipt."""
     return await coordinator.intake.submit_commit(message)

@@ -81,8 +81,13 @@ class ScoreAgreement:
         self.disputes.advance()
         self._void_suspended_validators()
         locked = []
+        end_ms, quorum = self._progress.end_ms, self._get_quorum()
+        is_before_grace = end_ms is None or self._registry.clock_ms < end_ms
         for index, silent in list(self._silent.items()):
             leaf = self.leaves[index]
+            is_undisturbed = is_before_grace and not leaf.conflicts and not leaf.spares
+            if is_undisturbed and silent and len(silent) + len(leaf.reports) >= quorum:
+                continue  # nothing below can apply, and this loop runs for every batch
             self.disputes.open_juries(leaf)
             if leaf.spares and not self._has_quorum(leaf):
                 leaf.no_quorum_ms = self._registry.clock_ms
