@@ -17,7 +17,6 @@ from hearthline.service import serve_application
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
 from hearthline.worker.connection import RETRY_DELAY_S
 from hearthline.worker.monitoring import WorkerMonitor
-from hearthline.worker.order import TrainingOrder
 from hearthline.worker.round import StepTimer, TrainingRound
 
 _logger = logging.getLogger(__name__)
@@ -88,28 +87,23 @@ def _train_until_deadline(
 ) -> tuple[NDArray[np.int16], NDArray[np.uint8]]:
     opening, shard = training_round.opening, training_round.shard
     timer = StepTimer(training_round.stop_time_s)
-    order, batch_size = TrainingOrder(shard), network.spec.training_batch_size
     sequence_count = 0
 
     def should_stop() -> bool:
         nonlocal sequence_count
-        sequence_count = min(len(shard), sequence_count + batch_size)
+        sequence_count = min(len(shard), sequence_count + network.spec.training_batch_size)
         monitor.record_progress(training_round, sequence_count)
-        has_time = timer.finish_step()
-        if not timer.has_time_for((len(shard) - sequence_count) / batch_size):
-            order.sort_remaining_rows(sequence_count)
-        return not has_time or cancellation.is_set()
+        return not timer.finish_step() or cancellation.is_set()
 
     monitor.record_progress(training_round, 0)
     values, proof = train_update(
         network,
         training_round.adapter,
-        order.tokens,
+        shard,
         opening.shard_seed,
         training_round.key,
         opening.reference.max_update_norm,
         should_stop,
     )
-    proof = order.sort_proof(proof)
     monitor.record_progress(training_round, len(proof), is_finished=True)
     return values, proof

@@ -36,12 +36,7 @@ class StepTimer:
         now_s = self._clock()
         self._longest_step_s = max(self._longest_step_s, now_s - self._step_start_s)
         self._step_start_s = now_s
-        return self.has_time_for(1)
-
-    def has_time_for(self, step_count: float) -> bool:
-        """Return whether `step_count` more steps end before `stop_time_s`."""
-        duration_s = _STEP_SAFETY_FACTOR * step_count * self._longest_step_s
-        return self._step_start_s + duration_s < self._stop_time_s
+        return now_s + _STEP_SAFETY_FACTOR * self._longest_step_s < self._stop_time_s
 
 
 @dataclass(frozen=True)
