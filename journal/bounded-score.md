@@ -1,0 +1,82 @@
+# Bounded scoring: one pass per update
+
+**Problem.** The first scorer (commit 70d7dd8) ran two slice passes per update: one at the scoring
+step for the score, and one at the full step for the divergence. At 350 updates per validator that
+was 480 tokens after each update's arrival. Validators keep up with the reveal burst only at about 256.
+
+All figures are for the stand-in, on packages that were not used for calibration, unless stated.
+
+## The score
+
+The score is now `beta * gain - beta^2 * curvature`. The curvature is the slice's real loss increase
+at the full step, beyond first order, so the same pass gives the divergence.
+
+Spearman correlation with exact scores among 24 honest updates: mean (lowest) of 24 draws of 256
+tokens. The last column is `python -m benchmarks.scoring_slices --first-round 4`.
+
+| Estimator | Calibration corpus, round 1, `beta` 0.71 | The same, round 20, 0.06 | Round 4 |
+|---|---|---|---|
+| Gradient only | 0.976 (0.962) | 0.995 (0.989) | 0.981 (0.967) |
+| Two passes of 128 tokens | 0.907 (0.823) | 0.992 (0.976) | 0.949 (0.768) |
+| One pass, KL as the curvature | 0.844 (0.653) | 0.996 (0.991) | 0.981 (0.963) |
+| **One pass, real loss** | 0.932 (0.813) | 0.996 (0.987) | 0.981 (0.954) |
+
+The slice was expected to improve the ranking of honest updates. It does not: the gradient alone
+ranks them as well or better. The slice removes most of the bias (0.37 of the reference score down to
+0.03 in round 20) and exposes poison. Its noise grows with `beta`. Capping `beta` at 0.25 instead of
+0.5 raised rounds 1-6 from 0.91-0.95 to 0.97-0.99. That comparison used the reporting corpus, so the
+stand-in's result below uses a new seed.
+
+The estimate is no longer unbiased: it assumes a parabola, and half of the slice is not a random sample.
+
+## Slices against linearised probes
+
+Share of draws in which a poisoner exceeds the 99.5th percentile of honest updates, in round 4. Harm
+is the full-step loss increase in reference divergences; honest updates have -2.9. This compares
+detectors: the pool's actual limit, 3 times a lagging reference, is looser.
+
+| Detector | Honest 99.5th percentile / median | Harm 0.7 | 3.8 | 6.1 | 26 | Rare sequences (-1.2) |
+|---|---|---|---|---|---|---|
+| 2 random sequences | 1.57 | 0.75 | 1 | 1 | 1 | 0 |
+| Random 8-token windows | 1.59 | 0.79 | 1 | 1 | 1 | 0 |
+| Windows that cover distinct tokens | 1.54 | 1 | 1 | 1 | 1 | 0.5-0.79 |
+| **Half sequences, half covering windows** | 1.69 | 1 | 1 | 1 | 1 | 0 |
+| 8 linearised probes | 4.21 | 0 | 0.12 | 0.17 | 0.88 | 0 |
+| 32 linearised probes | 2.42 | 0 | 0.5 | 0.83 | 1 | 0 |
+
+A probe is the gradient of a part of the batch, and takes 4.4 MB per validator. Probes lose to every
+slice. Covering windows catch the most, but they contain no long context, which a poisoner could
+target, so half of the slice stays real sequences. In round 20 of the calibration corpus, the mixed
+slice caught rare-token poison in 0.75-1 of the draws, and random sequences in 0.38-0.62. Poison on
+tokens that the slice lacks remains invisible.
+
+## Against exact scoring
+
+`python -m benchmarks.scoring_accuracy`, with the 256-token slice of 50 workers per validator.
+
+| Model | Rounds x workers | Spearman per round, mean (lowest) | Paid, of those that exact pays | Exact pays |
+|---|---|---|---|---|
+| stand-in, `--seed 303` | 12 x 20 | 0.960 (0.893; 2 rounds under 0.9) | 231 of 231 | 231 of 240 |
+| tiny | 12 x 20 | 0.987 (0.934) | 237 of 237 | 237 of 240 |
+| SmolLM2-135M | 3 x 12 | 0.984 (0.979) | 36 of 36 | 36 of 36 |
+
+Both modes share every check but the score, which is why the paid sets agree so closely. SmolLM2 ran at
+rank 8 with batches and shards of 16, before outer momentum and the last change to the divergence.
+
+## Cost
+
+`python -m benchmarks.scoring_cost`: one validator's shared passes, challenges and slices, without
+juries or step tasks. One thread of a machine with a load average near 150 on 32 cores.
+
+| Scorer | Updates | Evaluations | MB read | CPU s | Updates per CPU s |
+|---|---|---|---|---|---|
+| bounded | 84 | 41.4 | 186 | 50 | 1.7 |
+| bounded, 3 runs | 350 | 40.9 | 776 | 52-53 | 6.58-6.68 |
+| bounded | 875 | 40.8 | 1,939 | 81 | 10.8 |
+| bounded | 1,750 | 41.0 | 3,878 | 140 | 12.5 |
+| exact | 84 | 125.4 | 186 | 189 | 0.44 |
+| Our re-statement of Templar's method, 3 runs | 12 | 37.0 | 27 | 50-53 | 0.23-0.24 |
+
+The re-statement makes three full passes per update with the same batch and model code. In alternating
+runs, bounded scoring at 350 updates was 29.3, 27.9 and 27.4 times as fast. At 84 updates it spends the
+same budget and is only 7 times as fast.
