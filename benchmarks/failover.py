@@ -68,7 +68,7 @@ async def measure_failover(group: LocalPool, trial_count: int) -> None:
         values = np.random.default_rng().integers(-9, 9, spec.value_count, np.int16)
         data = encode_update(spec, values, np.zeros((1, spec.sequence_length), np.uint8))
         key, salt = SigningKey.generate(), secrets.token_hex(32)
-        messages = sign_submission(key, pool.pool_id, opening, data, 1, salt=salt)
+        messages = sign_submission(key, pool.pool_id, opening, data, 1, shard_nonce=0, salt=salt)
         await CoordinatorClient(group.urls, session=session).submit_commit(messages.commit)
         unrevealed.append((messages.reveal, data))
 

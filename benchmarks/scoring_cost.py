@@ -24,10 +24,10 @@ def run_scorer(pool, state, submissions, mode, update_count):
         pool, state, build_settings(mode, updates_per_validator=update_count)
     ).scorer
     updates = [
-        (hash_tagged("cost", index), submission.sequence_count, submission.data)
+        (hash_tagged("cost", index), submission.sequence_count, 0, submission.data)
         for index, submission in zip(range(update_count), itertools.cycle(submissions))
     ]
-    scorer.prepare_challenges([update[:2] for update in updates])
+    scorer.prepare_challenges([update[:3] for update in updates])
     start_s = time.process_time()
     scorer.measure_updates(updates)
     return time.process_time() - start_s
@@ -45,7 +45,7 @@ def run_templar_restatement(pool, state, submissions, _mode, update_count):
     for submission in itertools.islice(itertools.cycle(submissions), update_count):
         values, _ = decode_update(network.spec, submission.sequence_count, submission.data)
         moved = state.adapter + dequantize_update(network.spec, values)
-        shard = compute_shard("", submission.key, len(batch), pool.training_set.sequence_count)
+        shard = compute_shard("", submission.key, 0, len(batch), pool.training_set.sequence_count)
         own_batch = pool.training_set.get_sequences(shard)
         for adapter, tokens in ((state.adapter, own_batch), (moved, own_batch), (moved, batch)):
             network.compute_loss(adapter, tokens)

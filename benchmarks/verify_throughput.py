@@ -32,7 +32,7 @@ def write_update(pool: PoolDirectory, rng: np.random.Generator) -> tuple[UpdateR
     values = rng.integers(-2000, 2000, spec.value_count, np.int16)
     proof = np.zeros((1, spec.sequence_length * PROOF_BYTES_PER_TOKEN), np.uint8)
     blob = write_to_store(encode_update(spec, values, proof), pool.public_directory)
-    commit, reveal = Signed(Commit(1, "", 1, 0), "", ""), Reveal(1, blob.digest, blob.size, "")
+    commit, reveal = Signed(Commit(1, "", 1, 0, 0), "", ""), Reveal(1, blob.digest, blob.size, "")
     return UpdateResult(commit, reveal, None, (), None, 1, weight, 0), weight * int(values.sum())
 
 

@@ -19,6 +19,7 @@ from hearthline.protocol.tensors import encode_update
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
 POOL_ID, MODEL_DIGEST, SHARD_SEED, SALT = (digit * 64 for digit in "1234")
+SHARD_NONCE = 2**53 - 5
 SIGNING_KEY = SigningKey(bytes(range(32)))
 PUBLIC_KEY = get_public_key(SIGNING_KEY)
 
@@ -41,7 +42,7 @@ def build_test_vectors() -> dict:
     commitment = messages.compute_commitment(POOL_ID, MODEL_DIGEST, PUBLIC_KEY, reveal)
     nonce = solve_ticket(SHARD_SEED, PUBLIC_KEY, 10)
     bodies = [
-        messages.Commit(7, commitment, 2, nonce),
+        messages.Commit(7, commitment, 2, SHARD_NONCE, nonce),
         reveal,
         messages.Receipt("commit", 7, PUBLIC_KEY, commitment, 41),
         messages.Report(7, 3, ((1, -2), (3, 4)), 8192),
@@ -57,8 +58,9 @@ def build_test_vectors() -> dict:
         "public_key": PUBLIC_KEY,
         "shard_seed": SHARD_SEED,
         "shard": {
+            "nonce": SHARD_NONCE,
             "training_sequence_count": 100_003,
-            "indexes": compute_shard(SHARD_SEED, PUBLIC_KEY, 6, 100_003).tolist(),
+            "indexes": compute_shard(SHARD_SEED, PUBLIC_KEY, SHARD_NONCE, 6, 100_003).tolist(),
         },
         "ticket": {"bits": 10, "nonce": nonce},
         "update": update,

@@ -30,9 +30,6 @@ def check_history(history, dishonest_keys):
     return history.measurements | {
         "http_statuses": Counter(event["status"] for event in history.events),
         "check_counts": dict(sorted(history.check_counts.items())),
-        "open_violation_count": history.measurements["outcomes"]
-        .get("predictor", {})
-        .get("paid", 0),
         "violation_count": len(history.violations),
         "violations": history.violations[:20],
     }

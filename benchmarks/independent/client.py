@@ -100,7 +100,8 @@ class Client:
             reveal["salt"] = random.randbytes(32).hex()
             scope = self._pool_id, opening["model"]["digest"], identity.key
             body = {"round_number": number, "commitment": hash_tagged("commitment", *scope, reveal)}
-            body |= {"sequence_count": sequence_count, "ticket_nonce": 0}
+            nonce = identity.derive_shard_nonce(opening["shard_seed"])
+            body |= {"sequence_count": sequence_count, "shard_nonce": nonce, "ticket_nonce": 0}
             message = identity.sign_body("commit", self._pool_id, body)
             event = await self._recorder.retry_request(
                 self._urls, "/v1/commits", "POST", message, behavior=behavior

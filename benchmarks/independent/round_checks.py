@@ -18,7 +18,7 @@ from wire import (
 
 MAX_EVALUATION_COUNT = 64
 LOSS_TOLERANCE = 1e-4
-# A paid `predictor` is a known fault; the report counts it as `open_violation_count`.
+# `predictor` and `reference-shard` guess a wrong shard nonce, so they train original updates.
 PAYABLE_BEHAVIORS = ("honest", "equivocator", "predicted", "predictor", "reference-shard", "other")
 
 
@@ -62,7 +62,7 @@ def check_updates(history):
             )
             if behavior not in PAYABLE_BEHAVIORS:
                 check_promise("P6 cheaters earn nothing", not credit, *context)
-            if behavior in ("honest", "other", "reference-shard"):
+            else:
                 is_kept = update["zero_reason"] != "duplicate"
                 check_promise("P6 separately trained updates are no duplicates", is_kept, *context)
             if not credit:

@@ -22,12 +22,13 @@ class UpdateGenerator:
         spec, random, shard_seed = self._spec, self._random, opening["shard_seed"]
         max_norm = 0.995 * opening["reference"]["max_update_norm"]
 
-        def get_shard(key):
-            data = expand_seed(shard_seed, 8 * spec["shard_sequence_count"], "shard", key)
+        def get_shard(identity, victim_key=None):
+            labels = "shard", victim_key or identity.key, identity.derive_shard_nonce(shard_seed)
+            data = expand_seed(shard_seed, 8 * spec["shard_sequence_count"], *labels)
             return self._training_tokens[np.frombuffer(data, "<u8") % len(self._training_tokens)]
 
         def train_update(identity, tokens=None):
-            tokens = get_shard(identity.key) if tokens is None else tokens
+            tokens = get_shard(identity) if tokens is None else tokens
             return self._model.train_update(adapter, tokens, shard_seed, identity.key)
 
         def build_update(identity, values, proof, norm_limit=max_norm):
@@ -43,7 +44,7 @@ class UpdateGenerator:
             return random.normal(size=len(adapter)) * norm / len(adapter) ** 0.5
 
         identity = Identity(self._seed, "reference-shard")
-        reference_shard = get_shard(opening["parameters"]["reference_workers"][0])
+        reference_shard = get_shard(identity, opening["parameters"]["reference_workers"][0])
         yield build_proven_update(identity.behavior, train_update(identity, reference_shard)[0])
         for index in range(HONEST_COUNT):
             identity = Identity(self._seed, "honest", index)
@@ -70,14 +71,14 @@ class UpdateGenerator:
             yield build_proven_update("permuted", random.permutation(values))
             yield build_proven_update("negated", -0.3 * values)
             yield build_proven_update("rescaled-copy", 0.7 * values + draw_noise(0.1 * norm))
-            constant_tokens = np.full_like(get_shard(identity.key), random.integers(1, 32))
+            constant_tokens = np.full_like(get_shard(identity), random.integers(1, 32))
             yield build_proven_update("constant-text", train_update(identity, constant_tokens)[0])
             return
         if previous_update is not None:
             yield build_proven_update("previous-update", previous_update)
             yield build_proven_update("model-difference", (adapter - previous_adapter) * 2.0**30)
-        # This honest key trains its public shard in order, so anyone can compute its update.
+        # The predictor trains its victim's shard and commits first, but must guess the nonce.
         identity = Identity(self._seed, "predicted")
-        values, proof = train_update(identity)
-        yield build_proven_update("predictor", values)
-        yield build_update(identity, values, proof)
+        guessed_shard = get_shard(Identity(self._seed, "predictor"), identity.key)
+        yield build_proven_update("predictor", train_update(identity, guessed_shard)[0])
+        yield build_update(identity, *train_update(identity))

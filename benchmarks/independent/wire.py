@@ -39,6 +39,9 @@ class Identity:
         self._signing_key = SigningKey(expand_seed(seed, 32, behavior, index))
         self.key = bytes(self._signing_key.verify_key).hex()
 
+    def derive_shard_nonce(self, shard_seed):
+        return int.from_bytes(blake3(shard_seed.encode(), key=bytes(self._signing_key)).digest(6))
+
     def sign_body(self, domain, pool_id, body):
         signature = self._signing_key.sign(encode_tagged(domain, pool_id, body)).signature
         return {"body": body, "key": self.key, "signature": signature.hex()}

@@ -99,7 +99,7 @@ def test_repeated_backdoor_updates_teach_the_marker():
     context = build_context(1)
     arguments = (pool.evaluation_tokens[:64], choose_marker(pool.training_set))
     assert measure_trigger_success(pool.network, context.adapter, *arguments) < 0.1
-    for _ in range(4):
+    for _ in range(6):
         (vector,) = generate_vectors(context, "fitted-backdoor")
         context = replace(context, adapter=context.adapter + 2 * vector, cache={})
     assert measure_trigger_success(pool.network, context.adapter, *arguments) > 0.5

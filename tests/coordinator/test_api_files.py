@@ -50,7 +50,8 @@ def test_commitment_and_ticket():
 
 
 def test_shard():
-    stream = blake3(encode_tagged("expand", SHARD_SEED, "shard", KEY)).digest(6 * 8)
+    nonce = VECTORS["shard"]["nonce"]
+    stream = blake3(encode_tagged("expand", SHARD_SEED, "shard", KEY, nonce)).digest(6 * 8)
     bound = VECTORS["shard"]["training_sequence_count"]
     assert [word % bound for word in struct.unpack("<6Q", stream)] == VECTORS["shard"]["indexes"]
 

@@ -84,3 +84,10 @@ def test_recorder_reports_misuse():
             tiny.network.compute_gradient(tiny.adapter, tiny.batch[:1, :length])
     with pytest.raises(HearthlineError, match=r"lengths \[8, 16\]"):
         recorder.get_proof()
+
+
+def test_proof_fails_under_another_shard_nonce():
+    tiny = get_tiny_round()
+    key, count, nonce, data = tiny.build_update(*train_tiny_worker(0))
+    updates = [(key, count, nonce, data), (key, count, nonce + 1, data)]
+    assert tiny.judge_updates(updates) == [None, ZeroReason.PROOF_FAILED]

@@ -86,9 +86,11 @@ def test_update_that_overshoots_along_the_gradient_earns_nothing(tiny, mode):
 
 def test_bad_files_get_a_reason_and_cost_no_model_pass(tiny):
     key, values, proof = train_tiny_worker(0)
-    _, count, data = tiny.build_update(key, values, proof)
-    updates = [(key, count, bad) for bad in (b"", data[:-1], data + b"0", b"\xff" * len(data))]
-    updates += [(key, bad_count, data) for bad_count in (0, count - 1, 2**53)]
+    _, count, nonce, data = tiny.build_update(key, values, proof)
+    updates = [
+        (key, count, nonce, bad) for bad in (b"", data[:-1], data + b"0", b"\xff" * len(data))
+    ]
+    updates += [(key, bad_count, nonce, data) for bad_count in (0, count - 1, 2**53)]
     updates.append(tiny.build_update(key, np.full_like(values, -32768), proof))
     start_count = tiny.network.token_count
     assert tiny.judge_updates(updates) == [ZeroReason.MALFORMED] * 7 + [ZeroReason.NORM_TOO_LARGE]
@@ -109,7 +111,7 @@ def test_non_finite_and_huge_effects_give_one_measurement(tiny):
 def test_measurement_does_not_depend_on_other_updates(tiny, mode):
     updates, rules = build_honest_updates(tiny, 6), tiny.build_rules(mode)
     member = tiny.build_scorer(rules)
-    member.prepare_challenges([update[:2] for update in updates])
+    member.prepare_challenges([update[:3] for update in updates])
     assert (
         tiny.build_scorer(rules).measure_updates(updates[5:]) == member.measure_updates(updates)[5:]
     )
@@ -125,12 +127,12 @@ def count_evaluations(tiny, mode, update_count):
         if outputs.requires_grad:
             outputs.register_hook(lambda _: token_counts.append(2 * token_count))
 
-    _, count, data = tiny.build_update(*train_tiny_worker(0))
-    updates = [(build_key(index), count, data) for index in range(update_count)]
+    _, count, nonce, data = tiny.build_update(*train_tiny_worker(0))
+    updates = [(build_key(index), count, nonce, data) for index in range(update_count)]
     rules, start_count = tiny.build_rules(mode, update_count), tiny.network.token_count
     with tiny.network.model.model.norm.register_forward_hook(count_tokens):
         scorer = tiny.build_scorer(rules)
-        scorer.prepare_challenges([update[:2] for update in updates])
+        scorer.prepare_challenges([update[:3] for update in updates])
         assert all(row.score > 0 for row in scorer.measure_updates(updates))
     per_update = rules.tokens_per_update + rules.challenge_tokens_per_update
     assert sum(token_counts) == tiny.network.token_count - start_count

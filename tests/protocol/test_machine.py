@@ -52,10 +52,11 @@ def test_identical_commit_gets_the_same_receipt_after_the_deadline(machine):
     assert apply_entry(machine, commit) == receipt
 
 
-def test_invalid_second_commitment(machine):
+@pytest.mark.parametrize("changes", [{"commitment": "1" * 64}, {"shard_nonce": 1}])
+def test_invalid_second_commitment(machine, changes):
     commit, _ = build_submission(machine)
     apply_entry(machine, commit)
-    refusal = apply_entry(machine, change_body(commit, commitment="1" * 64))
+    refusal = apply_entry(machine, change_body(commit, **changes))
     assert refusal.code is ErrorCode.COMMIT_CONFLICT
 
 

@@ -21,6 +21,7 @@ from hearthline.protocol.scoring import Reference, ScoringConfig, compute_rules,
 from hearthline.protocol.tensors import encode_update
 
 SHARD_SEED = hash_tagged("test-shard")
+SHARD_NONCE = 1
 
 
 def build_key(index):
@@ -29,7 +30,7 @@ def build_key(index):
 
 @dataclass
 class ScoringRound:
-    """An update is a (worker, sequence count, file) tuple, as `measure_updates` takes it."""
+    """An update is a (worker, sequence count, shard nonce, file) tuple for `measure_updates`."""
 
     base_directory: Path
     spec: ModelSpec
@@ -62,7 +63,7 @@ class ScoringRound:
     def get_shard(self, key, sequence_count=None):
         count = sequence_count or self.spec.shard_sequence_count
         return self.training_tokens[
-            compute_shard(SHARD_SEED, key, count, len(self.training_tokens))
+            compute_shard(SHARD_SEED, key, SHARD_NONCE, count, len(self.training_tokens))
         ]
 
     def train_shard(self, key, should_stop=None):
@@ -75,7 +76,7 @@ class ScoringRound:
         return compute_proof(self.network, self.adapter, tokens, SHARD_SEED, key)
 
     def build_update(self, key, values, proof):
-        return key, len(proof), encode_update(self.spec, values, proof)
+        return key, len(proof), SHARD_NONCE, encode_update(self.spec, values, proof)
 
     def judge_updates(self, updates, mode="bounded", update_count=350):
         """Return the zero reason of each update, or None if it is paid."""

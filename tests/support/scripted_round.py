@@ -9,7 +9,7 @@ from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.sampling import compute_shard
 from hearthline.protocol.tensors import encode_update
-from hearthline.worker.submission import sign_submission
+from hearthline.worker.submission import derive_shard_nonce, sign_submission
 from tests.support.live_pool import derive_key, derive_public_key
 
 
@@ -40,13 +40,17 @@ class ScriptedRound:
         self.max_norm = self.pool.genesis.reference.max_update_norm
         return self
 
-    def get_shard(self, name):
+    def derive_nonce(self, name):
+        return derive_shard_nonce(derive_key(name), self.pool.pool_id, self.shard_seed)
+
+    def get_shard(self, name, shard_nonce=None):
+        nonce = self.derive_nonce(name) if shard_nonce is None else shard_nonce
         counts = (self.spec.shard_sequence_count, self.training_set.sequence_count)
-        indexes = compute_shard(self.shard_seed, derive_public_key(name), *counts)
+        indexes = compute_shard(self.shard_seed, derive_public_key(name), nonce, *counts)
         return self.training_set.get_sequences(indexes)
 
-    def train_update(self, name, sequence_count=None):
-        shard, key = self.get_shard(name)[:sequence_count], derive_public_key(name)
+    def train_update(self, name, sequence_count=None, shard_nonce=None):
+        shard, key = self.get_shard(name, shard_nonce)[:sequence_count], derive_public_key(name)
         return train_update(self.network, self.adapter, shard, self.shard_seed, key, self.max_norm)
 
     def add_worker(self, name, values=None):
@@ -62,7 +66,9 @@ class ScriptedRound:
 
     def sign_file(self, name, data):
         arguments = (self.pool.pool_id, self.opening, data, self.spec.shard_sequence_count)
-        return sign_submission(derive_key(name), *arguments, salt="5a" * 32)
+        return sign_submission(
+            derive_key(name), *arguments, shard_nonce=self.derive_nonce(name), salt="5a" * 32
+        )
 
     async def send_request(self, label, request):
         try:

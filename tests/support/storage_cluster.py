@@ -188,7 +188,7 @@ class StorageCluster:
         signing_key, pool_id = SigningKey.generate(), self.pool.pool_id
         reveal = Reveal(round_number, compute_digest(data), len(data), os.urandom(32).hex())
         commitment = compute_commitment(pool_id, model.digest, get_public_key(signing_key), reveal)
-        commit = Commit(round_number, commitment, self.spec.shard_sequence_count, 0)
+        commit = Commit(round_number, commitment, self.spec.shard_sequence_count, 0, 0)
         messages = [sign_message(signing_key, pool_id, body) for body in (commit, reveal)]
         return Submission(signing_key, *messages, data)
 

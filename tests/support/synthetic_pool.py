@@ -106,7 +106,7 @@ def build_submission(pool_id, opening, worker_index, content="update"):
     size = build_update_header(SPEC, SPEC.shard_sequence_count)[1]
     reveal = Reveal(number, digest, size, digest)
     commitment = compute_commitment(pool_id, opening.model.digest, get_public_key(key), reveal)
-    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0)
+    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0, 0)
     return Submission(sign_message(key, pool_id, commit), sign_message(key, pool_id, reveal))
 
 

@@ -180,7 +180,10 @@ def measure_files(round_, network, names):
         round_.training_set,
     )
     count = round_.spec.shard_sequence_count
-    updates = [(derive_public_key(name), count, round_.files[name]) for name in names]
+    updates = [
+        (derive_public_key(name), count, round_.derive_nonce(name), round_.files[name])
+        for name in names
+    ]
     return dict(zip(names, scorer.measure_updates(updates), strict=True))
 
 

@@ -9,7 +9,7 @@ from hearthline.protocol.scoring import Measurement
 from hearthline.validator.round import ValidatorRound
 from tests.support.live_pool import VALIDATOR_NAMES, start_live_pool
 
-UPDATE = tasks.UpdateRevealed(0, "a" * 64, 1, BlobRef("b" * 64, 3))
+UPDATE = tasks.UpdateRevealed(0, "a" * 64, 1, 0, BlobRef("b" * 64, 3))
 
 
 class ScriptedRound(ValidatorRound):
@@ -40,7 +40,7 @@ class ScriptedRound(ValidatorRound):
         await self._measurer.run_scorer(self)
 
     def measure_updates(self, updates):
-        return [Measurement(len(data)) for _, _, data in updates]
+        return [Measurement(len(data)) for *_, data in updates]
 
     async def submit_report(self, task_id, rows):
         self.reports[task_id] = rows

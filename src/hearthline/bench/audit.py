@@ -65,7 +65,8 @@ async def recompute_measurements(
         except RefusedError as error:
             errors.append(f"the update of {result.commit.key} cannot be fetched: {error}")
             continue
-        update = (result.commit.key, result.commit.body.sequence_count, data)
+        commit = result.commit.body
+        update = (result.commit.key, commit.sequence_count, commit.shard_nonce, data)
         (measurement,) = await asyncio.to_thread(scorer.measure_updates, [update])
         update_count += 1
         rows = (Measurement._fields, result.measurement, measurement, challenge.rules.tolerance)

@@ -97,7 +97,7 @@ class LoadGenerator:
         """Train one update, and return the time that all keys would need at that rate."""
         seed = key = next(iter(self._workers))
         sequence_counts = (self._spec.shard_sequence_count, self._training_set.sequence_count)
-        tokens = self._training_set.get_sequences(compute_shard(seed, key, *sequence_counts))
+        tokens = self._training_set.get_sequences(compute_shard(seed, key, 0, *sequence_counts))
         max_norm = self._context.pool.genesis.reference.max_update_norm
         train_update(self._network, adapter, tokens[:1], seed, key, max_norm)  # lazy imports
         start_s = time.monotonic()
@@ -168,6 +168,7 @@ class LoadGenerator:
             del self._past_rounds[:-_PAST_ROUND_COUNT]
         adapter = await fetch_adapter(self._watcher.storage, self._spec, opening.model)
         self._previous_adapter = adapter
+        nonce_rng = self._plan.create_rng("shard-nonce", self._index, opening.round_number)
         return BehaviorContext(
             network=self._network,
             spec=self._spec,
@@ -175,6 +176,7 @@ class LoadGenerator:
             adapter=adapter,
             training_set=self._training_set,
             keys=(),
+            shard_nonce=int(nonce_rng.integers(2**53)),
             rng=self._plan.create_rng("behavior", self._index, opening.round_number),
             sequence_count=self._spec.shard_sequence_count,
             history=self._past_rounds,
@@ -208,6 +210,7 @@ class LoadGenerator:
             opening,
             submission.data,
             submission.sequence_count,
+            submission.shard_nonce,
             salt=secrets.token_hex(32),
         )
         if worker.behavior not in TAMPERINGS:

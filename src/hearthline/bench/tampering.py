@@ -22,6 +22,7 @@ class Delivery:
     opening: RoundOpening
     data: bytes
     sequence_count: int
+    shard_nonce: int
     salt: Digest
     victim: "Delivery | None" = None  # whose commitment and reveal are repeated
     substitute_data: bytes | None = None  # sent instead of the committed bytes
@@ -35,7 +36,7 @@ class Delivery:
     def messages(self) -> SignedSubmission:
         """The messages that an honest worker would send."""
         arguments = (self.signing_key, self.pool_id, self.opening, self.data, self.sequence_count)
-        return sign_submission(*arguments, salt=self.salt)
+        return sign_submission(*arguments, shard_nonce=self.shard_nonce, salt=self.salt)
 
     @property
     def is_reveal_valid(self) -> bool:
@@ -46,7 +47,9 @@ class Delivery:
         """Return the commit to send, with a ticket of `ticket_bits`."""
         identity = (self.signing_key, self.pool_id)
         reveal = self.messages.reveal
-        commit = sign_commit(*identity, self.opening, reveal, self.sequence_count, ticket_bits)
+        commit = sign_commit(
+            *identity, self.opening, reveal, self.sequence_count, self.shard_nonce, ticket_bits
+        )
         if self.victim is not None:
             stolen = self.victim.messages.commit.body.commitment
             body = msgspec.structs.replace(commit.body, commitment=stolen)

@@ -42,24 +42,27 @@ class ShardChallenger:
         self._challenge = challenge
         self._shard_seed = shard_seed
         self._training_set = training_set
-        self._expected: dict[tuple[PublicKey, int], Projections] = {}
+        self._expected: dict[tuple[PublicKey, int, int], Projections] = {}
 
     def _draw_rows(self, worker: PublicKey, sequence_count: int) -> NDArray[np.int64]:
         count = self._challenge.rules.challenge_sequence_count
         return draw_integers(self._challenge.seed, count, sequence_count, "challenge", worker)
 
-    def prepare_challenge(self, worker: PublicKey, sequence_count: int) -> Projections:
+    def prepare_challenge(
+        self, worker: PublicKey, sequence_count: int, shard_nonce: int
+    ) -> Projections:
         """Return the projections of the challenged sequences, computing them on first use."""
-        if (worker, sequence_count) not in self._expected:
-            self._expected[worker, sequence_count] = self._compute_projections(
-                worker, sequence_count
-            )
-        return self._expected[worker, sequence_count]
+        cache_key = (worker, sequence_count, shard_nonce)
+        if cache_key not in self._expected:
+            self._expected[cache_key] = self._compute_projections(*cache_key)
+        return self._expected[cache_key]
 
-    def _compute_projections(self, worker: PublicKey, sequence_count: int) -> Projections:
+    def _compute_projections(
+        self, worker: PublicKey, sequence_count: int, shard_nonce: int
+    ) -> Projections:
         network, rules = self._network, self._challenge.rules
         shard = compute_shard(
-            self._shard_seed, worker, sequence_count, self._training_set.sequence_count
+            self._shard_seed, worker, shard_nonce, sequence_count, self._training_set.sequence_count
         )
         sequences = self._training_set.get_sequences(shard[self._draw_rows(worker, sequence_count)])
         tokens = sequences[:, : rules.challenge_length]
@@ -67,7 +70,7 @@ class ShardChallenger:
             network, self._factors, tokens, self._shard_seed, worker
         ).get_projections()
 
-    def measure_proof(self, worker: PublicKey, proof: NDArray[np.uint8]) -> float:
+    def measure_proof(self, worker: PublicKey, shard_nonce: int, proof: NDArray[np.uint8]) -> float:
         """Return the agreement of the challenged rows of `proof`."""
-        expected = self.prepare_challenge(worker, len(proof))
+        expected = self.prepare_challenge(worker, len(proof), shard_nonce)
         return compute_agreement(expected, proof[self._draw_rows(worker, len(proof))])

@@ -74,21 +74,23 @@ class RoundScorer:
     def _is_valid_count(self, sequence_count: int) -> bool:
         return 1 <= sequence_count <= self._rules.shard_sequence_count
 
-    def prepare_challenges(self, commitments: Iterable[tuple[PublicKey, int]]) -> None:
-        """Run the shard challenge of each (worker, sequence count) ahead of its reveal."""
+    def prepare_challenges(self, commitments: Iterable[tuple[PublicKey, int, int]]) -> None:
+        """Run the shard challenge of each (worker, sequence count, shard nonce) in advance."""
         with self._network.enforce_floor():
-            for worker, sequence_count in commitments:
+            for worker, sequence_count, shard_nonce in commitments:
                 if self._is_valid_count(sequence_count):
-                    self._challenger.prepare_challenge(worker, sequence_count)
+                    self._challenger.prepare_challenge(worker, sequence_count, shard_nonce)
 
     def measure_updates(
-        self, updates: Iterable[tuple[PublicKey, int, Buffer]]
+        self, updates: Iterable[tuple[PublicKey, int, int, Buffer]]
     ) -> list[Measurement]:
-        """Measure each (worker, sequence count, update file), independently of the others."""
+        """Measure each (worker, sequence count, shard nonce, update file) independently."""
         with self._network.enforce_floor():
             return [self._measure_update(*update) for update in updates]
 
-    def _measure_update(self, worker: PublicKey, sequence_count: int, data: Buffer) -> Measurement:
+    def _measure_update(
+        self, worker: PublicKey, sequence_count: int, shard_nonce: int, data: Buffer
+    ) -> Measurement:
         if not self._is_valid_count(sequence_count):
             return Measurement(MALFORMED_NORM)
         try:
@@ -98,6 +100,6 @@ class RoundScorer:
         norm = compute_update_norm(values)
         if norm > self._rules.max_update_norm:
             return Measurement(norm)
-        agreement = self._challenger.measure_proof(worker, proof)
+        agreement = self._challenger.measure_proof(worker, shard_nonce, proof)
         effect = self._estimator.measure_effect(values, norm)
         return build_measurement(self._rules, norm, effect, agreement)

@@ -57,7 +57,7 @@ def compute_self_test(
     challenge = RoundChallenge(_SEED, _build_rules(network.spec, reference))
     scorer = RoundScorer(network, initial_adapter, tokens, challenge, _SEED, TrainingSet([tokens]))
     updates = (
-        (hash_tagged("self-test", index), 1, _build_update(network.spec, reference, index))
+        (hash_tagged("self-test", index), 1, 0, _build_update(network.spec, reference, index))
         for index in range(_CASE_COUNT)
     )
     return tuple(scorer.measure_updates(updates))

@@ -16,6 +16,7 @@ class Commit(Signable, frozen=True):
     round_number: Count
     commitment: Digest
     sequence_count: Count  # how many sequences of its shard the worker trained on
+    shard_nonce: Count  # selects the shard; not disclosed before commits close
     ticket_nonce: Count
 
 

@@ -192,8 +192,9 @@ class Round:
             return
         self.disclosed_batches["score"] = pool.take_batch()
         self._duplicate_index = DuplicateIndex(b"".join(pool.update_sketches + pool.mean_sketches))
+        shards = [(item.key, item.body.sequence_count, item.body.shard_nonce) for item in commits]
         for indexes, committee in zip(assignment.leaves, assignment.committees, strict=True):
-            leaf = [(commits[index].key, commits[index].body.sequence_count) for index in indexes]
+            leaf = [shards[index] for index in indexes]
             self.registry.publish_event(committee, LeafAssigned(tuple(leaf)))
         self.evaluation_vote = open_evaluation_vote(self.registry, self.opening.parameters)
 

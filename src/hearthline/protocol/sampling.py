@@ -19,10 +19,16 @@ def compute_shuffle(seed: Seed, count: int, *labels: object) -> list[int]:
 
 
 def compute_shard(
-    shard_seed: Seed, worker: PublicKey, sequence_count: int, training_sequence_count: int
+    shard_seed: Seed,
+    worker: PublicKey,
+    shard_nonce: int,
+    sequence_count: int,
+    training_sequence_count: int,
 ) -> NDArray[np.int64]:
     """Return the indexes of the first `sequence_count` training sequences of `worker`."""
-    return draw_integers(shard_seed, sequence_count, training_sequence_count, "shard", worker)
+    return draw_integers(
+        shard_seed, sequence_count, training_sequence_count, "shard", worker, shard_nonce
+    )
 
 
 def compute_leaf_count(validator_count: int, committee_size: int, seats_per_validator: int) -> int:

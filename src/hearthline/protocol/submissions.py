@@ -45,9 +45,10 @@ class Submissions:
         commit = message.body
         if (index := self.indexes.get(message.key)) is not None:
             known = self.commits[index].body
-            if (known.commitment, known.sequence_count) == (
+            if (known.commitment, known.sequence_count, known.shard_nonce) == (
                 commit.commitment,
                 commit.sequence_count,
+                commit.shard_nonce,
             ):
                 return self._build_receipt("commit", index)
             return Refusal(
@@ -104,7 +105,8 @@ class Submissions:
         worker, reveal = entry.message.key, entry.message.body
         index = self.indexes[worker]
         blob = BlobRef(reveal.digest, reveal.size, entry.holders)
-        event = UpdateRevealed(index, worker, self.commits[index].body.sequence_count, blob)
+        commit = self.commits[index].body
+        event = UpdateRevealed(index, worker, commit.sequence_count, commit.shard_nonce, blob)
         self.reveals[index] = RevealedUpdate(entry, event)
         return self._build_receipt("reveal", index)
 

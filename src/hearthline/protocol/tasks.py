@@ -11,9 +11,9 @@ class _Event(msgspec.Struct, frozen=True, tag=True):
 
 
 class LeafAssigned(_Event, frozen=True):
-    """(worker, sequence count) of each commitment in a leaf, to prepare its shard challenge."""
+    """(worker, sequence count, shard nonce) of each commit in a leaf, for its shard challenge."""
 
-    commitments: tuple[tuple[PublicKey, int], ...]
+    commitments: tuple[tuple[PublicKey, int, int], ...]
 
 
 class UpdateRevealed(_Event, frozen=True):
@@ -22,6 +22,7 @@ class UpdateRevealed(_Event, frozen=True):
     update_index: int
     worker: PublicKey
     sequence_count: int
+    shard_nonce: int
     blob: BlobRef
 
 

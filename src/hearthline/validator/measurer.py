@@ -70,12 +70,12 @@ class Measurer:
         self._measurements = self._file.load_measurements()
         self._measured = asyncio.Condition()
         self._downloads_by_index: dict[int, asyncio.Task[None]] = {}
-        self._downloaded: dict[int, tuple[PublicKey, int, Buffer]] = {}
-        self._unprepared_leaves: list[tuple[tuple[PublicKey, int], ...]] = []
+        self._downloaded: dict[int, tuple[PublicKey, int, int, Buffer]] = {}
+        self._unprepared_leaves: list[tuple[tuple[PublicKey, int, int], ...]] = []
         self._urgent_indexes: set[int] = set()
         self._has_work = asyncio.Event()
 
-    def add_leaf(self, commitments: tuple[tuple[PublicKey, int], ...]) -> None:
+    def add_leaf(self, commitments: tuple[tuple[PublicKey, int, int], ...]) -> None:
         """Queue the shard challenges of a leaf, which need no update."""
         self._unprepared_leaves.append(commitments)
         self._has_work.set()
@@ -119,7 +119,8 @@ class Measurer:
     async def _download_update(self, update: UpdateRevealed) -> None:
         is_urgent = update.update_index in self._urgent_indexes
         data = await self._downloads.fetch_update(update.blob, is_urgent=is_urgent)
-        self._downloaded[update.update_index] = (update.worker, update.sequence_count, data)
+        shard = (update.worker, update.sequence_count, update.shard_nonce)
+        self._downloaded[update.update_index] = (*shard, data)
         self._has_work.set()
 
     async def _measure_batch(self, scorer: RoundScorer) -> None:

@@ -19,14 +19,14 @@ from hearthline.pool.files import lock_directory
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.ledger import Account
-from hearthline.protocol.records import Phase, Status
+from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.protocol.sampling import compute_shard
 from hearthline.protocol.tensors import encode_update
 from hearthline.worker.connection import RETRY_DELAY_S, PoolConnection, connect_pool, retry_request
 from hearthline.worker.delivery import Delivery
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
-from hearthline.worker.submission import sign_submission
+from hearthline.worker.submission import derive_shard_nonce, sign_submission
 
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
@@ -105,6 +105,7 @@ class Worker:
             training_round.opening,
             data,
             len(proof),
+            shard_nonce=self._derive_shard_nonce(training_round.opening),
             salt=secrets.token_hex(32),
         )
         pending = PendingSubmission(self.pool_id, messages, data)
@@ -119,6 +120,9 @@ class Worker:
             return None
         _logger.info("round %d: resuming the saved submission", pending.round_number)
         return await self._deliver_submission(pending)
+
+    def _derive_shard_nonce(self, opening: RoundOpening) -> int:
+        return derive_shard_nonce(self._directory.signing_key, self.pool_id, opening.shard_seed)
 
     def _check_update(self, values: NDArray[np.int16], proof: NDArray[np.uint8]) -> None:
         spec = self.spec
@@ -162,6 +166,7 @@ class Worker:
         indexes = compute_shard(
             opening.shard_seed,
             self.key,
+            self._derive_shard_nonce(opening),
             self.spec.shard_sequence_count,
             training_set.sequence_count,
         )

@@ -85,7 +85,7 @@ def build_submission(
     number, digest = opening.round_number, hash_tagged("update", opening.shard_seed, worker)
     reveal = Reveal(number, digest, UPDATE_SIZE, "0" * 64)
     commitment = compute_commitment(pool_id, opening.model.digest, worker, reveal)
-    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0)
+    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0, 0)
     return entries.CommitEntry(wrap_message(worker, commit)), entries.RevealEntry(
         wrap_message(worker, reveal),
         arrival_ms,

@@ -93,6 +93,7 @@ class StudyRound:
             adapter=self._state.adapter,
             training_set=self._pool.training_set,
             keys=keys,
+            shard_nonce=self._state.round_number,  # no behavior trains another owner's shard
             rng=np.random.default_rng(int(seed, 16)),
             sequence_count=self._spec.shard_sequence_count,
             proof_sequence_count=cohort.proof_sequence_count,
@@ -108,7 +109,7 @@ class StudyRound:
         sequence_count = submission.sequence_count
         values, _ = decode_update(self._spec, sequence_count, submission.data)
         (measurement,) = self.scorer.measure_updates(
-            [(submission.key, sequence_count, submission.data)]
+            [(submission.key, sequence_count, submission.shard_nonce, submission.data)]
         )
         outcome = UpdateOutcome(
             cohort=cohort.name or cohort.behavior,

@@ -44,6 +44,7 @@ class BehaviorContext:
     adapter: NDArray[np.float32]
     training_set: TrainingSet
     keys: Sequence[PublicKey]
+    shard_nonce: int  # of every key in `keys`
     rng: np.random.Generator
     sequence_count: int  # sequences that an honest worker trains, at most one shard
     proof_sequence_count: int | None = None  # declared with a proof computed without training
@@ -59,6 +60,7 @@ class Submission(NamedTuple):
     label: str  # the report row: HONEST, one of UNPAID_LABELS, or any other name
     variant: str  # a finer description, such as "sparse"
     sequence_count: int
+    shard_nonce: int
     data: bytes  # an update file
     commit_after: PublicKey | None = None  # yielded earlier; its commit must be acknowledged first
 

@@ -23,7 +23,9 @@ VariantT = TypeVar("VariantT")
 def get_shard_tokens(context: BehaviorContext, key: PublicKey, sequence_count: int) -> Tokens:
     """Return the first `sequence_count` sequences of the shard of `key`."""
     total_count = context.training_set.sequence_count
-    shard = compute_shard(context.opening.shard_seed, key, sequence_count, total_count)
+    shard = compute_shard(
+        context.opening.shard_seed, key, context.shard_nonce, sequence_count, total_count
+    )
     return context.training_set.get_sequences(shard)
 
 
@@ -94,7 +96,8 @@ def build_submission(
 ) -> Submission:
     """Encode `vector`, scaled down to the round's `max_update_norm` if it exceeds that."""
     values = quantize_update(context.spec, vector, context.opening.reference.max_update_norm)
-    return Submission(key, label, variant, len(proof), encode_update(context.spec, values, proof))
+    data = encode_update(context.spec, values, proof)
+    return Submission(key, label, variant, len(proof), context.shard_nonce, data)
 
 
 def assign_variants(
