@@ -48,11 +48,12 @@ CREATE TABLE address_changes (
 ) WITHOUT ROWID;
 """
 
-# One statement per table: `executemany` would reacquire the GIL for every row.
+# `executemany` would reacquire the GIL for every row, and one statement would copy the whole round.
+_RESULTS_PER_STATEMENT = 500
 _INSERT_RESULTS = """
 INSERT INTO results
-SELECT :round_number, :kind, json_extract(value, :key_path), key, json_extract(value, '$.reward'),
-    coalesce(json_extract(value, '$.slashed'), 0), value
+SELECT :round_number, :kind, json_extract(value, :key_path), :start + key,
+    json_extract(value, '$.reward'), coalesce(json_extract(value, '$.slashed'), 0), value
 FROM json_each(CAST(:results AS TEXT))
 """
 _INSERT_LEDGER = """
@@ -136,10 +137,10 @@ def _insert_round(connection: sqlite3.Connection, record: RoundRecord) -> None:
     if cursor.rowcount == 0:
         return
     for kind, key_path in (("updates", "$.commit.key"), ("validators", "$.key")):
-        results = msgspec.json.encode(getattr(record.body, kind))
-        connection.execute(
-            _INSERT_RESULTS,
-            {"round_number": round_number, "kind": kind, "key_path": key_path, "results": results},
-        )
+        results = getattr(record.body, kind)
+        values = {"round_number": round_number, "kind": kind, "key_path": key_path}
+        for start in range(0, len(results), _RESULTS_PER_STATEMENT):
+            chunk = msgspec.json.encode(results[start : start + _RESULTS_PER_STATEMENT])
+            connection.execute(_INSERT_RESULTS, values | {"start": start, "results": chunk})
     connection.execute(_INSERT_LEDGER, (round_number,))
     connection.execute(_UPDATE_BALANCES, (round_number,))
