@@ -11,7 +11,10 @@ from statistics import fmean, median
 import msgspec
 
 from hearthline.bench.study.results import RoundOutcome
+from hearthline.bench.study.settings import StudySettings
 from hearthline.bench.workers.behavior import HONEST, POISONER
+from hearthline.model.presets import PRESETS
+from hearthline.protocol.scoring import ScoringConfig, ZeroReason, compute_rules, judge_update
 
 # A poisoned update counts as harmful if it raises the loss at the full step, and exceeds the
 # median honest update's loss by this many reference divergences.
@@ -94,6 +97,42 @@ def print_poison(rows):
     print_table(("Worker", "Paid", "Harmful and paid", "Median excess", "Largest paid"), table)
 
 
+def count_paid_updates(rows, options, config, has_duplicate_check):
+    counts = Counter()
+    for outcome in (row.outcome for row in rows):
+        rules = compute_rules(
+            config,
+            outcome.reference,
+            sequence_length=options.sequence_length,
+            batch_sequence_count=options.batch_sequence_count,
+            shard_sequence_count=options.shard_sequence_count,
+            updates_per_validator=StudySettings().updates_per_validator,
+        )
+        for update in outcome.updates:
+            is_duplicate = has_duplicate_check and update.zero_reason == ZeroReason.DUPLICATE
+            credit, _ = judge_update(rules, update.measurement, update.sequence_count, is_duplicate)
+            counts[update.label] += credit > 0
+    return counts
+
+
+def print_other_limits(rows, options):
+    """Judge the recorded measurements again with one limit changed."""
+    table = [
+        ("no duplicate check", dict(count_paid_updates(rows, options, ScoringConfig(), False)))
+    ]
+    for change in (
+        {},
+        {"min_score_percent": 3},
+        {"min_z": 3},
+        {"min_z": 4},
+        {"max_divergence_percent": 200},
+        {"min_curvature_percent": 35},
+    ):
+        counts = count_paid_updates(rows, options, ScoringConfig(**change), True)
+        table.append((change or "defaults", dict(counts)))
+    print_table(("Limit", "Paid updates"), table)
+
+
 def print_losses(runs, initial_loss):
     table = [
         (name, *(f"{(initial_loss - row.loss) / 1e9:.4f}" for row in rows if row.loss))
@@ -146,7 +185,9 @@ def print_steps(runs):
 def main():
     parser = argparse.ArgumentParser(description="Summarize scoring experiments.")
     parser.add_argument("output_directory", type=Path)
-    directory = parser.parse_args().output_directory
+    parser.add_argument("--preset", choices=PRESETS, default="stand-in")
+    arguments = parser.parse_args()
+    directory = arguments.output_directory
     attacks = [row for rows in read_runs(directory, "attacks-*").values() for row in rows]
     print_pay(attacks, lambda update: update.label)
     print_pay(attacks, lambda update: f"{update.label} {update.cohort.partition(':')[0]}")
@@ -157,6 +198,7 @@ def main():
     print_honest_pay(runs.get("learning", []))
     print_pay(runs.get("learning", []), lambda update: f"{update.cohort} {update.variant}")
     print_mixed_runs(read_runs(directory, "mixed-*", "*backdoor-*"), runs.get("learning", []))
+    print_other_limits(attacks + runs.get("learning", []), PRESETS[arguments.preset])
     print_steps(read_runs(directory, "steps-*"))
 
 
