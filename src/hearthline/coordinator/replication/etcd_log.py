@@ -4,6 +4,7 @@ One key holds the head position, and one key per index holds a digest and a comp
 """
 
 import asyncio
+import math
 import zlib
 from contextlib import suppress
 
@@ -32,6 +33,7 @@ _PAGE_RECORD_COUNT = 64
 _MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
 _POLL_INTERVAL_S = 0.5  # bounds the delay when the watch loses an event
 _WATCH_RETRY_S = 0.1
+_MAX_ATTEMPT_COUNT = 3
 _READ_HEAD: Request = {"request_range": {"key": _HEAD_KEY, "serializable": True}}
 # etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable range with stale data after a
 # process pause. A transaction that contains a delete is ordered by the Raft log instead. Deleting
@@ -42,8 +44,10 @@ _BARRIER: Request = {"request_delete_range": {"key": b"hearthline/1/barrier"}}
 class EtcdLog:
     """Implements `Log`. Calls fail until the supervisor reports a leader with `set_leader`."""
 
-    def __init__(self, client: EtcdClient) -> None:
+    def __init__(self, client: EtcdClient, election_ms: int) -> None:
         self._client = client
+        self._max_election_s = 3 * election_ms / 1000
+        self._election_deadline = -math.inf  # until then, requests wait for a new leader
         self._leader: tuple[str | None, int] = (None, 0)
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._changed = asyncio.Event()
@@ -54,11 +58,13 @@ class EtcdLog:
         return self._leader[0]
 
     def set_leader(self, name: str | None, term: int) -> None:
-        """Record the Raft leader, and abort requests that were sent to the previous one.
+        """Record the Raft leader, and repeat requests that were sent to the previous one.
 
         etcd drops a proposal that it forwarded to a failed leader without telling the client.
         """
         if (name, term) != self._leader:
+            if self.get_leader_name() is not None:
+                self._election_deadline = asyncio.get_running_loop().time() + self._max_election_s
             self._leader = (name, term)
             while self._request_timeouts:
                 self._request_timeouts.pop().reschedule(0)
@@ -130,16 +136,25 @@ class EtcdLog:
         self._changed = asyncio.Event()
 
     async def _run_transaction(self, **branches: list[Request]) -> TransactionResponse:
-        if self.get_leader_name() is None:
-            raise LogUnavailableError("this coordinator is not part of a quorum")
+        """Run an idempotent transaction, and repeat it if the leader changes meanwhile."""
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            await self._wait_for_leader()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(None) as timeout:
+                    self._request_timeouts.add(timeout)
+                    try:
+                        return await self._client.run_transaction({**branches})
+                    finally:
+                        self._request_timeouts.discard(timeout)
+        raise LogUnavailableError(f"the leader changed {_MAX_ATTEMPT_COUNT} times during a request")
+
+    async def _wait_for_leader(self) -> None:
         try:
-            async with asyncio.timeout(None) as timeout:
-                self._request_timeouts.add(timeout)
-                return await self._client.run_transaction({**branches})
+            while self.get_leader_name() is None:
+                async with asyncio.timeout_at(self._election_deadline):
+                    await self._changed.wait()
         except TimeoutError:
-            raise LogUnavailableError("the leader changed during the request") from None
-        finally:
-            self._request_timeouts.discard(timeout)
+            raise LogUnavailableError("this coordinator is not part of a quorum") from None
 
     async def _read_shared_head(self) -> LogPosition | str:
         """Return the head, or an error message: the task may outlive all of its callers."""

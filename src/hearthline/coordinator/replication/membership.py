@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+import random
 from contextlib import suppress
 
 from yarl import URL
 
 from hearthline.coordinator.replication.etcd_client import Member
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.peers import POLL_INTERVAL_S, PeerGroup, Stage
+from hearthline.coordinator.replication.peers import POLL_INTERVAL_S, PeerGroup, PeerState, Stage
 
 _logger = logging.getLogger(__name__)
 _LEARNER_CHECK_COUNT = 4
@@ -17,6 +18,19 @@ _LEARNER_CHECK_COUNT = 4
 def get_peer_urls(peers: PeerGroup, members: list[Member]) -> dict[str, str]:
     """Return the peer URL of each of `members` by coordinator name."""
     return {peers.get_member_name(member): member.urls[0] for member in members}
+
+
+def choose_contact(peers: PeerGroup, states: dict[str, PeerState]) -> str | None:
+    """Return the leader, or a follower of an unlisted leader; None if no quorum is running.
+
+    Any other follower might forward a request to a leader that is dead, and time out.
+    """
+    names = [
+        name
+        for name, state in states.items()
+        if state.leader_name and state.leader_name not in peers.coordinators.keys() - {name}
+    ]
+    return random.choice(names) if names else None
 
 
 async def register_learner(peers: PeerGroup, serving_name: str) -> list[Member]:

@@ -46,7 +46,7 @@ class PeerState(msgspec.Struct):
     coordinator_names: list[str]
     attempt_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
     stage: Stage = Stage.STOPPED
-    is_leader: bool = False
+    leader_name: str | None = None
     position: RaftPosition | None = None  # None until the disk has been read
     is_erased: bool = False  # the disk shows no trace of a voter
     reserved_by: str | None = None  # the only attempt whose invitation this supervisor accepts

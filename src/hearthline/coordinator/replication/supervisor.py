@@ -81,9 +81,8 @@ class MemberSupervisor:
 
     async def _start_member(self) -> None:
         states = await self._peers.fetch_states()
-        # A follower would forward the change to a leader that may be dead, and time out.
-        if leader_names := [name for name, state in states.items() if state.is_leader]:
-            await self._join_quorum(random.choice(leader_names), states)
+        if contact_name := membership.choose_contact(self._peers, states):
+            await self._join_quorum(contact_name, states)
         elif invitation := recovery.find_invitation(self._peers, states):
             await self._accept_invitation(invitation)
         elif self._peers.state.position is None:
@@ -196,7 +195,7 @@ class MemberSupervisor:
         self._peers.state.stage = Stage.JOINING if name is None else Stage.SERVING
         if name is not None and name not in self._peers.coordinators:
             name = self._peers.own.name  # requests cannot be forwarded to an unlisted coordinator
-        self._peers.state.is_leader = name == self._peers.own.name
+        self._peers.state.leader_name = name
         self._log.set_leader(name, term)
 
     async def _stop_when_stalled(self) -> None:
