@@ -223,3 +223,18 @@ def test_suspension_of_the_only_validator_starts_a_new_attempt():
     pool.is_entry_lost = lambda entry: False
     assert "new attempt" in pool.machine.get_status().waiting_for
     assert pool.run_until_final().header.accepted_count > 0
+
+
+def test_drain_times_out_only_when_storage_stops_logging_timely_reveals(machine):
+    submissions = [build_submission(machine, worker) for worker in world.build_keys("worker", 4)]
+    for commit, _ in submissions:
+        apply_entry(machine, commit)
+    advance_time(machine, REVEAL_DEADLINE_MS)
+    heartbeats = [entries.HeartbeatEntry(node.name, 0) for node in world.STORAGE_NODES]
+    outcomes = []
+    for (_, reveal), delay_s in zip(submissions, [15, 15, 15, 21], strict=True):
+        for _ in range(2 * delay_s):
+            machine.apply_batch(entries.Batch(machine.time_ms + 500, heartbeats))
+        outcomes.append(apply_entry(machine, replace(reveal, arrival_ms=REVEAL_DEADLINE_MS)))
+    assert [isinstance(outcome, Receipt) for outcome in outcomes] == [True, True, True, False]
+    assert outcomes[-1].code is ErrorCode.REVEAL_LATE

@@ -110,6 +110,7 @@ class Round:
                 ErrorCode.UNAVAILABLE,
                 "the reveal is late unless an outage extends the deadline; retry for the result",
             )
+        self.windows.restart_drain_timeout(self._pool.time_ms)
         receipt = self.submissions.add_reveal(entry)
         committee = self._assignment.committee_by_update[receipt.update_index]
         self.registry.publish_event(committee, self.submissions.reveals[receipt.update_index].event)

@@ -55,6 +55,10 @@ class Windows:
             self._interrupted_nodes.add(name)
             self._extend_reveal_window(duration_ms)
 
+    def restart_drain_timeout(self, now_ms: int) -> None:
+        """Note a timely reveal logged at `now_ms`: slow storage must not make the others late."""
+        self._drain_extension_ms = max(self._drain_extension_ms, now_ms - self.reveal_deadline_ms)
+
     def is_seal_due(self, now_ms: int) -> bool:
         """Return whether every timely reveal is logged, or the drain has timed out."""
         if now_ms <= self.reveal_deadline_ms or self._count_missing_nodes():
