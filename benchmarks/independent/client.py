@@ -17,6 +17,7 @@ from wire import PHASES, Identity, compute_digest, decode_model, hash_tagged
 
 POLL_INTERVAL_S = 0.2
 AUDIT_TIMEOUT_S = 240
+AUDIT_CONCURRENCY = 16
 ORIGINAL_BEHAVIORS = ("honest", "predictor")  # acknowledged before their copies are committed
 
 
@@ -149,8 +150,12 @@ class Client:
             for number in range(1, last_round + 1):
                 updates = (await self._read_round(number, [url]))["body"]["updates"]
                 digests |= {update["reveal"]["digest"] for update in updates if update["reveal"]}
-        for digest in digests:
-            await self._fetch_blob({"digest": digest})
+
+        async def fetch_blobs():
+            while digests:
+                await self._fetch_blob({"digest": digests.pop()})
+
+        await asyncio.gather(*(fetch_blobs() for _ in range(AUDIT_CONCURRENCY)))
         for url in self._urls:
             await self._recorder.fetch_json([url], "/v1/stakes")
             path = f"/v1/settlement?first_round=1&last_round={last_round}"
