@@ -21,7 +21,6 @@ from hearthline.protocol.entries import (
     SetParameters,
     SetPaused,
 )
-from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 
 Barrier = Literal["ready", "finished"]
@@ -112,5 +111,4 @@ class RunControl:
 
     async def _append_entries(self, entries: Sequence[OperatorEntry]) -> None:
         for outcome in await self._watcher.coordinator.append_entries(entries):
-            if outcome.refusal is not None:
-                raise RefusedError(outcome.refusal.code, outcome.refusal.message)
+            outcome.raise_refusal()

@@ -1,7 +1,6 @@
 """Runs one machine's share of a run, from its first process to its output files."""
 
 import asyncio
-import resource
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -23,10 +22,10 @@ from hearthline.local.signals import run_until_signal
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase, RoundHeader, Status
+from hearthline.service.application import raise_open_file_limit
 
 _POLL_INTERVAL_S = 0.2
 _SAMPLE_INTERVAL_S = 1.0
-_MAX_OPEN_FILES = 65_536
 _CLIENT_ROLES = ("generator", "probe", "verifier")
 _VALIDATOR_READY_TEXT = b"self-test passed"
 
@@ -61,7 +60,7 @@ def run_machine(
     if not 0 <= index < (count := len(context.plan.machines)):
         raise HearthlineError(f"index is {index}, expected 0 to {count - 1}")
     _claim_data_directory(context)
-    _raise_open_file_limit()
+    raise_open_file_limit()  # each hosted key has its own connections
     with open_process_group(context) as group:
         machine = _Machine(context, group, output_directory, report_progress)
         if not run_until_signal(machine.run_share(start_time_s)):
@@ -76,13 +75,6 @@ def _claim_data_directory(context: MachineContext) -> None:
     if path.exists() and path.read_text() != identity:
         raise HearthlineError(f"{path.parent} holds the data of another run or machine")
     write_atomically(path, identity.encode())
-
-
-def _raise_open_file_limit() -> None:
-    """Each hosted key has its own connections."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    soft_limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 class _Machine:

@@ -19,8 +19,7 @@ from hearthline.operations.init import create_pool
 from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig, build_local_config
 from hearthline.pool.files import fill_empty_directory, write_atomically
 from hearthline.protocol.errors import HearthlineError
-
-_BATCHES_PER_ROUND = 2
+from hearthline.protocol.pool_state import BATCHES_PER_ROUND
 
 
 def prepare_run(
@@ -55,7 +54,7 @@ def prepare_run(
             model_options=_build_model_options(scenario),
             report_progress=report_message,
         )
-        max_rounds = pool.genesis.data.held_out_batch_count // _BATCHES_PER_ROUND
+        max_rounds = pool.genesis.data.held_out_batch_count // BATCHES_PER_ROUND
         if scenario.rounds > max_rounds:
             raise HearthlineError(
                 f"rounds is {scenario.rounds}, but the held-out data serves {max_rounds}"

@@ -132,7 +132,7 @@ class CoordinatorReader:
     async def _read_headers(self) -> None:
         """Read the rounds that any coordinator has shown as final, and the one before again."""
         status = self._watcher.status
-        final_number = status.round_number - (status.phase is not Phase.FINAL)
+        final_number = status.final_round_number
         if final_number == self._checked_round_number:
             return
         for round_number in range(final_number, max(0, self._checked_round_number - 1), -1):

@@ -28,10 +28,10 @@ from hearthline.bench.history import (
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import HONEST
 from hearthline.protocol.records import Phase
+from hearthline.protocol.scoring import LOSS_SCALE
 
 Report = dict[str, Any]
 MAX_VIOLATIONS_PER_RULE = 20
-_NANONATS_PER_NAT = 1e9
 
 
 def build_report(history: History) -> Report:
@@ -90,8 +90,8 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "extension_ms": header.extension_ms,
         "original_deadline_to_final_s": (elapsed_ms[-1] + header.extension_ms) / 1000,
         "timeline_ms": {name: time - deadline_ms for name, time in header.timeline_ms.items()},
-        "held_out_loss_drop": (losses.get(0, 0) - losses.get(header.step, 0)) / _NANONATS_PER_NAT,
-        "evaluation_loss": header.evaluation_loss and header.evaluation_loss / _NANONATS_PER_NAT,
+        "held_out_loss_drop": (losses.get(0, 0) - losses.get(header.step, 0)) / LOSS_SCALE,
+        "evaluation_loss": header.evaluation_loss and header.evaluation_loss / LOSS_SCALE,
         "step": header.step,
         "accepted_count": header.accepted_count,
         "jury_count": header.jury_count,

@@ -5,10 +5,10 @@ from numpy.typing import NDArray
 
 from hearthline.bench.history import ResultRead, shorten_digest
 from hearthline.bench.watcher import retry_request
+from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Reveal, compute_commitment
 from hearthline.protocol.records import RoundOpening, UpdateResult
@@ -19,12 +19,7 @@ async def fetch_result(
     client: CoordinatorClient, round_number: int, key: PublicKey
 ) -> UpdateResult | None:
     """Return the result of `key` in a final round, or None if the round has none."""
-    try:
-        return await client.get_update_result(round_number, key)
-    except RefusedError as error:
-        if error.code is not ErrorCode.NOT_FOUND:
-            raise
-        return None
+    return await fetch_optional(client.get_update_result(round_number, key))
 
 
 async def fetch_adapter(

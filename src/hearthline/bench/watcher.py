@@ -11,7 +11,6 @@ from hearthline.bench.scenario import Anchor
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Phase, RoundHeader, Status
 
 ResultT = TypeVar("ResultT")
@@ -108,12 +107,11 @@ async def watch_pool(
 ) -> AsyncIterator[PoolWatcher]:
     """Connect to the run's pool and follow its status."""
     token = context.pool.operator_token if is_operator else None
-    nodes = [StorageNode(node.name, node.url) for node in context.pool.config.storage]
     async with (
         CoordinatorClient(
             context.pool.config.coordinator_urls, operator_token=token
         ) as coordinator,
-        StorageClient(nodes) as storage,
+        StorageClient(context.pool.config.storage_nodes) as storage,
         asyncio.TaskGroup() as tasks,
     ):
         watcher = PoolWatcher(coordinator, storage, await coordinator.get_status())
@@ -123,7 +121,7 @@ async def watch_pool(
 
 
 async def retry_request(send_request: Callable[[], Awaitable[ResultT]]) -> ResultT:
-    """Repeat `send_request` until it succeeds or is refused for good."""
+    """Repeat `send_request` until it succeeds or gets a refusal that is not retryable."""
     while True:
         try:
             return await send_request()

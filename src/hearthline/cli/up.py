@@ -31,8 +31,8 @@ def start_pool(
     from hearthline.pool.files import lock_directory
 
     pool = PoolDirectory(pool_path)
-    if pool.config.tls and pool.config.tls.ca_file:
-        os.environ["SSL_CERT_FILE"] = pool.config.tls.ca_file  # for validators and workers
+    if pool.config.ca_file:
+        os.environ["SSL_CERT_FILE"] = pool.config.ca_file  # for validators and workers
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with lock_directory(pool.path), LocalPool(pool) as local_pool:
         if not as_json:

@@ -68,6 +68,11 @@ class Outcome(msgspec.Struct, frozen=True):
     receipt: Signed[Receipt] | None = None
     refusal: Refusal | None = None
 
+    def raise_refusal(self) -> None:
+        """Raise `refusal`, if it is set."""
+        if self.refusal is not None:
+            raise RefusedError.from_refusal(self.refusal)
+
 
 class Accepted(msgspec.Struct, frozen=True):
     """The empty response to a message that is in the log and has no receipt."""

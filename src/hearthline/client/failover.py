@@ -58,7 +58,7 @@ async def read_response(response: aiohttp.ClientResponse) -> bytes:
         refusal = msgspec.json.decode(body, type=Refusal)
     except (msgspec.DecodeError, UnicodeError):
         refusal = Refusal(ErrorCode.UNAVAILABLE, f"HTTP status {response.status}")
-    raise RefusedError(refusal.code, refusal.message)
+    raise RefusedError.from_refusal(refusal)
 
 
 class Failover:
@@ -151,7 +151,7 @@ class Failover:
                 self._answer_times[url] = loop.time()
                 self._adapt_delay(loop.time() - start_times[url] - hedge_delay_s)
                 if isinstance(result, Refusal):
-                    raise RefusedError(result.code, result.message)
+                    raise RefusedError.from_refusal(result)
                 return result
 
     def _adapt_delay(self, excess_s: float) -> None:

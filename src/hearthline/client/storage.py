@@ -21,6 +21,7 @@ from hearthline.client.hedging import (
 )
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import CHUNK_SIZE, StorageTransport, split_buffer
+from hearthline.pool.files import compute_file_digest
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
@@ -227,12 +228,3 @@ class StorageClient(StorageTransport):
         policy = HedgePolicy(timeout_s, abandon_timeout_s=10 * timeout_s)
         operation = HedgedOperation(names, run_attempt, policy, self.health)
         return (await operation.collect_results(f"a record of {path}"))[0]
-
-
-def compute_file_digest(path: Path) -> Digest:
-    """Return the BLAKE3 digest of the file at `path`, in constant memory."""
-    hasher = blake3()
-    with path.open("rb", buffering=0) as file:
-        while chunk := file.read(4 * CHUNK_SIZE):
-            hasher.update(chunk)
-    return hasher.hexdigest()

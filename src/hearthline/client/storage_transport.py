@@ -96,7 +96,7 @@ class StorageTransport:
         ) as response:
             if response.status != 200:
                 refusal = _decode_body(await response.read(), Refusal, response.status)
-                raise RefusedError(refusal.code, refusal.message)
+                raise RefusedError.from_refusal(refusal)
             yield response
 
     async def put_chunks(

@@ -144,7 +144,7 @@ class Intake:
                 break
             await asyncio.wait([self._in_flight[slot]])
         if isinstance(outcome, Refusal):
-            raise RefusedError(outcome.code, outcome.message)
+            raise RefusedError.from_refusal(outcome)
         return outcome
 
     async def _log_entry(
@@ -192,7 +192,7 @@ class Intake:
     def _require_signature(self, message: Signed[Any]) -> None:
         if not is_signature_valid(self._pool.pool_id, message):
             refusal = _build_signature_refusal(message)
-            raise RefusedError(refusal.code, refusal.message)
+            raise RefusedError.from_refusal(refusal)
 
     def _check_entry_signature(self, entry: StorageEntry | OperatorEntry) -> Refusal | None:
         if not isinstance(entry, RevealEntry | SumEntry):

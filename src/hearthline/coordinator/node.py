@@ -27,7 +27,6 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.genesis import StorageNode
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
 
 ENDPOINTS = [
@@ -58,7 +57,7 @@ async def run_coordinator(
             closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id))
         )
         log = await stack.enter_async_context(open_log(pool, name, directory))
-        session = await stack.enter_async_context(create_session(tls.ca_file if tls else None))
+        session = await stack.enter_async_context(create_session(pool.config.ca_file))
         peers = Peers(peer_urls, pool.operator_token, session)
         replica = Replica(pool.genesis, pool.secret, database)
         replica.apply_snapshot(await database.run_query(queries.read_snapshot))
@@ -112,7 +111,7 @@ async def run_background_tasks(coordinator: Coordinator, log: Log, peers: Peers)
 async def _register_storage_nodes(coordinator: Coordinator) -> None:
     """Log the configured parameters and storage nodes if the pool has no storage nodes yet."""
     parameters = SetParameters(coordinator.pool.config.parameters, is_initial=True)
-    nodes = tuple(StorageNode(node.name, node.url) for node in coordinator.pool.config.storage)
+    nodes = coordinator.pool.config.storage_nodes
     while not coordinator.replica.machine.pool.storage_nodes:
         await asyncio.sleep(RETRY_DELAY_S)
         with suppress(RefusedError):

@@ -97,8 +97,7 @@ async def get_pool(coordinator: Coordinator) -> PoolInfo:
     pool, nodes = coordinator.pool, coordinator.replica.machine.pool.storage_nodes
     if not nodes:
         raise RefusedError(ErrorCode.UNAVAILABLE, "the storage nodes are not yet in the log")
-    urls = tuple(config.url for config in pool.config.coordinators)
-    return PoolInfo(pool.pool_id, pool.genesis, urls, nodes)
+    return PoolInfo(pool.pool_id, pool.genesis, pool.config.coordinator_urls, nodes)
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/status", Status)

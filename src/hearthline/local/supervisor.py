@@ -41,7 +41,7 @@ class Supervisor:
         config = self._local_pool.pool.config
         names = {node.url: node.name for node in config.coordinators}
         names |= {node.url: node.name for node in config.storage}
-        async with create_session(config.tls.ca_file if config.tls else None) as session:
+        async with create_session(config.ca_file) as session:
             client = CoordinatorClient(config.coordinator_urls, session=session, timeout_s=1.0)
             while True:
                 nodes, status = dict.fromkeys(self._local_pool.names, RUNNING), None

@@ -10,7 +10,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import OperatorEntry
-from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import compute_pool_id
 from hearthline.protocol.records import Phase, PoolInfo
 
@@ -27,8 +27,7 @@ class Connection(NamedTuple):
     async def append_entry(self, entry: OperatorEntry) -> None:
         """Log `entry`, or raise its refusal."""
         (outcome,) = await self.coordinator.append_entries([entry])
-        if outcome.refusal is not None:
-            raise RefusedError(outcome.refusal.code, outcome.refusal.message)
+        outcome.raise_refusal()
 
     async def find_latest_round(self) -> int:
         """Return the number of the latest final round, or 0."""

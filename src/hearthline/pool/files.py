@@ -11,11 +11,13 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.tensors import Buffer
 
 _LOCK_POLL_INTERVAL_S = 0.05
+_READ_SIZE = 2**20
 
 
 def sync_path(path: Path) -> None:
@@ -66,14 +68,23 @@ def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
         replace_durably(temporary_path, path, mode)
 
 
+def compute_file_digest(path: Path) -> Digest:
+    """Return the BLAKE3 digest of the file at `path`, in constant memory."""
+    hasher = blake3()
+    with path.open("rb", buffering=0) as file:
+        while chunk := file.read(_READ_SIZE):
+            hasher.update(chunk)
+    return hasher.hexdigest()
+
+
 def compute_blob_ref(path: Path) -> BlobRef:
     """Return the digest and size of the file at `path`."""
-    return BlobRef(blake3().update_mmap(path).hexdigest(), path.stat().st_size)
+    return BlobRef(compute_file_digest(path), path.stat().st_size)
 
 
 def check_stored_file(path: Path) -> None:
     """Raise unless the name of the file at `path` is its digest."""
-    if compute_blob_ref(path).digest != path.name:
+    if compute_file_digest(path) != path.name:
         raise HearthlineError(f"{path} is corrupt; copy it from another machine or a backup")
 
 

@@ -1,6 +1,7 @@
 """Refusals: stable error codes and their HTTP statuses."""
 
 from enum import StrEnum
+from typing import Self
 
 import msgspec
 
@@ -74,6 +75,11 @@ class RefusedError(HearthlineError):
         super().__init__(code, message)
         self.code = code
         self.refusal = Refusal(code, message)
+
+    @classmethod
+    def from_refusal(cls, refusal: Refusal) -> Self:
+        """Return the error that carries `refusal`."""
+        return cls(refusal.code, refusal.message)
 
     def __str__(self) -> str:
         return f"{self.code}: {self.refusal.message}"

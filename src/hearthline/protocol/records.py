@@ -95,6 +95,11 @@ class Status(msgspec.Struct, frozen=True):
     remaining_round_count: int  # rounds that the unused held-out data can still serve
     waiting_for: str | None
 
+    @property
+    def final_round_number(self) -> int:
+        """The number of the latest round that is final or was skipped."""
+        return self.round_number - (self.phase is not Phase.FINAL)
+
 
 class UpdateResult(msgspec.Struct, frozen=True, gc=False):
     """The outcome of one commitment."""

@@ -93,7 +93,7 @@ async def serve_application(
     host, _, port = listen.rpartition(":")
     if not port.isdecimal() or int(port) > 65535:
         raise HearthlineError(f"listen address {listen!r} must have the form host:port")
-    _raise_open_file_limit()
+    raise_open_file_limit()
     runner = web.AppRunner(
         application,
         logger=logger,
@@ -131,7 +131,7 @@ def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:
     return context
 
 
-def _raise_open_file_limit() -> None:
+def raise_open_file_limit() -> None:
     """Every connection needs a descriptor, and the usual soft limit is 1,024."""
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit

@@ -41,9 +41,3 @@ class EntryAppender:
                         future.set_result(outcome)
         finally:
             self._sender_count -= 1
-
-
-def check_outcome(outcome: Outcome) -> None:
-    """Raise the refusal of `outcome`, if it has one."""
-    if outcome.refusal is not None:
-        raise RefusedError(outcome.refusal.code, outcome.refusal.message)

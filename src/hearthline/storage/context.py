@@ -55,7 +55,7 @@ class NodeContext:
     @property
     def final_round_number(self) -> int:
         """The number of the latest round that is over."""
-        return self.status.round_number - (self.status.phase is not Phase.FINAL)
+        return self.status.final_round_number
 
     @property
     def write_quorum(self) -> int:

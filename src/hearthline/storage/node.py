@@ -214,7 +214,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         reserved_size = RESERVED_MODEL_COUNT * pool.genesis.initial_model.size
         store = BlobStore(directory, pool.public_directory, reserved_size)
         stack.callback(store.disk.close)
-        session = create_session(config.tls.ca_file if config.tls else None)
+        session = create_session(config.ca_file)
         await stack.enter_async_context(session)
         urls, nodes = config.coordinator_urls, config.storage_nodes
         coordinator = CoordinatorClient(urls, operator_token=pool.operator_token, session=session)

@@ -18,7 +18,7 @@ from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase
 from hearthline.protocol.sketch import ChecksumBuilder, SketchBuilder
 from hearthline.protocol.tensors import build_update_header
-from hearthline.storage.appender import EntryAppender, check_outcome
+from hearthline.storage.appender import EntryAppender
 from hearthline.storage.bodies import (
     ConcurrencyLimit,
     VectorParser,
@@ -154,7 +154,7 @@ class RevealReceiver:
         try:
             with self._precheck_limit.acquire_slot():
                 outcome = await wait_for_coordinator(context.coordinator.check_reveal(message))
-            check_outcome(outcome)
+            outcome.raise_refusal()
             accept_body(request, max(0, message.body.size - offset))
             if outcome.receipt is not None:
                 return outcome.receipt
@@ -264,7 +264,7 @@ class RevealReceiver:
             if outcome.receipt is not None:
                 return outcome.receipt
             if outcome.refusal is not None and not outcome.refusal.code.is_retryable:
-                check_outcome(outcome)
+                outcome.raise_refusal()
             # The reveal is late unless the deadline moves. Its arrival time is past the deadline,
             # so it does not hold back the seal.
             await self._context.wait_for_change(version, _LATE_RETRY_S)

@@ -14,8 +14,7 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from hearthline.client.storage import compute_file_digest
-from hearthline.pool.files import sync_path
+from hearthline.pool.files import compute_file_digest, sync_path
 from hearthline.protocol.crypto import Count, Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef

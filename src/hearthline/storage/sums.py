@@ -14,7 +14,7 @@ from hearthline.protocol.merge import compute_mean
 from hearthline.protocol.messages import SumClaim
 from hearthline.protocol.sketch import MAX_CHECKED_MAGNITUDE, ChecksumBuilder, SketchBuilder
 from hearthline.protocol.tensors import build_mean_header, build_sum_header
-from hearthline.storage.appender import EntryAppender, check_outcome
+from hearthline.storage.appender import EntryAppender
 from hearthline.storage.bodies import (
     ConcurrencyLimit,
     VectorParser,
@@ -97,7 +97,8 @@ class SumReceiver:
         context, claim = self._context, message.body
         context.check_signature(message)
         with self._precheck_limit.acquire_slot():
-            check_outcome(await wait_for_coordinator(context.coordinator.check_sum(message)))
+            outcome = await wait_for_coordinator(context.coordinator.check_sum(message))
+            outcome.raise_refusal()
         accept_body(request, claim.size)
         with (
             self._upload_limit.acquire_slot(message.key),
@@ -110,5 +111,6 @@ class SumReceiver:
             entry = writer.build_entry(message, context.name)
             kind = BlobKind.RELAYED if claim.divisor else BlobKind.SUM
             await context.store.add_file(file, Location(kind, claim.round_number))
-        check_outcome(await wait_for_coordinator(self._appender.append_entry(entry)))
+        outcome = await wait_for_coordinator(self._appender.append_entry(entry))
+        outcome.raise_refusal()
         return entry.blob

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from hearthline.client.assets import AssetCache, get_default_cache_directory
+from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.model.network import Network, set_thread_count
@@ -42,7 +42,6 @@ async def run_validator(
     `listen` ("host:port") serves health and metrics. `evaluation_floor_s` pads each evaluation,
     to emulate a larger model in benchmarks.
     """
-    directory.mkdir(parents=True, exist_ok=True)
     signing_key = load_or_create_key(directory / "key")
     key = get_public_key(signing_key)
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))
@@ -53,7 +52,7 @@ async def run_validator(
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())
         stack.callback(asyncio.create_task(follower.follow_status()).cancel)
-        assets = AssetCache(storage, pool.genesis, cache_directory or get_default_cache_directory())
+        assets = AssetCache(storage, pool.genesis, cache_directory)
         base_directory = await assets.fetch_base_directory()
         set_thread_count(thread_count)
         network = Network(pool.genesis.model, base_directory, evaluation_floor_s=evaluation_floor_s)

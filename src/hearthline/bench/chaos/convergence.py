@@ -9,7 +9,7 @@ from hearthline.bench.chaos.actions import BLOB_PATTERN
 from hearthline.bench.history import Failure, HeaderRead, Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.storage import compute_file_digest
+from hearthline.pool.files import compute_file_digest
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import compute_header_digest
