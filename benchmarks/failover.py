@@ -18,7 +18,7 @@ from nacl.signing import SigningKey
 
 from hearthline.bench.faults import fetch_leader_name
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.local.pool import LocalPool
 from hearthline.operations.init import create_pool

@@ -14,7 +14,8 @@ from functools import partial
 from pathlib import Path
 
 from hearthline.bench.chaos.episodes import draw_scenario
-from hearthline.bench.history import FaultInjected, RevealAttempt, read_history
+from hearthline.bench.events import FaultInjected, RevealAttempt
+from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
 

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthline.bench import history as events
+from hearthline.bench import events
 from hearthline.bench.checker import MAX_CLOCK_SKEW_MS, check_history
 from hearthline.bench.history import History
 from hearthline.protocol.parameters import Parameters

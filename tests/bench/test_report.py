@@ -2,8 +2,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hearthline.bench import history as events
-from hearthline.bench.history import History, MachineOutput, read_history, write_output
+from hearthline.bench import events
+from hearthline.bench.history import (
+    OUTPUT_FILE,
+    History,
+    MachineOutput,
+    read_history,
+    read_recorded_events,
+    write_output,
+)
 from hearthline.bench.report import MAX_VIOLATIONS_PER_RULE, build_report
 from hearthline.protocol.errors import HearthlineError
 from tests.support.histories import ATTACKER_INDEX, REWARD, build_plan, build_valid_history
@@ -78,7 +85,7 @@ def test_outputs_of_different_runs_are_refused(tmp_path):
 
 
 def test_corrupt_output_is_refused(tmp_path):
-    (tmp_path / events.OUTPUT_FILE).write_bytes(b"truncated")
+    (tmp_path / OUTPUT_FILE).write_bytes(b"truncated")
     with pytest.raises(HearthlineError, match="cannot read"):
         read_history([tmp_path])
 
@@ -87,4 +94,4 @@ def test_corrupt_output_is_refused(tmp_path):
 def test_tail_torn_by_power_loss_is_skipped(tmp_path, tail):
     event = events.Failure("complete")
     (tmp_path / "process.jsonl").write_bytes(msgspec.json.encode(event) + b"\n" + tail)
-    assert events.read_recorded_events(tmp_path) == [event]
+    assert read_recorded_events(tmp_path) == [event]

@@ -6,7 +6,7 @@ from typer.main import get_command
 from typer.testing import CliRunner
 
 from hearthline.cli.main import app
-from hearthline.cli.output import split_urls
+from hearthline.cli.options import split_urls
 from tests.support.live_pool import run_command
 
 

@@ -12,7 +12,8 @@ from hearthline.bench.chaos.episodes import (
     build_rollback_episode,
     schedule_episode,
 )
-from hearthline.bench.history import FaultInjected, read_history
+from hearthline.bench.events import FaultInjected
+from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
 PEAK = ("reveal_deadline", -0.3)

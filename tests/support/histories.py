@@ -1,7 +1,8 @@
 """A small history that breaks no rule: 2 rounds, 3 honest workers, 1 attacker and 1 colluder."""
 
-from hearthline.bench import history as events
-from hearthline.bench.history import ACKNOWLEDGED, History, shorten_digest
+from hearthline.bench import events
+from hearthline.bench.events import ACKNOWLEDGED
+from hearthline.bench.history import History, shorten_digest
 from hearthline.bench.plan import RunPlan, assign_machines
 from hearthline.bench.scenario import Placement, Scenario
 from hearthline.protocol.genesis import BlobRef

@@ -18,7 +18,7 @@ from nacl.signing import SigningKey
 from hearthline.bench.coalition.knowledge import build_typical_measurement
 from hearthline.bench.simulation import world
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.local.pool import LocalPool

@@ -11,7 +11,7 @@ import numpy as np
 from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory, derive_signing_key

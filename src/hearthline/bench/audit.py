@@ -3,7 +3,8 @@
 import asyncio
 from collections.abc import Sequence
 
-from hearthline.bench.history import Recomputation, Recorder, ValidatorOutcome, Verification
+from hearthline.bench.events import Recomputation, ValidatorOutcome, Verification
+from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, fetch_update
 from hearthline.bench.watcher import PoolWatcher, retry_request, watch_pool

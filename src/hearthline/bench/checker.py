@@ -7,7 +7,7 @@ from functools import partial
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from hearthline.bench.history import (
+from hearthline.bench.events import (
     ACKNOWLEDGED,
     UNANSWERED,
     BalanceRead,
@@ -16,15 +16,14 @@ from hearthline.bench.history import (
     Failure,
     FinalRound,
     HeaderRead,
-    History,
     Recomputation,
     ResultRead,
     RevealAttempt,
     StatusRead,
     ValidatorOutcome,
     Verification,
-    shorten_digest,
 )
+from hearthline.bench.history import History, shorten_digest
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.tampering import UNPAID_TAMPERINGS
 from hearthline.bench.watcher import compute_position

@@ -9,7 +9,8 @@ import msgspec
 
 from hearthline.bench.chaos.actions import FaultActions
 from hearthline.bench.chaos.convergence import check_convergence
-from hearthline.bench.history import FaultInjected, Recorder
+from hearthline.bench.events import FaultInjected
+from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms

@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.bench.audit import recompute_measurements
-from hearthline.bench.history import NOT_TRAINED, CommitAttempt, HeaderRead, Recorder
+from hearthline.bench.events import NOT_TRAINED, CommitAttempt, HeaderRead
+from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, fetch_result, fetch_update
@@ -30,7 +31,7 @@ from hearthline.bench.workers.behavior import (
     load_behavior,
 )
 from hearthline.client.assets import AssetCache
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.model.network import Network, set_thread_count
 from hearthline.model.training import train_update
 from hearthline.pool.files import write_atomically

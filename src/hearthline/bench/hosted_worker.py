@@ -7,17 +7,16 @@ from typing import Any, Literal
 
 import aiohttp
 
-from hearthline.bench.history import (
+from hearthline.bench.events import (
     ACKNOWLEDGED,
     UNANSWERED,
     BalanceRead,
     CommitAttempt,
     HeaderRead,
-    Recorder,
     RevealAttempt,
     RoundFetch,
-    shorten_digest,
 )
+from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, summarize_result
 from hearthline.bench.schedule import BURST_SHARE

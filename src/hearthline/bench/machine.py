@@ -8,11 +8,9 @@ from typing import NamedTuple
 
 from hearthline.bench.chaos.hosts import open_process_group
 from hearthline.bench.control import RunControl
+from hearthline.bench.events import Failure
 from hearthline.bench.faults import FaultInjector, build_fault_schedule, fetch_leader_name
-from hearthline.bench.history import (
-    Failure,
-    Recorder,
-)
+from hearthline.bench.history import Recorder
 from hearthline.bench.outputs import read_tail, write_history, write_log_tails
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.resources import ResourceSampler

@@ -6,10 +6,9 @@ from pathlib import Path
 
 import msgspec
 
+from hearthline.bench.events import Event, ValidatorUsage
 from hearthline.bench.history import (
-    Event,
     MachineOutput,
-    ValidatorUsage,
     read_complete_lines,
     read_recorded_events,
     write_output,

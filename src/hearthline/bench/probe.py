@@ -6,20 +6,13 @@ from dataclasses import dataclass, field
 
 import aiohttp
 
-from hearthline.bench.history import (
-    BalanceRead,
-    FinalRound,
-    HeaderRead,
-    ReadLatency,
-    Recorder,
-    StatusRead,
-    shorten_digest,
-)
+from hearthline.bench.events import BalanceRead, FinalRound, HeaderRead, ReadLatency, StatusRead
+from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, fetch_result, summarize_result
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase, Status, compute_header_digest

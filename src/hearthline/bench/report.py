@@ -9,12 +9,11 @@ import msgspec
 import numpy as np
 
 from hearthline.bench.checker import Violation, check_history
-from hearthline.bench.history import (
+from hearthline.bench.events import (
     ACKNOWLEDGED,
     CommitAttempt,
     FaultInjected,
     FinalRound,
-    History,
     MachineSample,
     ReadLatency,
     Recomputation,
@@ -25,6 +24,7 @@ from hearthline.bench.history import (
     ValidatorOutcome,
     ValidatorUsage,
 )
+from hearthline.bench.history import History
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import HONEST
 from hearthline.protocol.records import Phase

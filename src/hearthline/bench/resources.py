@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import psutil
 
-from hearthline.bench.history import MachineSample, RoleUsage
+from hearthline.bench.events import MachineSample, RoleUsage
 from hearthline.local.processes import ProcessGroup
 
 

@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.bench.history import ResultRead, shorten_digest
+from hearthline.bench.events import ResultRead
+from hearthline.bench.history import shorten_digest
 from hearthline.bench.watcher import retry_request
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient

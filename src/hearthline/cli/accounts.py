@@ -4,16 +4,18 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.output import JsonOption, UrlArgument, print_fields, print_json, print_table
-from hearthline.cli.participants import (
+from hearthline.cli.connections import query_pool
+from hearthline.cli.options import (
     DEFAULT_TIMEOUT_S,
     DirectoryOption,
+    JsonOption,
     KeyOption,
     TimeoutOption,
+    UrlArgument,
     get_default_directory,
-    query_pool,
     resolve_public_key,
 )
+from hearthline.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
     from hearthline.protocol.ledger import Account

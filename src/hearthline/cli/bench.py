@@ -9,7 +9,8 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from hearthline.cli.output import ExitCode, JsonOption, print_json, print_table
+from hearthline.cli.options import JsonOption
+from hearthline.cli.output import ExitCode, print_json, print_table
 
 if TYPE_CHECKING:
     from hearthline.bench.machine import Progress

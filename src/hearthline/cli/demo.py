@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.output import ExitCode, JsonOption, print_json, print_table
+from hearthline.cli.options import JsonOption
+from hearthline.cli.output import ExitCode, print_json, print_table
 from hearthline.cli.progress import open_progress_line
 from hearthline.cli.status import describe_progress
 

@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from hearthline.cli import data_options
-from hearthline.cli.output import JsonOption, print_fields, print_json
-from hearthline.cli.participants import parse_digest
+from hearthline.cli.options import JsonOption, parse_digest
+from hearthline.cli.output import print_fields, print_json
 
 if TYPE_CHECKING:
     from hearthline.pool.config import PoolConfig

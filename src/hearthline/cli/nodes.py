@@ -6,17 +6,21 @@ from typing import Annotated
 
 import typer
 
-from hearthline.cli.output import UrlArgument, escape_text, split_urls
-from hearthline.cli.participants import DirectoryOption, get_default_directory, parse_digest
+from hearthline.cli.options import (
+    CacheDirectoryOption,
+    DirectoryOption,
+    NameArgument,
+    PoolArgument,
+    PoolIdOption,
+    UrlArgument,
+    get_default_directory,
+    parse_pool_id,
+    split_urls,
+)
+from hearthline.cli.output import escape_text
 
-PoolArgument = Annotated[Path, typer.Argument(metavar="POOL", help="The pool directory.")]
-NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The node's name in pool.toml.")]
 DataDirectoryOption = Annotated[
     Path | None, typer.Option(help="Directory of the node's data.  [default: POOL/nodes/NAME]")
-]
-CacheDirectoryOption = Annotated[
-    Path | None,
-    typer.Option(help="Cache of the base model and data.  [default: ~/.cache/hearthline]"),
 ]
 ListenOption = Annotated[
     str | None, typer.Option(metavar="HOST:PORT", help="Serve /healthz and /metrics here.")
@@ -96,14 +100,14 @@ def start_worker(
     threads: Annotated[
         int | None, typer.Option(min=1, help="Most CPU threads to use.  [default: one per core]")
     ] = None,
-    pool_id: Annotated[str | None, typer.Option(help="Refuse a pool with another ID.")] = None,
+    pool_id: PoolIdOption = None,
     rounds: Annotated[int | None, typer.Option(min=1, help="Exit after this many rounds.")] = None,
     listen: ListenOption = None,
     as_json: JsonLogsOption = False,
 ) -> None:
     """Train for a pool and earn rewards."""
     urls = split_urls(url)
-    pool_id = None if pool_id is None else parse_digest(pool_id, "--pool-id")
+    pool_id = parse_pool_id(pool_id)
 
     from hearthline.local.signals import run_until_signal
     from hearthline.worker.node import run_worker

@@ -1,9 +1,8 @@
-"""Exit codes, shared options, and output as tables or JSON."""
+"""Exit codes, and output as tables or JSON."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from enum import IntEnum
-from typing import TYPE_CHECKING, Annotated
-from urllib.parse import urlsplit
+from typing import TYPE_CHECKING
 
 import msgspec
 import typer
@@ -12,11 +11,6 @@ from hearthline.protocol.errors import HearthlineError, RefusedError
 
 if TYPE_CHECKING:
     from rich.table import Table
-
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
-UrlArgument = Annotated[
-    str, typer.Argument(metavar="URL", help="A coordinator's URL, or several separated by commas.")
-]
 
 
 class ExitCode(IntEnum):
@@ -38,22 +32,17 @@ def get_exit_code(error: HearthlineError) -> ExitCode:
     return ExitCode.ERROR
 
 
-def split_urls(text: str) -> list[str]:
-    """Return the URLs in the value of a `UrlArgument`."""
-    urls = [url.strip().rstrip("/") for url in text.split(",") if url.strip()]
-    if not urls or not all(url.lower().startswith(("http://", "https://")) for url in urls):
-        raise typer.BadParameter(f"{text!r} must start with http:// or https://", param_hint="URL")
-    for url in urls:
-        try:
-            urlsplit(url).port  # noqa: B018 (the property validates the port)
-        except ValueError as error:
-            raise typer.BadParameter(f"{url!r} is not a valid URL: {error}") from error
-    return urls
-
-
 def print_json(value: object) -> None:
     """Print `value` as one line of JSON."""
     typer.echo(msgspec.json.encode(value, enc_hook=str).decode())
+
+
+def print_result(result: object, text: str, as_json: bool) -> None:
+    """Print `result` as JSON, or its description `text`."""
+    if as_json:
+        print_json(result)
+    else:
+        typer.echo(text)
 
 
 def escape_text(value: object) -> str:

@@ -6,9 +6,16 @@ from typing import Annotated
 import msgspec
 import typer
 
-from hearthline.cli.output import JsonOption, UrlArgument, print_fields, print_json
-from hearthline.cli.participants import DEFAULT_TIMEOUT_S, TimeoutOption, query_pool
-from hearthline.cli.verify import BULK_TIMEOUT_S, PoolIdOption, run_connected
+from hearthline.cli.connections import query_pool, run_connected
+from hearthline.cli.options import (
+    BULK_TIMEOUT_S,
+    DEFAULT_TIMEOUT_S,
+    JsonOption,
+    PoolIdOption,
+    TimeoutOption,
+    UrlArgument,
+)
+from hearthline.cli.output import print_fields, print_json
 
 
 def show_balances(

@@ -4,7 +4,8 @@ from typing import Annotated
 
 import typer
 
-from hearthline.cli.output import JsonOption, print_fields, print_json
+from hearthline.cli.options import JsonOption
+from hearthline.cli.output import print_fields, print_json
 
 
 def plan_deployment(

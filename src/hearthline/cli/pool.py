@@ -1,53 +1,25 @@
 """`hearthline pool`: the operator's commands on a running pool."""
 
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from hearthline.cli import data_options
 from hearthline.cli.accounts import describe_stake
-from hearthline.cli.nodes import PoolArgument
-from hearthline.cli.output import JsonOption, print_fields, print_json
-from hearthline.cli.participants import parse_digest
+from hearthline.cli.connections import run_as_operator
+from hearthline.cli.options import JsonOption, PoolArgument, parse_digest
+from hearthline.cli.output import print_fields, print_json, print_result
 
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
     from hearthline.operations.connection import Connection
     from hearthline.pool.directory import PoolDirectory
 
-ResultT = TypeVar("ResultT")
 
 KeyArgument = Annotated[str, typer.Argument(metavar="KEY", help="The validator's public key.")]
 
 app = typer.Typer(help="Administer a pool.", no_args_is_help=True, rich_markup_mode=None)
-
-
-def run_as_operator(
-    pool_path: Path, operation: Callable[["Connection", "PoolDirectory"], Awaitable[ResultT]]
-) -> ResultT:
-    """Return the result of `operation` on the running pool whose directory is `pool_path`."""
-    import asyncio
-
-    from hearthline.operations.connection import connect_operator
-    from hearthline.pool.directory import PoolDirectory
-
-    pool = PoolDirectory(pool_path)
-
-    async def run_operation() -> ResultT:
-        async with connect_operator(pool) as connection:
-            return await operation(connection, pool)
-
-    return asyncio.run(run_operation())
-
-
-def print_result(result: object, text: str, as_json: bool) -> None:
-    """Print `result` as JSON, or its description `text`."""
-    if as_json:
-        print_json(result)
-    else:
-        typer.echo(text)
 
 
 def print_changes(changes: list["Change"], as_json: bool) -> None:

@@ -5,9 +5,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.nodes import NameArgument, PoolArgument
-from hearthline.cli.output import JsonOption
-from hearthline.cli.pool import print_changes, print_result, run_as_operator
+from hearthline.cli.connections import run_as_operator
+from hearthline.cli.options import JsonOption, NameArgument, PoolArgument
+from hearthline.cli.output import print_result
+from hearthline.cli.pool import print_changes
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:

@@ -2,8 +2,9 @@
 
 from typing import TYPE_CHECKING
 
-from hearthline.cli.output import JsonOption, UrlArgument, print_fields, print_json
-from hearthline.cli.participants import DEFAULT_TIMEOUT_S, TimeoutOption, query_pool
+from hearthline.cli.connections import query_pool
+from hearthline.cli.options import DEFAULT_TIMEOUT_S, JsonOption, TimeoutOption, UrlArgument
+from hearthline.cli.output import print_fields, print_json
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
@@ -48,7 +49,7 @@ def _describe_header(header: "RoundHeader") -> str:
 async def _fetch_state(
     client: "CoordinatorClient",
 ) -> "tuple[PoolInfo, Status, RoundHeader | None, dict[str, str]]":
-    from hearthline.client.failover import create_session
+    from hearthline.client.sessions import create_session
     from hearthline.local.health import check_health
 
     pool = await client.get_pool()

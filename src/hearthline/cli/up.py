@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.nodes import PoolArgument
-from hearthline.cli.output import JsonOption, escape_text, print_fields, print_json
+from hearthline.cli.options import JsonOption, PoolArgument
+from hearthline.cli.output import escape_text, print_fields, print_json
 from hearthline.cli.progress import open_progress_line
 from hearthline.cli.status import describe_progress
 

@@ -1,53 +1,25 @@
 """Commands that anyone can run on final rounds: verify and export."""
 
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.nodes import CacheDirectoryOption
-from hearthline.cli.output import (
-    ExitCode,
+from hearthline.cli.connections import run_connected
+from hearthline.cli.options import (
+    BULK_TIMEOUT_S,
+    CacheDirectoryOption,
     JsonOption,
+    PoolIdOption,
+    TimeoutOption,
     UrlArgument,
-    escape_text,
-    print_fields,
-    print_json,
-    split_urls,
 )
-from hearthline.cli.participants import TimeoutOption, parse_digest
+from hearthline.cli.output import ExitCode, escape_text, print_fields, print_json
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
     from hearthline.operations.connection import Connection
     from hearthline.operations.verify import RoundVerdict
-
-ResultT = TypeVar("ResultT")
-
-BULK_TIMEOUT_S = 30.0
-
-PoolIdOption = Annotated[str | None, typer.Option(help="Refuse a pool with another ID.")]
-
-
-def run_connected(
-    url: str,
-    pool_id: str | None,
-    timeout_s: float,
-    operation: Callable[["Connection"], Awaitable[ResultT]],
-) -> ResultT:
-    """Return the result of `operation` on a connection to the pool at `url`."""
-    import asyncio
-
-    from hearthline.operations.connection import connect_pool
-
-    urls, pool_id = split_urls(url), None if pool_id is None else parse_digest(pool_id, "--pool-id")
-
-    async def run_operation() -> ResultT:
-        async with connect_pool(urls, pool_id=pool_id, timeout_s=timeout_s) as connection:
-            return await operation(connection)
-
-    return asyncio.run(run_operation())
 
 
 def verify_pool(

@@ -11,7 +11,8 @@ from typing import Any, Self, TypeVar
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import Failover, create_session, read_response
+from hearthline.client.failover import Failover
+from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import OperatorEntry, StorageEntry
@@ -94,7 +95,7 @@ class CoordinatorClient:
         timeout_s: float | None = None,
     ) -> None:
         self._failover = Failover([urls] if isinstance(urls, str) else urls, timeout_s)
-        self._credentials = {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
+        self._credentials = build_authorization_headers(operator_token)
         self._session = session
         self._owns_session = session is None
         self.latest_status: Status | None = None

@@ -3,11 +3,7 @@
 import asyncio
 import math
 import random
-import socket
-import ssl
-import sys
 from collections.abc import Awaitable, Callable, Iterable
-from pathlib import Path
 from typing import TypeVar
 
 import aiohttp
@@ -23,42 +19,6 @@ _BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests a
 _MAX_BUSY_DELAY_S = 3.0
 _MAX_EXTRA_DELAY_S = 4.0
 _LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
-if sys.platform == "darwin":
-    _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
-else:
-    _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
-
-
-def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
-    """Return a session without a connection limit that trusts `ca_file`, or the system's CAs."""
-    context = ssl.create_default_context(cafile=ca_file) if ca_file else True
-    connector = aiohttp.TCPConnector(limit=0, ssl=context, socket_factory=_create_socket)
-    return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
-
-
-def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
-    """Enable TCP keepalive, which ends a long poll within 6 s of its peer losing power."""
-    connection = socket.socket(*address[:3])
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    connection.setsockopt(socket.IPPROTO_TCP, _TCP_KEEPIDLE, 2)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 4)
-    return connection
-
-
-async def read_response(response: aiohttp.ClientResponse) -> bytes:
-    """Return the body of a successful `response`, or raise its refusal.
-
-    An error without a `Refusal` body, such as a proxy's, is reported as `unavailable`.
-    """
-    body = await response.read()
-    if response.ok:
-        return body
-    try:
-        refusal = msgspec.json.decode(body, type=Refusal)
-    except (msgspec.DecodeError, UnicodeError):
-        refusal = Refusal(ErrorCode.UNAVAILABLE, f"HTTP status {response.status}")
-    raise RefusedError.from_refusal(refusal)
 
 
 class Failover:

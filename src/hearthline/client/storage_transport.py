@@ -8,11 +8,11 @@ import aiohttp
 import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
 from hearthline.client.hedging import (
     Attempt,
     NodeHealth,
 )
+from hearthline.client.sessions import build_authorization_headers, create_session
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import StorageNode
@@ -37,7 +37,7 @@ class StorageTransport:
     ) -> None:
         self.health = NodeHealth()
         self.departed_urls: dict[str, str] = {}  # of nodes that left the pool and hand over blobs
-        self._headers = {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
+        self._headers = build_authorization_headers(operator_token)
         self._session = session
         self._owns_session = session is None
         self._storage_version: int | None = None

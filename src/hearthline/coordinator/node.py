@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.coordinator import internal_api, ledger_api, queries, round_api, submission_api
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.dashboard import add_dashboard_routes

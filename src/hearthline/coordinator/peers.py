@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 
 import aiohttp
 
-from hearthline.client.failover import read_response
+from hearthline.client.sessions import build_authorization_headers, read_response
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 
@@ -15,7 +15,7 @@ class Peers:
 
     def __init__(self, urls: dict[str, str], token: str, session: aiohttp.ClientSession) -> None:
         self.urls = urls
-        self._headers = {"Authorization": f"Bearer {token}"}
+        self._headers = build_authorization_headers(token)
         self._session = session
 
     @asynccontextmanager

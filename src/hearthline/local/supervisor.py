@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.local.health import check_health
 from hearthline.local.pool import LocalPool
 from hearthline.protocol.errors import RefusedError

@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.formats import Snapshot
 from hearthline.coordinator.peers import Peers

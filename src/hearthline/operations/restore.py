@@ -8,7 +8,7 @@ from tempfile import TemporaryDirectory
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.restore import rebase_database

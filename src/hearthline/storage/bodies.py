@@ -1,11 +1,9 @@
 """Bounded streaming of request bodies, and of the vectors in them."""
 
 import asyncio
-import contextlib
 import time
-from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from typing import Any, TypeVar
+from collections.abc import AsyncIterator, Callable
+from typing import Any
 
 import numpy as np
 from aiohttp import StreamReader, web
@@ -15,50 +13,10 @@ from numpy.typing import NDArray
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.sketch import BLOCK_LENGTH
 
-ResultT = TypeVar("ResultT")
-
 IDLE_TIMEOUT_S = 10.0
 MIN_BYTES_PER_S = 8192
-COORDINATOR_TIMEOUT_S = 10.0
 
 _SOCKET_READ_SIZE = 2**20  # 14% less CPU per reveal than asyncio's 256 KiB
-
-
-class ConcurrencyLimit:
-    """Refuses, instead of queueing, operations beyond `limit` per key."""
-
-    def __init__(self, limit: int, description: str) -> None:
-        self._limit = limit
-        self._description = description
-        self._counts: Counter[str] = Counter()
-
-    def get_count(self, key: str) -> int:
-        """Return the number of running operations of `key`."""
-        return self._counts[key]
-
-    @contextlib.contextmanager
-    def acquire_slot(self, key: str = "") -> Iterator[None]:
-        """Count one operation of `key` for the duration of the block."""
-        if self._counts[key] >= self._limit:
-            message = f"the node is at its limit of {self._limit} concurrent {self._description}"
-            raise RefusedError(ErrorCode.OVERLOADED, message)
-        self._counts[key] += 1
-        try:
-            yield
-        finally:
-            self._counts[key] -= 1
-            if not self._counts[key]:
-                del self._counts[key]
-
-
-async def wait_for_coordinator(request: Awaitable[ResultT]) -> ResultT:
-    """Return the result of `request`, or refuse after `COORDINATOR_TIMEOUT_S`."""
-    try:
-        async with asyncio.timeout(COORDINATOR_TIMEOUT_S):
-            return await request
-    except TimeoutError:
-        message = f"no coordinator answered the storage node within {COORDINATOR_TIMEOUT_S:g} s"
-        raise RefusedError(ErrorCode.UNAVAILABLE, message) from None
 
 
 def accept_body(request: web.Request, expected_size: int) -> None:

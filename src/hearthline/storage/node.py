@@ -13,7 +13,7 @@ from prometheus_client import Gauge
 
 from hearthline import service
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.pool.directory import PoolDirectory
@@ -23,9 +23,9 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Reveal, SumClaim
 from hearthline.storage.appender import EntryAppender
-from hearthline.storage.bodies import ConcurrencyLimit
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatSender
+from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import ReplicaRequest, Replicator

@@ -5,13 +5,9 @@ from aiohttp import web
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.storage.bodies import (
-    ConcurrencyLimit,
-    accept_body,
-    read_chunks,
-    wait_for_coordinator,
-)
+from hearthline.storage.bodies import accept_body, read_chunks
 from hearthline.storage.context import NodeContext
+from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.repair import Repairer
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import PERMANENT, BlobKind, Location

@@ -19,15 +19,10 @@ from hearthline.protocol.records import Phase
 from hearthline.protocol.sketch import ChecksumBuilder, SketchBuilder
 from hearthline.protocol.tensors import build_update_header
 from hearthline.storage.appender import EntryAppender
-from hearthline.storage.bodies import (
-    ConcurrencyLimit,
-    VectorParser,
-    accept_body,
-    read_chunks,
-    wait_for_coordinator,
-)
+from hearthline.storage.bodies import VectorParser, accept_body, read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import ArrivalClock, HeartbeatSender
+from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 

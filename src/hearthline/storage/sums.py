@@ -15,15 +15,10 @@ from hearthline.protocol.messages import SumClaim
 from hearthline.protocol.sketch import MAX_CHECKED_MAGNITUDE, ChecksumBuilder, SketchBuilder
 from hearthline.protocol.tensors import build_mean_header, build_sum_header
 from hearthline.storage.appender import EntryAppender
-from hearthline.storage.bodies import (
-    ConcurrencyLimit,
-    VectorParser,
-    accept_body,
-    read_chunks,
-    wait_for_coordinator,
-)
+from hearthline.storage.bodies import VectorParser, accept_body, read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import PartialFile
+from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.store import BlobKind, Location
 
 MAX_PRECHECKS = 1024

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import create_session
+from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import HearthlineError, RefusedError

@@ -6,7 +6,8 @@ from collections import Counter
 from contextlib import suppress
 
 from hearthline.bench.chaos.actions import BLOB_PATTERN
-from hearthline.bench.history import Failure, HeaderRead, Recorder, shorten_digest
+from hearthline.bench.events import Failure, HeaderRead
+from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.pool.files import compute_file_digest

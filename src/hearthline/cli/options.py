@@ -1,22 +1,27 @@
-"""Options and helpers of the commands that workers and validators run."""
+"""Arguments and options that several commands share, and their parsers."""
 
 import os
 import re
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import Annotated
+from urllib.parse import urlsplit
 
 import typer
 
-from hearthline.cli.output import split_urls
-
-if TYPE_CHECKING:
-    from hearthline.client.coordinator import CoordinatorClient
-
-ResultT = TypeVar("ResultT")
-
 DEFAULT_TIMEOUT_S = 10.0
+BULK_TIMEOUT_S = 30.0
 
+UrlArgument = Annotated[
+    str, typer.Argument(metavar="URL", help="A coordinator's URL, or several separated by commas.")
+]
+PoolArgument = Annotated[Path, typer.Argument(metavar="POOL", help="The pool directory.")]
+NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The node's name in pool.toml.")]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
+PoolIdOption = Annotated[str | None, typer.Option(help="Refuse a pool with another ID.")]
+CacheDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(help="Cache of the base model and data.  [default: ~/.cache/hearthline]"),
+]
 DirectoryOption = Annotated[
     Path | None,
     typer.Option(
@@ -39,12 +44,30 @@ def get_default_directory(role: str) -> Path:
     return Path(data_directory, "hearthline", role)
 
 
+def split_urls(text: str) -> list[str]:
+    """Return the URLs in the value of a `UrlArgument`."""
+    urls = [url.strip().rstrip("/") for url in text.split(",") if url.strip()]
+    if not urls or not all(url.lower().startswith(("http://", "https://")) for url in urls):
+        raise typer.BadParameter(f"{text!r} must start with http:// or https://", param_hint="URL")
+    for url in urls:
+        try:
+            urlsplit(url).port  # noqa: B018 (the property validates the port)
+        except ValueError as error:
+            raise typer.BadParameter(f"{url!r} is not a valid URL: {error}") from error
+    return urls
+
+
 def parse_digest(text: str, option: str) -> str:
     """Return the value `text` of `option`, a public key or pool ID, in canonical form."""
     digest = text.strip().lower()
     if not re.fullmatch("[0-9a-f]{64}", digest):
         raise typer.BadParameter(f"{text!r} is not 64 hexadecimal digits", param_hint=option)
     return digest
+
+
+def parse_pool_id(text: str | None) -> str | None:
+    """Return the value of a `PoolIdOption` in canonical form."""
+    return None if text is None else parse_digest(text, "--pool-id")
 
 
 def resolve_public_key(key: str | None, directory: Path | None, role: str) -> str:
@@ -57,18 +80,3 @@ def resolve_public_key(key: str | None, directory: Path | None, role: str) -> st
     if key is not None:
         return parse_digest(key, "--key")
     return get_public_key(load_key((directory or get_default_directory(role)) / "key"))
-
-
-def query_pool(
-    url: str, timeout_s: float, query: Callable[["CoordinatorClient"], Awaitable[ResultT]]
-) -> ResultT:
-    """Return the result of `query` on a client of the coordinators at `url`."""
-    import asyncio
-
-    from hearthline.client.coordinator import CoordinatorClient
-
-    async def run_query() -> ResultT:
-        async with CoordinatorClient(split_urls(url), timeout_s=timeout_s) as client:
-            return await query(client)
-
-    return asyncio.run(run_query())

@@ -1,0 +1,67 @@
+"""Runs a command's asynchronous operation against a running pool."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+from hearthline.cli.options import parse_pool_id, split_urls
+
+if TYPE_CHECKING:
+    from hearthline.client.coordinator import CoordinatorClient
+    from hearthline.operations.connection import Connection
+    from hearthline.pool.directory import PoolDirectory
+
+ResultT = TypeVar("ResultT")
+
+
+def query_pool(
+    url: str, timeout_s: float, query: Callable[["CoordinatorClient"], Awaitable[ResultT]]
+) -> ResultT:
+    """Return the result of `query` on a client of the coordinators at `url`."""
+    import asyncio
+
+    from hearthline.client.coordinator import CoordinatorClient
+
+    async def run_query() -> ResultT:
+        async with CoordinatorClient(split_urls(url), timeout_s=timeout_s) as client:
+            return await query(client)
+
+    return asyncio.run(run_query())
+
+
+def run_connected(
+    url: str,
+    pool_id: str | None,
+    timeout_s: float,
+    operation: Callable[["Connection"], Awaitable[ResultT]],
+) -> ResultT:
+    """Return the result of `operation` on a connection to the pool at `url`."""
+    import asyncio
+
+    from hearthline.operations.connection import connect_pool
+
+    urls, pool_id = split_urls(url), parse_pool_id(pool_id)
+
+    async def run_operation() -> ResultT:
+        async with connect_pool(urls, pool_id=pool_id, timeout_s=timeout_s) as connection:
+            return await operation(connection)
+
+    return asyncio.run(run_operation())
+
+
+def run_as_operator(
+    pool_path: Path, operation: Callable[["Connection", "PoolDirectory"], Awaitable[ResultT]]
+) -> ResultT:
+    """Return the result of `operation` on the running pool whose directory is `pool_path`."""
+    import asyncio
+
+    from hearthline.operations.connection import connect_operator
+    from hearthline.pool.directory import PoolDirectory
+
+    pool = PoolDirectory(pool_path)
+
+    async def run_operation() -> ResultT:
+        async with connect_operator(pool) as connection:
+            return await operation(connection, pool)
+
+    return asyncio.run(run_operation())
