@@ -67,7 +67,7 @@ def test_close_ends_a_paused_node_and_the_fork_server(group, child):
 
 
 def test_nothing_outlives_a_killed_owner(group, tmp_path):
-    group.start("owner", f"{TARGETS}:own_group", {"directory": tmp_path})
+    group.start("owner", f"{TARGETS}:run_group_owner", {"directory": tmp_path})
     child = wait_for_child(tmp_path)
     processes = [child, *child.parents()[:2]]
     os.kill(group.get_pid("owner"), signal.SIGKILL)

@@ -34,16 +34,16 @@ def get_max_honest_evaluations(pool):
 
 
 @pytest.fixture(scope="module")
-def calm_pool():
+def honest_pool():
     return run_round("mixed", 0, 0)[0]
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
-def test_strategy_changes_no_answer_and_adds_bounded_work(strategy, calm_pool):
+def test_strategy_changes_no_answer_and_adds_bounded_work(strategy, honest_pool):
     pool, record = run_round(strategy)
     assert find_violations(record, pool.coalition.validator_keys) == []
     assert record.header.reveal_count == 1200
-    assert get_max_honest_evaluations(pool) <= 1.3 * get_max_honest_evaluations(calm_pool)
+    assert get_max_honest_evaluations(pool) <= 1.3 * get_max_honest_evaluations(honest_pool)
 
 
 @pytest.mark.parametrize("worker_count", [300, 5000])

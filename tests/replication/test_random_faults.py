@@ -21,7 +21,7 @@ def kill_etcd(cluster, name):
                 child.kill()
 
 
-def revive_member(cluster, name):
+def restart_or_resume_member(cluster, name):
     (cluster.resume if cluster.is_running(name) else cluster.restart)(name)
 
 
@@ -47,9 +47,9 @@ def test_log_loses_nothing_and_recovers(tmp_path, seed):
                     rng.choice(faults)(cluster, name)
             else:
                 for name in names:
-                    revive_member(cluster, name)
+                    restart_or_resume_member(cluster, name)
         for name in names:
-            revive_member(cluster, name)
+            restart_or_resume_member(cluster, name)
         cluster.wait_for_appends(names, timeout_s=300)
     cluster.check_history()
     for name in names:

@@ -21,7 +21,7 @@ def raise_error(message):
     raise RuntimeError(message)
 
 
-def own_group(directory):
+def run_group_owner(directory):
     """Own a group with one node until this process is killed."""
     from hearthline.local.processes import ProcessGroup
 

@@ -24,7 +24,7 @@ CPU_SETTINGS = [
 ]
 
 
-def craft_updates(scoring_round):
+def build_extreme_updates(scoring_round):
     """Return updates at the edges of every clamp, and ones whose terms cancel or vanish."""
     key, rng = build_key(0), np.random.default_rng(0)
     honest, proof = scoring_round.train_shard(key)
@@ -58,7 +58,7 @@ def measure_updates(scoring_round, rule_sets, updates):
 
 def measure_spread(scoring_round, rule_sets):
     """Return the largest difference between CPU settings by field, as a share of its tolerance."""
-    job = dataclasses.replace(scoring_round), rule_sets, craft_updates(scoring_round)
+    job = dataclasses.replace(scoring_round), rule_sets, build_extreme_updates(scoring_round)
     encoded_job = pickle.dumps(job)
     results = [measure_updates(*job)]
     for thread_count, variables in CPU_SETTINGS:

@@ -59,7 +59,7 @@ def draw_noise(round_):
     return noise * round_.max_norm / 2 / np.linalg.norm(noise)
 
 
-def sign_as(round_, name, message, **changes):
+def sign_with_key(round_, name, message, **changes):
     return sign_message(derive_key(name), round_.pool.pool_id, replace(message.body, **changes))
 
 
@@ -101,7 +101,9 @@ async def run_first_round(round_, live_pool, directory):
     add_invalid_files(round_)
     await round_.open_round()
     stolen = round_.messages["original"]
-    await round_.send_commit("thief", sign_as(round_, "thief", stolen.commit))
+    await round_.send_commit(
+        "commitment-copier", sign_with_key(round_, "commitment-copier", stolen.commit)
+    )
     await round_.send_commit("original")
     await asyncio.gather(*map(round_.send_commit, round_.files))
     await round_.send_request("early seed", coordinator.get_challenge(1))
@@ -112,7 +114,9 @@ async def run_first_round(round_, live_pool, directory):
     await live_pool.append_entries(retirement, live_pool.build_deposit("successor"))
     better_file = round_.files["original"]
     await round_.send_reveal("copy")
-    await round_.send_reveal("thief", sign_as(round_, "thief", stolen.reveal), better_file)
+    await round_.send_reveal(
+        "commitment-copier", sign_with_key(round_, "commitment-copier", stolen.reveal), better_file
+    )
     await asyncio.gather(*map(round_.send_reveal, round_.files.keys() - {"swap-after-commit"}))
     for name in ("swap-after-commit", "swap-after-reveal"):
         await round_.send_reveal(name, data=better_file)
@@ -125,7 +129,7 @@ async def run_noise_round(round_, first_round):
     await round_.open_round()
     old = first_round.messages["original"]
     commit, reveal = (
-        sign_as(round_, "original", message, round_number=round_.number)
+        sign_with_key(round_, "original", message, round_number=round_.number)
         for message in (old.commit, old.reveal)
     )
     await round_.send_commit("zeros-then-noise")
@@ -228,7 +232,7 @@ def test_committed_bytes_cannot_be_replaced(round_, name):
 
 def test_commitment_binds_the_worker_and_the_round(rounds):
     """A competitor's published hash could be submitted under another key."""
-    assert_refused(rounds[0], "thief", "reveal_mismatch")
+    assert_refused(rounds[0], "commitment-copier", "reveal_mismatch")
     assert rounds[0].get_result("original").reward > 0
     assert_refused(rounds[1], "original", "reveal_mismatch")
 

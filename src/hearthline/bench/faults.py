@@ -106,7 +106,7 @@ class FaultInjector:
         is_over = self._watcher.has_reached(fault.round_number, Phase.FINAL)
         if name in self._group.names and not (is_over and fault.duration_s is None):
             async with self._actions.apply_action(fault.action, name, disk_copies.get(name)):
-                now_ms = self._watcher.coordinator.now_ms()
+                now_ms = self._watcher.coordinator.get_pool_time_ms()
                 event = FaultInjected(fault.round_number, fault.action, name, now_ms)
                 self._recorder.record_event(event)
                 await self._wait_for_end(fault)
@@ -148,7 +148,9 @@ class FaultInjector:
         if fault.duration_s is not None:
             await asyncio.sleep(fault.duration_s)
             return
-        remaining_ms = self._watcher.status.reveal_deadline_ms - self._watcher.coordinator.now_ms()
+        remaining_ms = (
+            self._watcher.status.reveal_deadline_ms - self._watcher.coordinator.get_pool_time_ms()
+        )
         with suppress(TimeoutError):
             async with asyncio.timeout(max(0, remaining_ms) / 1000 + _MAX_OVERTIME_S):
                 await self._watcher.wait_for_phase(fault.round_number, Phase.FINAL)

@@ -70,7 +70,9 @@ class HostedWorker:
         while True:
             commit = await asyncio.to_thread(delivery.build_commit, status.ticket_bits)
             start_s = time.monotonic()
-            outcome, receipt = await self._send(round_number, self._client.submit_commit(commit))
+            outcome, receipt = await self._send_request(
+                round_number, self._client.submit_commit(commit)
+            )
             if outcome != ErrorCode.TICKET_TOO_WEAK:
                 break
             status = await self._client.get_status()
@@ -103,7 +105,7 @@ class HostedWorker:
         await asyncio.sleep(scheduled_s - time.monotonic())
         lag_ms = _measure_elapsed_ms(scheduled_s)
         upload = watcher.storage.upload_reveal(reveal, data)
-        outcome, _ = await self._send(opening.round_number, upload)
+        outcome, _ = await self._send_request(opening.round_number, upload)
         self._recorder.record_event(
             RevealAttempt(
                 opening.round_number,
@@ -170,7 +172,7 @@ class HostedWorker:
         await self._watcher.wait_for_anchor(round_number, deadline, _LATENESS_S)
         await self._watcher.refresh_status()
 
-    async def _send(
+    async def _send_request(
         self, round_number: int, request: Coroutine[Any, Any, Signed[Receipt]]
     ) -> tuple[str, Receipt | None]:
         """Return the outcome of `request`, which retries until shortly after the round is final."""

@@ -46,7 +46,7 @@ class PoolWatcher:
 
     def convert_to_local_s(self, pool_time_ms: int) -> float:
         """Return the value of `time.monotonic()` at `pool_time_ms`."""
-        return time.monotonic() + (pool_time_ms - self.coordinator.now_ms()) / 1000
+        return time.monotonic() + (pool_time_ms - self.coordinator.get_pool_time_ms()) / 1000
 
     def measure_since_deadline_ms(self, header: RoundHeader) -> int:
         """Return the time since the reveal deadline of the round of `header`.

@@ -119,7 +119,7 @@ class CoordinatorClient:
         """The known coordinator URLs, the preferred one first."""
         return tuple(self._failover.urls)
 
-    def now_ms(self) -> int:
+    def get_pool_time_ms(self) -> int:
         """Return a lower bound of the pool time; 0 before the first `get_status`."""
         return int(max(0.0, time.monotonic() * 1000 + self._clock_offset_ms))
 

@@ -28,7 +28,7 @@ FLUSH_INTERVAL_S = 1.0
 MAX_BUFFERED_ROUNDS = 4
 MAX_BUFFERED_RECORDS = 100_000
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class _ConnectionThread:
@@ -141,7 +141,7 @@ class Database:
                 return await self._writer.run_transaction(write_changes, changes)
             except RefusedError as error:
                 if self._write_failure is None:
-                    logger.error("cannot write the database; retrying: %s", error.refusal.message)
+                    _logger.error("cannot write the database; retrying: %s", error.refusal.message)
                 self._write_failure = error.refusal.message
                 self._waiters.notify_topic("flushed")
                 await asyncio.sleep(FLUSH_INTERVAL_S)

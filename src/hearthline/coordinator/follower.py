@@ -25,7 +25,7 @@ RETRY_DELAY_S = 0.05
 READ_TIMEOUT_S = 1.0
 MAX_LONG_POLLS = 40_000
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class Follower:
@@ -84,7 +84,7 @@ class Follower:
             except LogTrimmedError:
                 await restore_from_peers(replica, self._peers)
             except LogUnavailableError as error:
-                logger.debug("cannot read the log: %s", error)
+                _logger.debug("cannot read the log: %s", error)
             await asyncio.sleep(delay_s)
 
     async def run_barriers(self) -> None:
@@ -143,8 +143,8 @@ class Follower:
         if failure is not None and self._is_outage_long():
             self._replica.public_waiters.notify_all()
         if was_available and failure is not None:
-            logger.warning("unavailable: %s", failure)
+            _logger.warning("unavailable: %s", failure)
             self._replica.waiters.notify_all()
         elif not was_available and failure is None:
             self._replica.clock.is_synchronized = False
-            logger.info("available at log index %d", self._replica.position.index)
+            _logger.info("available at log index %d", self._replica.position.index)

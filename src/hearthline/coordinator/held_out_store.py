@@ -22,7 +22,7 @@ REPAIR_INTERVAL_S = 2.0
 TRANSFER_IDLE_TIMEOUT_S = 10.0
 _CACHED_BATCH_COUNT = 8
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class HeldOutStore:
@@ -44,7 +44,7 @@ class HeldOutStore:
             try:
                 batch = await asyncio.to_thread(read_held_out_batch, *arguments)
             except (OSError, HearthlineError) as error:
-                logger.error("cannot read a held-out batch: %s", error)
+                _logger.error("cannot read a held-out batch: %s", error)
                 self._unreadable_digests.add(digest)
                 raise RefusedError(
                     ErrorCode.UNAVAILABLE, f"held-out file {digest} is missing or corrupt here"
@@ -92,4 +92,4 @@ class HeldOutStore:
                 async with self._peers.open_response(name, path, TRANSFER_IDLE_TIMEOUT_S) as reply:
                     return await self.store_file(digest, reply.content)
             except RefusedError as error:
-                logger.warning("cannot fetch held-out file %s from %s: %s", digest, name, error)
+                _logger.warning("cannot fetch held-out file %s from %s: %s", digest, name, error)

@@ -135,7 +135,7 @@ class Intake:
     async def _submit_entry(
         self, entry: CommitEntry | ReportEntry | LeaveEntry, slot: Hashable
     ) -> Receipt | None:
-        """Log `entry`. Entries with an equal `slot` take turns, so a flood logs only one."""
+        """Log `entry`. Entries with an equal `slot` are serialized, so only one is logged."""
         message: Signed[Any] = entry.message
         self._require_signature(message)
         while (outcome := await self._precheck_message(message)) is None:

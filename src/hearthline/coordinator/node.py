@@ -36,7 +36,7 @@ ENDPOINTS = [
     *internal_api.ENDPOINTS,
 ]
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 async def run_coordinator(
@@ -63,7 +63,7 @@ async def run_coordinator(
         replica.apply_snapshot(await database.run_query(queries.read_snapshot))
         coordinator = Coordinator(pool, name, log, replica, peers)
         async with serve_application(build_application(coordinator), configs[name].listen, tls):
-            logger.info("%s listens on %s", name, configs[name].listen)
+            _logger.info("%s listens on %s", name, configs[name].listen)
             await run_background_tasks(coordinator, log, peers)
 
 

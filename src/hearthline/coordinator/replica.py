@@ -38,7 +38,7 @@ PUBLIC_WAKEUPS_PER_ITERATION = 16
 
 _BATCH_DECODER = msgspec.json.Decoder(LogBatch[Proposal])
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class Replica:
@@ -138,7 +138,7 @@ class Replica:
         self.database.add_record(record)
         if round_record is not None:
             self.archive.add_round(round_record)
-            logger.info("round %d is final", round_record.header.round_number)
+            _logger.info("round %d is final", round_record.header.round_number)
             self.notify_all()
         if round_record or self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL:
             self._save_checkpoint()

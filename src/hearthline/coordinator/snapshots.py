@@ -17,7 +17,7 @@ from hearthline.protocol.records import RoundRecord, compute_body_digest
 TRIM_INTERVAL_S = 5.0
 TRANSFER_IDLE_TIMEOUT_S = 15.0
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 def compute_trim_index(durable_indexes: list[int], coordinator_count: int) -> int:
@@ -29,7 +29,7 @@ def compute_trim_index(durable_indexes: list[int], coordinator_count: int) -> in
 async def run_trimming(name: str, log: Log, replica: Replica, peers: Peers) -> None:
     """While coordinator `name` is the writer, trim what a majority held one interval earlier.
 
-    The interval of slack lets a briefly stalled coordinator catch up without a snapshot.
+    This delay lets a briefly stalled coordinator catch up without a snapshot.
     """
     trim_index = 0
     while True:
@@ -53,10 +53,10 @@ async def restore_from_peers(replica: Replica, peers: Peers) -> None:
         try:
             await _restore_from_peer(replica, peers, name)
         except (RefusedError, msgspec.DecodeError) as error:
-            logger.warning("cannot restore the snapshot of %s: %s", name, error)
+            _logger.warning("cannot restore the snapshot of %s: %s", name, error)
             continue
         if replica.position != LOG_START or replica.origin is not None:
-            logger.info("restored the snapshot of %s at index %d", name, replica.position.index)
+            _logger.info("restored the snapshot of %s at index %d", name, replica.position.index)
             return
 
 

@@ -44,7 +44,7 @@ class Disputes:
         self._parties: set[int] = set()
 
     def open_juries(self, leaf: Leaf) -> None:
-        """Open a jury for each conflict in `leaf` whose parties are not before another jury."""
+        """Open a jury for each conflict in `leaf` whose parties are in no other open jury."""
         for conflict in leaf.conflicts:
             if self._parties.isdisjoint(conflict.parties):
                 self._open_jury(leaf, conflict)

@@ -26,8 +26,8 @@ _KEEPALIVE_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.25
 
 # aiohttp answers malformed HTTP with 400 and logs a traceback, so anyone could fill the log.
-logger = logging.getLogger(__name__)
-logger.addFilter(
+_logger = logging.getLogger(__name__)
+_logger.addFilter(
     lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 )
 
@@ -96,7 +96,7 @@ async def serve_application(
     raise_open_file_limit()
     runner = web.AppRunner(
         application,
-        logger=logger,
+        logger=_logger,
         access_log=None,
         auto_decompress=False,
         keepalive_timeout=_KEEPALIVE_TIMEOUT_S,

@@ -29,7 +29,7 @@ _WRITE_THREAD_COUNT = 4
 _SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
 _PROBE_INTERVAL_S = 0.5
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class Disk:
@@ -54,7 +54,7 @@ class Disk:
         self._sync_executor.shutdown(wait=False)
 
     def check_writable(self, size: int = 0) -> None:
-        """Refuse unless the disk accepts writes and has room for `size` bytes."""
+        """Refuse unless the disk accepts writes and has `size` free bytes."""
         if self.error is not None:
             raise _convert_error(self.error)
         if size > self.free_size:
@@ -89,12 +89,12 @@ class Disk:
                 probe = loop.run_in_executor(self._write_executor, self._probe_disk)
                 while not (await asyncio.wait([probe], timeout=PROBE_TIMEOUT_S))[0]:
                     self.error = OSError(errno.ETIMEDOUT, f"no write in {PROBE_TIMEOUT_S:g} s")
-                    logger.error("the disk hangs: %s", self.error)
+                    _logger.error("the disk hangs: %s", self.error)
                 probe.result()
                 self.error = None
             except OSError as error:
                 if self.error is None:
-                    logger.error("the disk refuses writes: %s", error)
+                    _logger.error("the disk refuses writes: %s", error)
                 self.error = error
             await asyncio.sleep(_PROBE_INTERVAL_S)
 
@@ -160,7 +160,7 @@ class PartialFile:
 
         def delete_file(write: asyncio.Task[None]) -> None:
             if not write.cancelled():
-                write.exception()  # a discarded file's error concerns nobody
+                write.exception()  # retrieved, so that asyncio does not log it
             self._disk.delete_file(self.path)
 
         self._disk.partial_files.discard(self)

@@ -80,7 +80,7 @@ class HeartbeatSender:
         if context.store.disk.error is not None:
             self.report_interruption()
             return _TICK_S
-        now_ms, deadline_ms = context.coordinator.now_ms(), status.reveal_deadline_ms
+        now_ms, deadline_ms = context.coordinator.get_pool_time_ms(), status.reveal_deadline_ms
         drained_ms = min([now_ms, *(clock.read_ms() for clock in self.unlogged_arrivals)])
         is_awaited = status.phase is Phase.REVEAL and self._sent_drained_ms <= deadline_ms
         interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 3000)

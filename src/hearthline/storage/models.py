@@ -29,7 +29,7 @@ _MIN_BUILD_BYTES_PER_S = 20_000_000
 _RETRY_DELAY_S = 0.2
 _VALUES_PER_READ = 4 * BLOCK_LENGTH
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class ModelBuilder:
@@ -68,7 +68,7 @@ class ModelBuilder:
                 await self._appender.append_entry(await self._store_outputs(round_number, recipe))
                 await context.wait_for_status(is_obsolete, _SUBSTITUTE_DELAY_S)
             except RefusedError as error:
-                logger.warning("cannot build the model of round %d: %s", round_number, error)
+                _logger.warning("cannot build the model of round %d: %s", round_number, error)
                 await context.wait_for_status(is_obsolete, _RETRY_DELAY_S + delay_s)
 
     def _compute_delay_s(self, recipe: ModelRecipe) -> float:

@@ -43,7 +43,7 @@ MAX_RELAY_WAITERS = 16_384
 _MAX_HOLDER_COUNT = 9
 _LOOP_RETRY_S = 0.5
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class _BlobQuery(msgspec.Struct, frozen=True):
@@ -225,7 +225,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         async with service.serve_application(
             server.create_application(), addresses.listen, config.tls
         ):
-            logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
+            _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()
 
 
@@ -241,5 +241,5 @@ async def _restart_after_refusals(run_loop: Callable[[], Awaitable[None]]) -> No
         try:
             await run_loop()
         except RefusedError as error:
-            logger.warning("%s restarts after a refusal: %s", run_loop.__name__, error)
+            _logger.warning("%s restarts after a refusal: %s", run_loop.__name__, error)
             await asyncio.sleep(_LOOP_RETRY_S)

@@ -23,12 +23,12 @@ MAX_INVENTORY_LENGTH = 2000
 _FULL_PASS_INTERVAL_S = 3600.0
 _POLL_INTERVAL_S = 0.25
 _RETRY_DELAY_S = 1.0
-_MAX_MODEL_DOWNLOAD_S = 15.0  # the links belong to the model download right after a round
+_MAX_MODEL_DOWNLOAD_S = 15.0  # repairs wait for the model download that follows a round
 _STALLED_ROUND_MS = 120_000  # past the reveal deadline; such a round no longer defers repairs
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=5)
 _PEER_ERRORS = (RefusedError, aiohttp.ClientError, TimeoutError)
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class InventoryRequest(msgspec.Struct, frozen=True):
@@ -121,7 +121,7 @@ class Repairer:
             self.pending_locations.update(self._context.store.list_locations())
 
     async def run_repairs(self) -> None:
-        """Work off the scheduled repairs and apply retention, until cancelled."""
+        """Process the scheduled repairs and apply retention, until cancelled."""
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             if self._is_open_round_degraded:
@@ -139,7 +139,10 @@ class Repairer:
         status = self._context.status
         if status.phase in (Phase.COMMIT, Phase.FINAL):
             return time.monotonic() >= self._idle_from_s
-        return self._context.coordinator.now_ms() > status.reveal_deadline_ms + _STALLED_ROUND_MS
+        return (
+            self._context.coordinator.get_pool_time_ms()
+            > status.reveal_deadline_ms + _STALLED_ROUND_MS
+        )
 
     async def _deliver_notice(self, name: str, notice: LossNotice) -> None:
         peers, body = self._context.peers, msgspec.json.encode(notice)
@@ -200,7 +203,7 @@ class Repairer:
                         return False
                     is_complete &= await self._request_replica(name, blob, location)
             except _PEER_ERRORS as error:
-                logger.warning("cannot repair %s on %s: %r", location, name, error)
+                _logger.warning("cannot repair %s on %s: %r", location, name, error)
                 is_complete = False
         return is_complete
 
@@ -251,6 +254,6 @@ class Repairer:
             timeout_s = compute_copy_timeout_s(blob)
             await self._replicator.request_replica(name, blob, location, timeout_s)
         except RefusedError as error:
-            logger.warning("%s refuses blob %s: %s", name, blob.digest, error)
+            _logger.warning("%s refuses blob %s: %s", name, blob.digest, error)
             return False
         return True

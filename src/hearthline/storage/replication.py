@@ -38,7 +38,7 @@ class Replicator:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._flights: dict[Hashable, asyncio.Task[None]] = {}
+        self._shared_tasks: dict[Hashable, asyncio.Task[None]] = {}
         self._attempts: dict[str, set[Attempt]] = defaultdict(set)
         self._mean_copy_duration_s = 0.0
 
@@ -139,10 +139,10 @@ class Replicator:
         self, key: Hashable, operation: Callable[[], Coroutine[Any, Any, None]]
     ) -> None:
         """Share one run of `operation` among concurrent callers with the same `key`."""
-        if key not in self._flights:
-            self._flights[key] = self._context.start_task(operation())
-            self._flights[key].add_done_callback(lambda _: self._flights.pop(key))
-        await asyncio.shield(self._flights[key])
+        if key not in self._shared_tasks:
+            self._shared_tasks[key] = self._context.start_task(operation())
+            self._shared_tasks[key].add_done_callback(lambda _: self._shared_tasks.pop(key))
+        await asyncio.shield(self._shared_tasks[key])
 
     async def _pull_blob(
         self, blob: BlobRef, location: Location, names: Sequence[str], parents: Sequence[str] = ()

@@ -143,7 +143,7 @@ class RevealReceiver:
     ) -> Signed[Receipt]:
         context, key = self._context, (message.body.round_number, message.key)
         await wait_for_coordinator(context.wait_for_status())
-        clock = ArrivalClock(context.coordinator.now_ms)
+        clock = ArrivalClock(context.coordinator.get_pool_time_ms)
         self._heartbeats.unlogged_arrivals.add(clock)
         task = None
         try:

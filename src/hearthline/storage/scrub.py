@@ -13,7 +13,7 @@ SUSPECT_BYTES_PER_S = 200_000_000
 
 _BUSY_POLL_S = 0.5
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class Scrubber:
@@ -63,7 +63,7 @@ class Scrubber:
         store = self._store
         path, location = store.get_path(digest), store.get_location(digest)
         if path is not None and not await store.verify_blob(digest):
-            logger.error("%s is corrupt or missing", path)
+            _logger.error("%s is corrupt or missing", path)
             self.corrupt_count += 1
             if location is not None and location.kind >= BlobKind.UPDATE:
                 self._repairer.announce_loss(location)

@@ -172,7 +172,9 @@ class Worker:
         )
         status = await self._connection.get_status()
         is_current = (status.round_number, status.phase) == (round_number, Phase.COMMIT)
-        remaining_ms = status.commit_deadline_ms - self._coordinator.now_ms() if is_current else 0
+        remaining_ms = (
+            status.commit_deadline_ms - self._coordinator.get_pool_time_ms() if is_current else 0
+        )
         margin_s = compute_commit_margin_s(opening.parameters.commit_window_ms)
         margin_s += min(margin_s, self._save_duration_s)
         stop_time_s = time.monotonic() + remaining_ms / 1000 - margin_s

@@ -42,7 +42,7 @@ class FaultActions:
     def apply_action(
         self, action: Action, name: str, disk_copy: Path | None = None
     ) -> AbstractAsyncContextManager[None]:
-        """Return a context during which node `name` suffers `action`."""
+        """Return a context during which `action` applies to node `name`."""
         match action:
             case "kill" | "power_loss" | "empty_disk" | "old_disk" | "destroy":
                 return self._crash_node(action, name, disk_copy)

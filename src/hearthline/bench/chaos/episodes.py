@@ -84,7 +84,7 @@ def build_rollback_episode(disk_loss: Action, coordinator_count: int) -> list[St
 def build_fault_scenario(
     faults: Sequence[Fault], coordinator_count: CoordinatorCount, seed: int = 0
 ) -> Scenario:
-    """Return a small pool under load, with protocol violators, that suffers `faults`."""
+    """Return a small pool under load, with protocol violators and `faults`."""
     return Scenario(
         model="tiny",
         init={"batch_sequence_count": 16, "shard_sequence_count": 16},
@@ -138,7 +138,7 @@ def _draw_steps(
     target_count: int,
     actions: Sequence[Action] = _TRANSIENT_ACTIONS,
 ) -> list[Step]:
-    """Draw faults for `target_count` nodes; half of the time, all suffer the same action."""
+    """Draw faults for `target_count` nodes; with probability 0.5, all get the same action."""
     if rng.random() < 0.5:
         actions = [rng.choice(actions)]
     return [

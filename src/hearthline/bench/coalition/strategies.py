@@ -86,7 +86,7 @@ def answer_never(seat: Seat) -> Action:
 
 
 def dissent_in_sequence(seat: Seat) -> Action:
-    """Dissent late and one member at a time, each while the previous jury is sitting."""
+    """Dissent late and one member at a time, each while the previous jury is open."""
     if seat.kind != "leaf":
         return SILENT
     delay_ms = seat.grace_ms * (seat.ally_count - 1 + 2 * seat.ally_index)
