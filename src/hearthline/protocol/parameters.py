@@ -34,7 +34,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int, _describe("Time beyond its estimated cost after which a task gets new validators.")
     ] = 3_000
     hedge_delay_ms: Annotated[
-        int, _describe("Delay between the starts of consecutive seats of a sum task.", 0)
+        int, _describe("Least delay beyond its transfer before a sum task gets more seats.", 0)
     ] = 300
     evaluation_time_ms: Annotated[
         int, _describe("Time that the slowest supported validator needs for one evaluation.")
