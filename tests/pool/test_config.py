@@ -1,3 +1,5 @@
+import socket
+
 import msgspec
 import pytest
 
@@ -7,6 +9,7 @@ from hearthline.pool.config import (
     EtcdConfig,
     TlsConfig,
     build_local_config,
+    find_free_ports,
     read_config,
     write_config,
 )
@@ -107,3 +110,9 @@ def test_invalid_edit_leaves_the_file_unchanged(path, assignment):
     with pytest.raises(HearthlineError):
         config_editing.write_parameters(path, ["grace_ms=5", assignment])
     assert path.read_bytes() == original
+
+
+def test_free_ports_are_not_returned_twice_and_accept_a_server():
+    ports = [port for _ in range(50) for port in find_free_ports(10)]
+    assert len(set(ports)) == len(ports)
+    socket.create_server(("127.0.0.1", ports[0])).close()

@@ -174,10 +174,22 @@ def find_free_ports(count: int) -> list[int]:
                 probe.bind(("127.0.0.1", port))
             except OSError:
                 continue
+            _reserve_port(probe)
         ports.append(port)
         if len(ports) >= count:
             return ports[:count]
     raise HearthlineError(f"found {len(ports)} free loopback ports, but {count} are needed")
+
+
+def _reserve_port(bound_socket: socket.socket) -> None:
+    """Leave the port of `bound_socket` in TIME_WAIT.
+
+    For about a minute, `find_free_ports` skips it in every process, but a server can bind it.
+    """
+    bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    bound_socket.listen()
+    with socket.create_connection(bound_socket.getsockname()):
+        bound_socket.accept()[0].close()
 
 
 def build_local_config(
