@@ -56,7 +56,7 @@ to 0.92, around the duplicate threshold of 0.9 (`order_cosine.py` in 7e0057f, bo
   standard update, 1.12 on average over 12 rounds (`prediction.py`).
 - **Bursts beyond storage's capacity lose reveals.** With 606 to 655 keys in the 8 s window, only 27%
   to 43% of the reveals were logged. The client resends after 4 s, which adds load. No acknowledged
-  reveal was lost.
+  reveal was lost. All four such rounds ended by the drain timeout, and were not repeated after its fix.
 - **A round cannot be abandoned without a restore.** If most of its validators are gone for good, over
   a third lie in every attempt, or a reveal loses every copy, it waits. `retire-validator` applies
   only to the next round.
