@@ -42,7 +42,7 @@ async def test_mutated_requests_never_cause_a_server_error(single_node_cluster):
     cluster, rng = single_node_cluster, random.Random(0)
     (submission,) = await cluster.open_reveal_window()
     digest, worker = submission.blob.digest, submission.reveal.key
-    claim = cluster.sign_sum(SumTask(1, 0, (), (), (), 0, 0), b"sum")
+    claim = cluster.sign_sum(SumTask(1, 0, (), (), (), 0), b"sum")
     requests = [
         (f"PUT /v1/reveals?offset={len(submission.data) - 3}", submission.reveal),
         ("PUT /v1/sums", claim),
