@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 import secrets
 import time
 from collections.abc import Iterable, Sequence
@@ -51,6 +52,7 @@ T = TypeVar("T")
 WRITER_HEADER = "Hearthline-Writer"  # every write waits for this coordinator, so prefer the others
 MAX_PAGE_SIZE = 1000
 MAX_WAIT_MS = 30_000
+STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
 STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
 
@@ -60,7 +62,6 @@ _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedg
 _WAIT_MARGIN = 1.25  # longer polls mean more workers, whose answers take longer to send
 _CONNECT_TIMEOUT_S = 5.0
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
-_STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -79,11 +80,18 @@ class Accepted(msgspec.Struct, frozen=True):
     """The empty response to a message that is in the log and has no receipt."""
 
 
+class _RetryAfter(msgspec.Struct, frozen=True):
+    """The result of a long poll that a coordinator refused with a `Retry-After` header."""
+
+    delay_s: int
+
+
 class CoordinatorClient:
     """Sends each request to any coordinator that answers.
 
     Retryable errors are retried until the call is cancelled or, if set, `timeout_s` expires.
-    A refusal or an expired timeout raises `RefusedError`.
+    A refusal or an expired timeout raises `RefusedError`. A long poll that is refused with
+    `Retry-After` is repeated after that delay, and `timeout_s` restarts.
     """
 
     def __init__(
@@ -166,7 +174,7 @@ class CoordinatorClient:
             self.latest_status = status
         return self.latest_status
 
-    def choose_wait_ms(self, polls_per_s: int = _STATUS_POLLS_PER_S) -> int:
+    def choose_wait_ms(self, polls_per_s: int = STATUS_POLLS_PER_S) -> int:
         """Return the long-poll duration at which all workers together send `polls_per_s`."""
         if self._credentials or self.latest_status is None:
             return _SHORT_WAIT_MS
@@ -341,16 +349,23 @@ class CoordinatorClient:
         wait_s = wait_ms / 1000 * _WAIT_MARGIN
         timeout = _build_timeout(hedge_delay_s, wait_s)
 
-        async def send_attempt(url: str) -> T:
+        async def send_attempt(url: str) -> T | _RetryAfter:
             async with self._get_session().request(
                 method, url + path, data=body, headers=headers, timeout=timeout
             ) as response:
                 if WRITER_HEADER in response.headers and url != self._writer_url:
                     self._writer_url = url
                     self._failover.demote_url(url)
+                retry_after = response.headers.get("Retry-After", "")
+                if wait_ms and response.status == 429 and retry_after.isdecimal():
+                    return _RetryAfter(int(retry_after))
                 return msgspec.json.decode(await read_response(response), type=response_type)
 
-        return await self._failover.run_request(send_attempt, hedge_delay_s + wait_s)
+        while True:
+            result = await self._failover.run_request(send_attempt, hedge_delay_s + wait_s)
+            if not isinstance(result, _RetryAfter):
+                return result
+            await asyncio.sleep(result.delay_s * random.uniform(0.5, 1.5))
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

@@ -42,6 +42,10 @@ class Waiters:
             if not futures and self._futures.get(topic) is futures:
                 del self._futures[topic]
 
+    def count_waiters(self, topic: Hashable) -> int:
+        """Return the number of tasks that wait for `topic`."""
+        return len(self._futures.get(topic, ()))
+
     def notify_topic(self, topic: Hashable) -> None:
         """Resume the tasks that wait for `topic`."""
         if futures := self._futures.pop(topic, None):

@@ -27,7 +27,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.service import METRICS_REGISTRY, create_application, serve_application
+from hearthline.service import METRICS_REGISTRY, create_application, is_operator, serve_application
 
 ENDPOINTS = [
     *submission_api.ENDPOINTS,
@@ -69,7 +69,14 @@ async def run_coordinator(
 
 def build_application(coordinator: Coordinator) -> web.Application:
     """Return the application with every route of `coordinator`."""
-    application = create_application("coordinator", partial(get_health, coordinator))
+    validator_paths = {endpoint.path for endpoint in ENDPOINTS if endpoint.caller == "validator"}
+
+    def has_priority(request: web.Request) -> bool:
+        route = request.match_info.route.resource
+        is_validator_route = route is not None and route.canonical in validator_paths
+        return is_validator_route or is_operator(request, coordinator.pool.operator_token)
+
+    application = create_application("coordinator", partial(get_health, coordinator), has_priority)
     application[METRICS_REGISTRY].register(CoordinatorCollector(coordinator))
     for endpoint in ENDPOINTS:
         handler = partial(endpoint.handle_request, coordinator)

@@ -3,6 +3,7 @@
 Mutable state and every `not_found` follow a read barrier. An immutable fact needs none.
 """
 
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -12,10 +13,16 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Raw
 
-from hearthline.client.coordinator import MAX_PAGE_SIZE, MAX_WAIT_MS
+from hearthline.client.coordinator import (
+    MAX_PAGE_SIZE,
+    MAX_WAIT_MS,
+    STATEMENT_POLLS_PER_S,
+    STATUS_POLLS_PER_S,
+)
 from hearthline.coordinator import queries
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.follower import MAX_LONG_POLLS
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import DataSegment
@@ -36,7 +43,8 @@ from hearthline.protocol.records import (
     WorkerStatement,
 )
 from hearthline.protocol.tasks import Feed
-from hearthline.service import is_operator
+from hearthline.service import RetryAfterError, is_operator
+from hearthline.service.connections import get_open_file_limit, is_above_high_water_mark
 
 T = TypeVar("T")
 WaitMs = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS, description="Longest wait of the long poll.")]
@@ -44,6 +52,7 @@ PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 
 NEXT_OPENING_TIMEOUT_S = 0.5
 REVEAL_FEEDS_PER_S = 4000  # responses to all validators together that only announce reveals
+STATUS_POLL_FRACTION = 0.1  # of RLIMIT_NOFILE, for status polls above the high-water mark
 
 ENDPOINTS = EndpointTable()
 
@@ -106,14 +115,17 @@ async def get_status(
 ) -> Status:
     """Get the latest round's status, waiting up to `wait_ms` for a version over `after_version`."""
     replica, arrival_time = coordinator.replica, time.monotonic()
-    await coordinator.follower.wait_until(
-        lambda: replica.machine.status_version > parameters.after_version,
-        replica.waiters
-        if is_operator(request, coordinator.pool.operator_token)
-        else replica.public_waiters,
-        "status",
-        parameters.wait_ms / 1000,
-    )
+    has_token = is_operator(request, coordinator.pool.operator_token)
+    waiters = replica.waiters if has_token else replica.public_waiters
+
+    def has_changed() -> bool:
+        return replica.machine.status_version > parameters.after_version
+
+    # Validators poll the status without a token, so statement polls must not displace these polls.
+    is_over_quota = waiters.count_waiters("status") >= STATUS_POLL_FRACTION * get_open_file_limit()
+    if parameters.wait_ms and is_over_quota and not has_token and not has_changed():
+        _require_poll_capacity(coordinator, STATUS_POLLS_PER_S)
+    await coordinator.follower.wait_until(has_changed, waiters, "status", parameters.wait_ms / 1000)
     return await _read_status(coordinator, arrival_time)
 
 
@@ -163,10 +175,12 @@ async def list_headers(coordinator: Coordinator, parameters: _HeadersQuery) -> l
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}", RoundHeader | None)
-async def get_header(coordinator: Coordinator, parameters: _HeaderQuery) -> RoundHeader | None:
+async def get_header(
+    coordinator: Coordinator, parameters: _HeaderQuery, request: web.Request
+) -> RoundHeader | None:
     """Get a final round's header. A long poll that expires first returns null."""
     number, wait_ms = parameters.round_number, parameters.wait_ms
-    if wait_ms and not await _wait_for_round_end(coordinator, number, wait_ms):
+    if wait_ms and not await _wait_for_round_end(coordinator, request, number, wait_ms):
         return None
     return (await _get_summary(coordinator, number)).header
 
@@ -186,6 +200,8 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
     is_staked = parameters.key in replica.machine.pool.stakes
     waiters = replica.waiters if is_staked else replica.public_waiters
     timeout_s = parameters.wait_ms / 1000
+    if timeout_s and not is_staked and not has_changed():
+        _require_poll_capacity(coordinator, STATEMENT_POLLS_PER_S)
     if not await coordinator.follower.wait_until(has_changed, waiters, parameters.key, timeout_s):
         await coordinator.follower.wait_for_barrier(arrival_time)
     elif replica.get_status().phase is Phase.REVEAL and (opening := replica.machine.get_opening()):
@@ -197,11 +213,13 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/statements/{key}", WorkerStatement)
-async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -> dict[str, object]:
+async def get_statement(
+    coordinator: Coordinator, parameters: _StatementQuery, request: web.Request
+) -> dict[str, object]:
     """Wait up to `wait_ms` for a round's end; get its header, a result and the next opening."""
     replica, number, arrival_time = coordinator.replica, parameters.round_number, time.monotonic()
     statement: dict[str, object] = {"header": None, "result": None, "next_opening": None}
-    if await _wait_for_round_end(coordinator, number, parameters.wait_ms):
+    if await _wait_for_round_end(coordinator, request, number, parameters.wait_ms):
         statement["header"] = (await _get_summary(coordinator, number)).header
         if found := await replica.archive.find_result(number, "updates", parameters.key):
             statement["result"] = found.result
@@ -280,9 +298,21 @@ async def require_round_over(coordinator: Coordinator, round_number: int) -> Non
         raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is not final")
 
 
-async def _wait_for_round_end(coordinator: Coordinator, round_number: int, wait_ms: int) -> bool:
+def _require_poll_capacity(coordinator: Coordinator, polls_per_s: int) -> None:
+    """Refuse an excess public long poll with the delay at which all workers send `polls_per_s`."""
+    replica = coordinator.replica
+    if is_above_high_water_mark() or replica.public_waiters.waiter_count >= MAX_LONG_POLLS:
+        delay_s = max(1, math.ceil(replica.get_status().commit_count / polls_per_s))
+        raise RetryAfterError("this coordinator is at its limit of long polls", delay_s)
+
+
+async def _wait_for_round_end(
+    coordinator: Coordinator, request: web.Request, round_number: int, wait_ms: int
+) -> bool:
     replica, follower, arrival_time = coordinator.replica, coordinator.follower, time.monotonic()
     is_over = partial(replica.is_round_over, round_number)
+    if wait_ms and not is_over() and not is_operator(request, coordinator.pool.operator_token):
+        _require_poll_capacity(coordinator, STATEMENT_POLLS_PER_S)
     if not await follower.wait_until(is_over, replica.public_waiters, "final", wait_ms / 1000):
         await follower.wait_for_barrier(arrival_time)
     return is_over()

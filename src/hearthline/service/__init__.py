@@ -2,6 +2,7 @@
 
 from hearthline.service.application import (
     METRICS_REGISTRY,
+    RetryAfterError,
     create_application,
     serve_application,
 )
@@ -17,6 +18,7 @@ from hearthline.service.requests import (
 
 __all__ = [
     "METRICS_REGISTRY",
+    "RetryAfterError",
     "configure_logging",
     "create_application",
     "decode_message",

@@ -15,6 +15,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+from hearthline.service.connections import bind_listeners, is_above_high_water_mark
 from hearthline.service.requests import encode_response
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
@@ -32,13 +33,24 @@ _logger.addFilter(
 )
 
 
+class RetryAfterError(RefusedError):
+    """An `overloaded` refusal whose response has the header `Retry-After: <delay_s>`."""
+
+    def __init__(self, message: str, delay_s: int) -> None:
+        super().__init__(ErrorCode.OVERLOADED, f"{message}; retry after {delay_s} s")
+        self.delay_s = delay_s
+
+
 def create_application(
-    role: str, get_health: Callable[[], Mapping[str, object]] = dict
+    role: str,
+    get_health: Callable[[], Mapping[str, object]] = dict,
+    has_priority: Callable[[web.Request], bool] = lambda request: False,
 ) -> web.Application:
     """Return an application with `/healthz`, `/metrics` and `Refusal` bodies for errors.
 
     `get_health` returns additional `/healthz` fields, or raises `RefusedError` when the node is
-    unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`.
+    unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`. Above the
+    high-water mark, a response closes its connection unless `has_priority(request)` is true.
     """
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
@@ -50,14 +62,16 @@ def create_application(
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=generate_latest(registry), headers=headers)
 
-    application = web.Application(middlewares=[_create_middleware(registry)])
+    application = web.Application(middlewares=[_create_middleware(registry, has_priority)])
     application[METRICS_REGISTRY] = registry
     application.router.add_get("/healthz", handle_health)
     application.router.add_get("/metrics", handle_metrics)
     return application
 
 
-def _create_middleware(registry: CollectorRegistry) -> Middleware:
+def _create_middleware(
+    registry: CollectorRegistry, has_priority: Callable[[web.Request], bool]
+) -> Middleware:
     durations = Histogram(
         "hearthline_request_duration_seconds",
         "Time spent in request handlers, including the wait of long polls.",
@@ -74,9 +88,13 @@ def _create_middleware(registry: CollectorRegistry) -> Middleware:
             response = await handler(request)
         except RefusedError as error:
             response = encode_response(error.refusal, error.code.http_status)
+            if isinstance(error, RetryAfterError):
+                response.headers["Retry-After"] = str(error.delay_s)
         except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
             message = f"no endpoint matches {request.method} {request.path[:100]!a}"
             response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
+        if is_above_high_water_mark() and not has_priority(request):
+            response.force_close()
         route = request.match_info.route.resource
         histogram = get_histogram(route.canonical if route else "unmatched", response.status)
         histogram.observe(time.monotonic() - start_time)
@@ -105,13 +123,10 @@ async def serve_application(
     await runner.setup()
     try:
         try:
-            await web.TCPSite(
-                runner,
-                host.strip("[]") or "127.0.0.1",
-                int(port),
-                ssl_context=_create_server_context(tls) if tls else None,
-                backlog=_LISTEN_BACKLOG,
-            ).start()
+            context = _create_server_context(tls) if tls else None
+            for listener in await bind_listeners(host.strip("[]") or "127.0.0.1", int(port)):
+                site = web.SockSite(runner, listener, ssl_context=context, backlog=_LISTEN_BACKLOG)
+                await site.start()
         except OSError as error:
             raise HearthlineError(f"cannot listen on {listen}: {error}") from error
         yield runner.addresses[0][1]

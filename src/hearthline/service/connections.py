@@ -1,0 +1,55 @@
+"""Keeps inbound connections from exhausting the file descriptors of the process."""
+
+import asyncio
+import os
+import resource
+import socket
+from contextlib import closing
+from typing import Any
+from weakref import WeakSet
+
+HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
+ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
+
+_open_connections: WeakSet[socket.socket] = WeakSet()  # of all listeners in this process
+
+
+def get_open_file_limit() -> int:
+    """Return the soft `RLIMIT_NOFILE`."""
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def is_above_high_water_mark() -> bool:
+    """Return whether inbound connections exceed `HIGH_WATER_FRACTION` of the open file limit."""
+    return len(_open_connections) > HIGH_WATER_FRACTION * get_open_file_limit()
+
+
+class _Connection(socket.socket):
+    def close(self) -> None:
+        _open_connections.discard(self)
+        super().close()
+
+
+class _Listener(socket.socket):
+    """Checks the limit in `accept`: asyncio accepts a whole backlog before any protocol runs."""
+
+    def accept(self) -> tuple[socket.socket, Any]:
+        accepted, address = super().accept()
+        # POSIX allocates the lowest free descriptor, so every lower one is in use.
+        if accepted.fileno() >= ACCEPT_LIMIT_FRACTION * get_open_file_limit():
+            accepted.close()
+            raise ConnectionAbortedError  # asyncio accepts again in its next iteration
+        connection = _Connection(self.family, self.type, self.proto, accepted.detach())
+        _open_connections.add(connection)
+        return connection, address
+
+
+async def bind_listeners(host: str, port: int) -> list[socket.socket]:
+    """Return a socket for each address of `host` that counts and limits its connections."""
+    loop = asyncio.get_running_loop()
+    server = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
+    with closing(server):
+        return [
+            _Listener(bound.family, bound.type, bound.proto, os.dup(bound.fileno()))
+            for bound in server.sockets
+        ]

@@ -1,0 +1,111 @@
+"""A coordinator process with several times more clients than file descriptors."""
+
+import asyncio
+import contextlib
+import resource
+
+import pytest
+from aiohttp import web
+
+from hearthline.client import coordinator as client_module
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
+from hearthline.service import RetryAfterError, create_application, serve_application
+from hearthline.service.application import raise_open_file_limit
+
+NAME = "coordinator-0"
+OPEN_FILE_LIMIT = 256
+CLIENT_COUNT = 800
+
+
+def lower_open_file_limit(cluster):
+    raise_open_file_limit()  # of the test process, which holds the client sockets
+    limits = (OPEN_FILE_LIMIT, OPEN_FILE_LIMIT)
+    resource.prlimit(cluster.processes.get_pid(NAME), resource.RLIMIT_NOFILE, limits)
+
+
+async def open_idle_connections(cluster, stack, connection_count):
+    host, _, port = cluster.pool.config.coordinators[0].listen.rpartition(":")
+    readers = []
+    for _ in range(connection_count):
+        reader, writer = await asyncio.open_connection(host, port)
+        stack.callback(writer.close)
+        readers.append(reader)
+    return readers
+
+
+async def test_round_finishes_and_every_client_gets_its_statement(cluster):
+    submissions, _ = await cluster.commit_round(10)
+    number = submissions[0].commit.body.round_number
+    keys = [submissions[index % 10].key for index in range(CLIENT_COUNT)]
+    lower_open_file_limit(cluster)
+    async with create_session() as session, asyncio.timeout(240), asyncio.TaskGroup() as group:
+        clients = [CoordinatorClient(cluster.urls[NAME], session=session) for _ in keys]
+        polls = []
+        for client, key in zip(clients, keys, strict=True):
+            client.choose_wait_ms = lambda polls_per_s: 30_000  # as in a large pool
+            polls.append(group.create_task(client.wait_for_statement(number, key)))
+        await asyncio.sleep(2)
+        await cluster.client.append_entries([item.build_entry() for item in submissions])
+        header = await cluster.finish_round()
+    expected = {key: await cluster.client.get_update_result(number, key) for key in set(keys)}
+    for poll, key in zip(polls, keys, strict=True):
+        assert (poll.result().header, poll.result().result) == (header, expected[key])
+    assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()
+    labels = '{route="/v1/rounds/{round_number}/statements/{key}",status="429"}'
+    assert await cluster.read_metric(f"hearthline_request_duration_seconds_count{labels}") > 0
+
+
+@pytest.mark.parametrize(
+    ("connection_count", "path", "has_token", "expected"),
+    [
+        (50, "/v1/rounds/1?wait_ms=1", False, (200, None, None)),
+        (170, "/v1/rounds/1?wait_ms=1", False, (429, "1", "close")),
+        (170, "/v1/rounds/1?wait_ms=1", True, (200, None, None)),
+        (170, "/v1/status?after_version=999&wait_ms=1", False, (200, None, "close")),
+        (170, "/v1/rounds/1/challenge", False, (404, None, None)),
+    ],
+)
+async def test_high_water_mark(cluster, connection_count, path, has_token, expected):
+    lower_open_file_limit(cluster)
+    headers = {"Authorization": f"Bearer {cluster.pool.operator_token}"} if has_token else {}
+    with contextlib.ExitStack() as stack:
+        await open_idle_connections(cluster, stack, connection_count)
+        async with cluster.session.get(cluster.urls[NAME] + path, headers=headers) as response:
+            values = map(response.headers.get, ("Retry-After", "Connection"))
+            assert (response.status, *values) == expected
+
+
+async def test_excess_connections_are_closed_at_accept(cluster):
+    lower_open_file_limit(cluster)
+    with contextlib.ExitStack() as stack:
+        readers = await open_idle_connections(cluster, stack, CLIENT_COUNT)
+        for reader in readers[OPEN_FILE_LIMIT:]:
+            assert await reader.read() == b""
+            assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()
+    await cluster.wait_for_health(NAME)
+
+
+async def test_client_sleeps_for_retry_after_before_it_polls_again(monkeypatch):
+    delays_s, sleep = [], asyncio.sleep
+
+    async def record_sleep(delay_s):
+        if delay_s:
+            delays_s.append(delay_s)
+        await sleep(0)
+
+    async def handle_poll(request):
+        if not delays_s:
+            raise RetryAfterError("too many long polls", 100)
+        return web.json_response(7)
+
+    application = create_application("test")
+    application.router.add_get("/poll", handle_poll)
+    monkeypatch.setattr(client_module.asyncio, "sleep", record_sleep)
+    async with (
+        serve_application(application, "127.0.0.1:0") as port,
+        CoordinatorClient(f"http://127.0.0.1:{port}") as client,
+    ):
+        assert await client.send_request("/poll", int, wait_ms=400) == 7
+    assert len(delays_s) == 1
+    assert 50 <= delays_s[0] <= 150
