@@ -3,6 +3,8 @@
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.storage_health import StorageHealth
 
+MAX_RETRY_GRANTS = 2  # per round, so that a log that is always slow still ends rounds
+
 
 class Windows:
     """One round's deadlines. Only faults on the operator's side move them."""
@@ -14,11 +16,13 @@ class Windows:
         self._parameters = parameters
         self._storage = storage
         self._drain_extension_ms = 0
+        self._retry_grant_count = 0
         self._failed_nodes: set[str] = set()
         self._interrupted_nodes: set[str] = set()
 
     def process_log_outage(self, start_ms: int, duration_ms: int) -> None:
         """Extend the window that was open at `start_ms` by `duration_ms`."""
+        duration_ms += self._grant_retry_time(start_ms, duration_ms)
         if start_ms <= self.commit_deadline_ms:
             self.commit_deadline_ms += duration_ms
         if start_ms <= self.reveal_deadline_ms:
@@ -74,6 +78,19 @@ class Windows:
         if now_ms > self.reveal_deadline_ms:
             return f"storage nodes to log their reveals: {', '.join(self._get_draining_nodes())}"
         return None
+
+    def _grant_retry_time(self, start_ms: int, duration_ms: int) -> int:
+        """Return the extra time for retries after an outage that began just before a deadline."""
+        is_commit = start_ms <= self.commit_deadline_ms
+        deadline_ms = self.commit_deadline_ms if is_commit else self.reveal_deadline_ms
+        retry_end_ms = start_ms + min(duration_ms, self._parameters.storage_timeout_ms)
+        if (
+            self._retry_grant_count == MAX_RETRY_GRANTS
+            or not start_ms <= deadline_ms < retry_end_ms
+        ):
+            return 0
+        self._retry_grant_count += 1
+        return retry_end_ms - deadline_ms
 
     def _extend_reveal_window(self, duration_ms: int) -> None:
         self.reveal_deadline_ms += duration_ms
