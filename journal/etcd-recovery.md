@@ -1,0 +1,70 @@
+# Restarting an etcd member without trusting its disk
+
+## Problem
+
+A member that restarts on an old or empty directory has forgotten what it acknowledged. If the leader
+is down and the third member lags, the two elect a leader and acknowledged writes disappear. The
+member cannot tell an old disk from a current one, so every restart has to be treated as a possible
+rollback, and it has to work without an operator.
+
+With a quorum running, the answer is etcd's own procedure: remove the member, add a learner, promote
+it. The open question was what to do when no quorum is running.
+
+## Options without a quorum
+
+| Option | Result |
+|---|---|
+| Restart every member on its directory | This is the loss described above. Not built. |
+| `--force-new-cluster` on the most advanced directory | **Loses acknowledged writes.** It discards entries past the saved commit index, which etcd saves lazily. After 20 acknowledged appends and a kill of all three members, 11 of 15 directories came back with 19. In one trial of five, all three did. |
+| Restart only the most advanced member, and let all others vote from empty disks | Raft commits the tail. But two empty members are a quorum: if the source fails while they catch up, they elect a truncated log. Not built. |
+| The same, with only a quorum minus one of empty voters; the rest join as learners | Chosen. 20 of 20 appends in all five trials. |
+
+Comparing logs needs each member's last term and index, which no API returns without a quorum. A WAL
+parser would have to copy etcd's handling of torn records. Instead, etcd runs on the directory with
+Unix sockets and no certificates, and the supervisor reads its startup log line, its applied index
+and its member list. That takes 0.1-0.4 s on 3.4.16 and 3.4.23. Later versions were not tested.
+
+The price: after a majority has restarted, the pool needs all coordinators, not just a majority.
+
+## Wrong guesses
+
+All 13 scripted supervisor tests passed on the first run. Random schedules and one more test then
+found these.
+
+| Guess | What happened | Fix |
+|---|---|---|
+| Any member with the most advanced log can be the source. | A caught-up learner tied with the voters and won by name. It cannot campaign, so recovery repeated forever (1 of 24 schedules). | Only voters count. |
+| An unreadable directory always needs the operator. | A power loss just after a learner started left a directory on which etcd panics, and the pool stayed down (1 of 47 runs). | A member that never served is ignored. |
+| A membership change can go through any serving member. | A follower forwarded it to the dead leader and the request timed out. A restarted leader needed 7.4-8.5 s to rejoin. | Ask the leader: 2.8-3.0 s (three runs each, side by side). |
+| `dbSizeInUse` shows when defragmenting would help. | It counts deleted data until the next write, and the space alarm forbids writes, so the alarm never cleared. | Always defragment during an alarm. |
+
+## Failover
+
+etcd silently drops a proposal that a follower forwarded to a dead leader, so the log aborts requests
+when the leader changes. At first the abort reached clients as `unavailable`, and they moved on to
+the next coordinator, which could be the paused leader. Now the log waits out the election and repeats
+the request. Both versions ran side by side, 8 trials per row, at a load average of 155 on 32 cores:
+
+| Seconds: worst recovery / slowest message | Refuse | Wait and repeat |
+|---|---|---|
+| Commit, leader killed | 2.33 / 2.56 | 1.41 / 1.45 |
+| Commit, leader paused | 2.42 / 2.87 | 1.25 / 1.39 |
+| Reveal, leader killed | 2.38 / 3.98 | 1.75 / 4.64 |
+| Reveal, leader paused | 2.28 / 5.47 | 2.10 / 4.35 |
+
+An earlier run of the refusing version took 3.88 s to recover once. The election timeout is 750 ms,
+so that a second election still fits into 3 s; other values were not measured.
+
+## Throughput
+
+The JSON gateway needs no gRPC dependency, but encodes every byte as base64. One writer, three
+members, etcd 3.4.23 with TLS, JSON rows of random integers (`benchmarks/log_throughput.py`, one run):
+
+| Record | Uncompressed | zlib level 1 |
+|---|---|---|
+| 1 KiB | 4.5 ms | 4.6 ms |
+| 64 KiB | 5.4 MB/s | 5.8 MB/s |
+| 256 KiB | 8.6 MB/s | 10.1 MB/s |
+| 1 MiB | 10.1 MB/s | 13.7 MB/s |
+
+etcd 3.4.16 was within 10%. Compression stayed: 6 MB of reports take 0.6 s in 256 KiB batches.
