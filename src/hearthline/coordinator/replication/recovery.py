@@ -9,6 +9,8 @@ import asyncio
 import random
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from hearthline.coordinator.replication.etcd_client import Member, request_json
 from hearthline.coordinator.replication.inspection import EMPTY_POSITION
 from hearthline.coordinator.replication.log import LogUnavailableError
@@ -79,11 +81,25 @@ def build_invitation(peers: PeerGroup, members: list[Member]) -> Invitation:
 
 
 async def publish_invitation(peers: PeerGroup, invitation: Invitation) -> None:
-    """Publish `invitation` once the source's peer port serves the member list to empty voters."""
-    while peers.state.invitation is None:
+    """Publish `invitation` one name at a time, each once the previous member serves its peers.
+
+    A starting member binds its peer port, queries every peer and only then serves requests, so
+    two that start together block each other.
+    """
+    await _wait_for_member_list(peers, peers.own.name, invitation)
+    for count, name in enumerate(invitation.names, 1):
+        peers.state.invitation = replace(invitation, names=invitation.names[:count])
+        await _wait_for_member_list(peers, name, invitation)
+        if peers.state.invitation is None:
+            return  # withdrawn, because the source was elected
+
+
+async def _wait_for_member_list(peers: PeerGroup, name: str, invitation: Invitation) -> None:
+    """Wait until the peer port of coordinator `name` serves the members of `invitation`."""
+    url = f"{peers.coordinators[name].etcd_peer_url}/members"
+    while True:
         await asyncio.sleep(POLL_INTERVAL_S)
         with suppress(LogUnavailableError):
-            url = f"{peers.own.etcd_peer_url}/members"
             members = await request_json(peers.session, url, None, list[Member])
             if get_peer_urls(peers, members) == invitation.peer_urls:
-                peers.state.invitation = invitation
+                return
