@@ -68,3 +68,11 @@ members, etcd 3.4.23 with TLS, JSON rows of random integers (`benchmarks/log_thr
 | 1 MiB | 10.1 MB/s | 13.7 MB/s |
 
 etcd 3.4.16 was within 10%. Compression stayed: 6 MB of reports take 0.6 s in 256 KiB batches.
+
+## Two empty voters at once
+
+With five coordinators, a power loss of all once left the source unelected through five attempts,
+although 200 random runs had passed. Two empty voters that start within about 30 ms both bind their
+peer port, and then each blocks on the other's `/version` for longer than the supervisor waits. On a
+loaded machine their starts were rarely that close. The source now invites one voter at a time. On
+the saved disks, three of three attempts then elected it within 1.1 s.
