@@ -79,3 +79,21 @@ substitutes without the leaf's 77 MB, and a timeout added seven more. Changes:
 - A validator measures a jury's update ahead of its backlog.
 
 A full-size round costs about 90 core-hours, so these four were measured together, not one by one.
+
+## The measured storm, and what is left
+
+With those changes, three rounds were final after 9.6, 10.4 and 10.9 s. In round 1:
+
+| Stage | Time | What would shorten it; none of this is built |
+|---|---|---|
+| Seal, and half of the reports | 1.6 s | Reporting before the seal. Without garbage collection on the critical path and with clients kept off the writer, a later round took 0.9 s. |
+| Grace, juries, spares | 4.2 s | Spares that hold a leaf's updates in advance, at the cost of bandwidth |
+| Four levels of sums | 1.9 s | Splitting by coordinate range: two levels, but 29,000 requests |
+| Step votes | 1.7 s | Splitting the batch among voters |
+| Model stored, and fetched beside 20,000 other clients | 2.5 s | Sending the 2.2 MB mean instead of the 4.4 MB model |
+
+Committee members fetching from each other was not built, because links peaked at a third of their rate.
+
+Open problem: round 3's window grew by 7.2 s without an injected fault. Overload that delays
+heartbeats or appends looks like an outage, and each storage node may extend the window once, so
+extensions can chain. The logs were not kept, so the cause is not confirmed.
