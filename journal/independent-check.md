@@ -49,8 +49,24 @@ removed). It needed no format change, and that worker was paid in 7 of 7 rounds 
 with one guess. But two orders have cosine 0.76 to 0.84, so the mean of many guesses would reach 0.87
 to 0.92, around the duplicate threshold of 0.9 (`order_cosine.py` in 7e0057f, both presets).
 
+## On four real machines
+
+Three machines held the coordinators and storage nodes. Each run had power loss on one and on all
+three, two-way, one-way and total partitions, a pause and a wiped disk. `verify` reproduced every round.
+
+| Commit | Seed | Rounds | Honest updates paid | Violations |
+|---|---|---|---|---|
+| 50816e1 | 77113 | 10 | 40 of 40 | none |
+| c50cc7a | 90217 | 9 | 36 of 36 | 2 of P6; none of P1-P5 |
+
+On four more machines, the deployment guide's TLS set-up (50816e1) went through a node restart, an empty
+disk and power loss on all three servers, and 16 of 16 rounds verified. The units' commands ran
+directly, without systemd.
+
 ## Open
 
+- **`constant-text` was paid in 2 of 4 attempts in the last run.** Both updates passed the check that a
+  paid update lowers held-out loss, although neither was trained on its shard.
 - **Disclosed batches are slightly better training data.** Held-out documents are shuffled by
   sequence, so batches share documents. Training on earlier batches scored 0.85 to 1.47 times the
   standard update, 1.12 on average over 12 rounds (`prediction.py`).
