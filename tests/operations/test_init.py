@@ -1,9 +1,13 @@
 import shutil
 
 import pytest
+from huggingface_hub import constants
 
-from hearthline.model.presets import get_preset_directory
+from hearthline.model.presets import get_default_options, get_preset_directory
 from hearthline.model.standard_library import list_pool_files
+from hearthline.operations import base_model
+from hearthline.operations.init import choose_commit_window_ms
+from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from tests.support.operations import invoke_command, invoke_json
@@ -63,6 +67,7 @@ def test_coordinators_are_added_and_removed_but_never_down_to_one(tmp_path):
         ("--target-modules=missing", "missing"),
         ("--revision=main", "only to hub models"),
         ("--learning-rate=0", "learning_rate"),
+        ("--learning-rate=inf", "learning_rate"),
         ("--batch-sequence-count=100000", "too little data"),
     ],
 )
@@ -81,3 +86,45 @@ def test_incomplete_model_is_refused(tmp_path, model_directory, pattern, message
         path.unlink()
     with pytest.raises(HearthlineError, match=message):
         invoke_command("init", tmp_path / "pool", "--model", model_directory, *DATA_OPTIONS)
+
+
+def test_truncated_weights_are_named(tmp_path, model_directory):
+    path = model_directory / "model.safetensors"
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(HearthlineError, match=r"model\.safetensors is not a safetensors file"):
+        invoke_command("init", tmp_path / "pool", "--model", model_directory, *DATA_OPTIONS)
+
+
+def test_default_batch_size_depends_on_the_parameter_count(model_directory):
+    parameter_count = base_model.count_parameters(model_directory)
+    file_size = (model_directory / "model.safetensors").stat().st_size
+    assert file_size / 5 < parameter_count < file_size / 2
+    assert get_default_options("a/b", parameter_count).batch_sequence_count == 64
+    assert get_default_options("a/b", 135_000_000).batch_sequence_count == 16
+
+
+def test_hub_timeout_from_the_environment_fits_epoll(monkeypatch, tmp_path):
+    monkeypatch.setattr(constants, "HF_HUB_ETAG_TIMEOUT", 1_500_000_000)
+    monkeypatch.setattr(base_model, "snapshot_download", lambda *_, **__: tmp_path / "commit")
+    assert base_model.locate_model("a/b", None)[0] == "a/b@commit"
+    assert constants.HF_HUB_ETAG_TIMEOUT * 1000 < 2**31
+
+
+@pytest.mark.parametrize(
+    ("window_ms", "training_time_ms", "expected_ms", "expected_line_count"),
+    [(420_000, 60_000, 420_000, 0), (420_000, 500_000, 1_500_000, 1), (9000, 60_000, 9000, 1)],
+)
+def test_only_the_default_commit_window_grows_for_a_slow_model(
+    window_ms, training_time_ms, expected_ms, expected_line_count
+):
+    lines = []
+    assert choose_commit_window_ms(window_ms, training_time_ms, lines.append) == expected_ms
+    assert len(lines) == expected_line_count
+
+
+def test_progress_lines_are_spaced_and_estimate_the_remaining_time():
+    lines = []
+    reporter = ProgressReporter("Step", lines.append)
+    for share, elapsed_s in [(0, 6), (0.01, 7), (0.1, 20), (0.11, 22), (0.5, 40)]:
+        reporter.report_share(share, elapsed_s)
+    assert lines == ["Step: 10%, about 3 min left", "Step: 50%, about 40 s left"]

@@ -90,10 +90,7 @@ def initialize_pool(
     if data:
         typer.echo(data_options.PUBLICITY_NOTICE, err=True)
 
-    from msgspec.structs import asdict
-
     from hearthline.model.corpus_files import CorpusOptions
-    from hearthline.model.presets import PRESETS, ModelOptions
     from hearthline.operations.init import create_pool
 
     overrides = {
@@ -106,8 +103,6 @@ def initialize_pool(
         "training_batch_size": training_batch_size,
         "learning_rate": learning_rate,
     }
-    model_options = asdict(PRESETS.get(model, ModelOptions()))
-    model_options |= {name: value for name, value in overrides.items() if value is not None}
     pool = create_pool(
         pool_path,
         model=model,
@@ -117,7 +112,7 @@ def initialize_pool(
         validator_count=validators,
         validator_keys=validator_keys,
         reference_keys=reference_keys,
-        model_options=ModelOptions(**model_options),
+        model_options={name: value for name, value in overrides.items() if value is not None},
         corpus_options=CorpusOptions(
             fields=tuple(fields or ["text"]), text_unit=text_unit, held_out_percent=held_out_percent
         ),
@@ -202,6 +197,11 @@ def _print_summary(pool: "PoolDirectory", as_json: bool) -> None:
         {
             "Pool": pool.pool_id,
             "Model": spec.name,
+            "Options": (
+                f"rank {spec.rank}; sequences of {spec.sequence_length} tokens: "
+                f"{spec.batch_sequence_count} per batch, {spec.shard_sequence_count} per shard, "
+                f"{spec.training_batch_size} per step"
+            ),
             "Update size": f"{update_size / 1e6:.2f} MB",
             "Training tokens": token_count,
             "Held-out data": data_options.describe_forecast(forecast),

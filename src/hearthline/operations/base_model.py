@@ -1,9 +1,11 @@
 """Finds a base model's files and copies them into a pool."""
 
+import math
 import shutil
 from pathlib import Path
 
-from huggingface_hub import snapshot_download
+from huggingface_hub import constants, snapshot_download
+from safetensors import SafetensorError, safe_open
 
 from hearthline.client.assets import BASE_FILE_PATTERN
 from hearthline.model.presets import PRESETS, get_preset_directory
@@ -11,6 +13,7 @@ from hearthline.pool.files import create_temporary_file, move_to_store
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 
+_MAX_HUB_TIMEOUT_S = 86_400  # the hub client passes its timeout to epoll, which takes under 25 days
 _WEIGHT_PATTERN = "model*.safetensors"
 _FILE_PATTERNS = [_WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"]
 _FILE_PATTERNS += ["generation_config.json", "tokenizer*", "special_tokens_map.json", "vocab.*"]
@@ -28,6 +31,7 @@ def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
         return model, get_preset_directory(model)
     if Path(model).is_dir():
         return Path(model).resolve().name, Path(model)
+    constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _MAX_HUB_TIMEOUT_S)
     try:
         directory = snapshot_download(
             model, revision=revision, allow_patterns=_FILE_PATTERNS, ignore_patterns="*/*"
@@ -58,3 +62,18 @@ def store_base_files(directory: Path, public_directory: Path) -> dict[str, BlobR
                 shutil.copyfile(path, temporary_path)
                 base_files[path.name] = move_to_store(temporary_path, public_directory)
     return base_files
+
+
+def count_parameters(directory: Path) -> int:
+    """Return the number of weights in the model `directory`, from the headers of its files."""
+    count = 0
+    for path in directory.glob(_WEIGHT_PATTERN):
+        try:
+            with safe_open(path, "numpy") as file:
+                names = file.keys()
+                count += sum(math.prod(file.get_slice(name).get_shape()) for name in names)
+        except SafetensorError as error:
+            raise HearthlineError(
+                f"{path} is not a safetensors file ({error}); download the model again"
+            ) from error
+    return count

@@ -1,5 +1,6 @@
 """Model options, and the base models that ship with the package."""
 
+import math
 from pathlib import Path
 
 import msgspec
@@ -22,14 +23,28 @@ class ModelOptions(msgspec.Struct, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
             bound = 1 if name == "sequence_length" else 0
-            if name != "target_modules" and not value > bound:
-                raise HearthlineError(f"{name} must be greater than {bound}, got {value}")
+            if name != "target_modules" and not bound < value < math.inf:
+                raise HearthlineError(
+                    f"{name} must be greater than {bound} and finite, got {value}"
+                )
 
 
 PRESETS = {
     "stand-in": ModelOptions(rank=56, alpha=56, learning_rate=2e-4),
     "tiny": ModelOptions(rank=16, alpha=16, sequence_length=64, learning_rate=3e-4),
 }
+
+# Validators run on CPUs, where a batch of 64 sequences takes such a model half a minute or more.
+_LARGE_PARAMETER_COUNT = 50_000_000
+_LARGE_MODEL_OPTIONS = ModelOptions(
+    rank=8, alpha=8, batch_sequence_count=16, shard_sequence_count=32, training_batch_size=4
+)
+
+
+def get_default_options(model: str, parameter_count: int) -> ModelOptions:
+    """Return the options of the preset `model`, or else those for the model's size."""
+    is_large = parameter_count >= _LARGE_PARAMETER_COUNT
+    return PRESETS.get(model, _LARGE_MODEL_OPTIONS if is_large else ModelOptions())
 
 
 def get_preset_directory(name: str) -> Path:

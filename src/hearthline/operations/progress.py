@@ -1,0 +1,31 @@
+"""Progress lines, with a time estimate, for the steps of an operation that can take minutes."""
+
+from collections.abc import Callable
+
+_FIRST_REPORT_S = 5.0
+_MIN_INTERVAL_S = 10.0
+# Startup distorts an estimate until either limit is reached.
+_WARMUP_SHARE, _WARMUP_S = 0.1, 30.0
+
+
+def format_duration(duration_s: float) -> str:
+    """Return `duration_s` in whole seconds or, from two minutes on, in whole minutes."""
+    return f"{duration_s:.0f} s" if duration_s < 120 else f"{duration_s / 60:.0f} min"
+
+
+class ProgressReporter:
+    """Passes a line about the step `name` to `report_line`, less often as the step goes on."""
+
+    def __init__(self, name: str, report_line: Callable[[str], None]) -> None:
+        self._name = name
+        self._report_line = report_line
+        self._next_report_s = _FIRST_REPORT_S
+
+    def report_share(self, share: float, elapsed_s: float) -> None:
+        """Note that `share` of the step, between 0 and 1, has taken `elapsed_s`."""
+        is_warm = share >= _WARMUP_SHARE or (share > 0 and elapsed_s >= _WARMUP_S)
+        if elapsed_s < self._next_report_s or not is_warm:
+            return
+        self._next_report_s = elapsed_s + max(_MIN_INTERVAL_S, elapsed_s / 10)
+        remaining = format_duration(elapsed_s * (1 - share) / share)
+        self._report_line(f"{self._name}: {share:.0%}, about {remaining} left")
