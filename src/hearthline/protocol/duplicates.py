@@ -45,7 +45,8 @@ class DuplicateIndex:
         self._update_indexes = np.full(self._count, _HISTORY_INDEX, np.int64)
         self._is_duplicate = np.zeros(self._count, np.bool_)
         self._history_table: _Table = np.empty(0, np.uint64)
-        self._round_table: _Table = np.empty(0, np.uint64)
+        self._round_buffer: _Table = np.empty(0, np.uint64)
+        self._round_table = self._round_buffer  # the used prefix of `_round_buffer`
         self._unmerged_entries: _Table = np.empty(0, np.uint64)
         self._pending: dict[int, bytes] = {}
 
@@ -59,9 +60,7 @@ class DuplicateIndex:
         self._pending[update_index] = sketch
         if len(self._pending) == _BATCH_SIZE:
             self._process_pending()
-            self._round_table = np.concatenate([self._round_table, self._unmerged_entries])
-            self._round_table.sort(kind="stable")  # merges sorted runs in linear time
-            self._unmerged_entries = np.empty(0, np.uint64)
+            self._merge_entries()
 
     def find_duplicates(self) -> set[int]:
         """Return the update indexes of all duplicates. Call it after the last `add_sketch`."""
@@ -83,6 +82,17 @@ class DuplicateIndex:
             is_new_bucket | ~self._is_duplicate[_get_positions(entries)]
         ]
 
+    def _merge_entries(self) -> None:
+        start = len(self._round_table)
+        end = start + len(self._unmerged_entries)
+        if end > len(self._round_buffer):
+            self._round_buffer = np.empty(2 * end, np.uint64)
+            self._round_buffer[:start] = self._round_table
+        self._round_table = self._round_buffer[:end]
+        self._round_table[start:] = self._unmerged_entries
+        self._round_table.sort(kind="stable")  # merges sorted runs in linear time
+        self._unmerged_entries = np.empty(0, np.uint64)
+
     def _append_pending(self) -> None:
         start, self._count = self._count, self._count + len(self._pending)
         if self._count > self._words.shape[1]:
@@ -94,11 +104,11 @@ class DuplicateIndex:
 
     def _search_table(self, table: _Table, entries: _Table, *, stop_at_match: bool) -> _Positions:
         """Compare each of `entries` with its bucket in `table`, and return the bucket sizes."""
-        starts = table.searchsorted(entries & ~_POSITION_MASK)
+        starts = _count_lower_entries(table, entries & ~_POSITION_MASK)
         ends = starts.copy()
         if len(table):
             hits = np.flatnonzero((table.take(starts, mode="clip") ^ entries) <= _POSITION_MASK)
-            ends[hits] = table.searchsorted(entries[hits] | _POSITION_MASK, "right")
+            ends[hits] = _count_lower_entries(table, entries[hits] | _POSITION_MASK)
         bucket_sizes = ends - starts
         positions = _get_positions(entries)
         depth = 1
@@ -134,6 +144,19 @@ def _decode_words(sketches: bytes) -> _Words:
 
 def _get_positions(entries: _Table) -> _Positions:
     return (entries & _POSITION_MASK).view(np.int64)
+
+
+def _count_lower_entries(table: _Table, values: _Table) -> _Positions:
+    """Return `table.searchsorted(values)`, but bisect all `values` in lockstep.
+
+    Their cache misses then overlap, which is several times faster on a table of megabytes.
+    """
+    counts, length = np.zeros(len(values), np.int64), len(table)
+    while length:
+        step = (length + 1) // 2
+        counts += (table[step - 1 :].take(counts) < values) * step
+        length -= step
+    return counts
 
 
 def _count_differences(words: _Words, left: _Positions, right: _Positions) -> NDArray[np.uint16]:
