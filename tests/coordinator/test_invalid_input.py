@@ -124,12 +124,6 @@ async def test_bad_signatures_are_refused_before_the_log(cluster):
         client.submit_payout_address(sign_message(key, other_pool_id, PayoutAddress("a", 1))),
     ):
         assert await get_refusal_code(request) == "bad_signature"
-    outcomes = [
-        await client.check_reveal(submission.reveal),
-        await client.check_sum(sign_message(key, other_pool_id, SumClaim(1, 0, "0" * 64, 1, 0))),
-        *await client.append_entries([submission.build_entry()]),
-    ]
-    assert [outcome.refusal.code for outcome in outcomes] == 3 * ["bad_signature"]
     assert await cluster.read_metric(ENTRY_COUNT) == entry_count
 
 

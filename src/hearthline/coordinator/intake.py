@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Hashable, Sequence
-from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
@@ -24,7 +23,6 @@ from hearthline.protocol.entries import (
     ReportEntry,
     RevealEntry,
     StorageEntry,
-    SumEntry,
 )
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.ledger import Account
@@ -41,12 +39,14 @@ from hearthline.protocol.messages import (
 from hearthline.protocol.records import UpdateResult
 
 MAX_PENDING_PROPOSALS = 10_000  # beyond this, commits are refused; other entries are not
-_CACHED_SIGNATURE_COUNT = 8192
 _PERMANENT_CODES = (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED)  # these need no barrier
 
 
 class Intake:
-    """The write path. Only a message that would change the state is appended to the log."""
+    """The write path. Only a message that would change the state is appended to the log.
+
+    A storage node has already verified the signature of each reveal or sum claim that it relays.
+    """
 
     def __init__(
         self, pool: PoolDirectory, replica: Replica, follower: Follower, writer: Writer
@@ -56,10 +56,6 @@ class Intake:
         self._follower = follower
         self._writer = writer
         self._in_flight: dict[Hashable, asyncio.Future[list[Outcome]]] = {}
-        # A storage node sends each reveal or claim twice: to check it, and then to log it.
-        self._is_relayed_signature_valid = lru_cache(_CACHED_SIGNATURE_COUNT)(
-            partial(is_signature_valid, pool.pool_id)
-        )
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
         self._new_key_limiter = RateLimiter("payout addresses of keys without a reward", 2, 200)
@@ -108,28 +104,18 @@ class Intake:
     async def check_upload(self, message: Signed[Reveal] | Signed[SumClaim]) -> SignedOutcome:
         """Tell a storage node whether to read the body that accompanies `message`."""
         self._follower.require_available()
-        if not self._is_relayed_signature_valid(message):
-            return SignedOutcome(refusal=_build_signature_refusal(message))
         return self._sign_outcome(await self._precheck_message(message))
 
     async def append_entries(
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
     ) -> list[SignedOutcome]:
         """Log the entries of the operator or of a storage node."""
-        outcomes: list[Outcome] = [self._check_entry_signature(entry) for entry in entries]
-        if indexes := [index for index, refusal in enumerate(outcomes) if refusal is None]:
-            logged = await self._writer.propose_entries(
-                [entries[index] for index in indexes], idempotency_key
-            )
-            if len(logged) != len(indexes):
-                raise RefusedError(
-                    ErrorCode.MALFORMED, "idempotency_key was used for other entries"
-                )
-            for index, outcome in zip(indexes, logged, strict=True):
-                entry = entries[index]
-                if isinstance(entry, RevealEntry) and isinstance(outcome, Refusal):
-                    outcome = await self._find_archived_receipt(entry.message) or outcome
-                outcomes[index] = outcome
+        outcomes = await self._writer.propose_entries(list(entries), idempotency_key)
+        if len(outcomes) != len(entries):
+            raise RefusedError(ErrorCode.MALFORMED, "idempotency_key was used for other entries")
+        for index, (entry, outcome) in enumerate(zip(entries, outcomes, strict=True)):
+            if isinstance(entry, RevealEntry) and isinstance(outcome, Refusal):
+                outcomes[index] = await self._find_archived_receipt(entry.message) or outcome
         return [self._sign_outcome(outcome) for outcome in outcomes]
 
     async def _submit_entry(
@@ -191,22 +177,12 @@ class Intake:
 
     def _require_signature(self, message: Signed[Any]) -> None:
         if not is_signature_valid(self._pool.pool_id, message):
-            refusal = _build_signature_refusal(message)
-            raise RefusedError.from_refusal(refusal)
-
-    def _check_entry_signature(self, entry: StorageEntry | OperatorEntry) -> Refusal | None:
-        if not isinstance(entry, RevealEntry | SumEntry):
-            return None
-        is_valid = self._is_relayed_signature_valid(entry.message)
-        return None if is_valid else _build_signature_refusal(entry.message)
+            raise RefusedError(
+                ErrorCode.BAD_SIGNATURE,
+                f"the signature is not valid for key {message.key} in this pool",
+            )
 
     def _sign_outcome(self, outcome: Outcome) -> SignedOutcome:
         if isinstance(outcome, Receipt):
             return SignedOutcome(sign_message(self._pool.signing_key, self._pool.pool_id, outcome))
         return SignedOutcome(refusal=outcome)
-
-
-def _build_signature_refusal(message: Signed[Any]) -> Refusal:
-    return Refusal(
-        ErrorCode.BAD_SIGNATURE, f"the signature is not valid for key {message.key} in this pool"
-    )

@@ -1,4 +1,4 @@
-"""Log entries. A coordinator checks signatures and credentials before it appends one."""
+"""Log entries. The operator's node that receives a signed message verifies it first."""
 
 from typing import Literal
 
