@@ -12,7 +12,7 @@ from typing import Any, Self, TypeVar
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import Failover
+from hearthline.client.failover import MAX_SILENCE_S, Failover
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
@@ -55,6 +55,7 @@ MAX_WAIT_MS = 30_000
 STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
 STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
+HEARTBEAT_INTERVAL_S = MAX_SILENCE_S / 2
 
 _HEDGE_DELAY_S = 0.5
 _BULK_HEDGE_DELAY_S = 5.0
@@ -348,6 +349,8 @@ class CoordinatorClient:
         hedge_delay_s = _BULK_HEDGE_DELAY_S if is_bulk else _HEDGE_DELAY_S
         wait_s = wait_ms / 1000 * _WAIT_MARGIN
         timeout = _build_timeout(hedge_delay_s, wait_s)
+        if expects_heartbeats := hedge_delay_s + wait_s > MAX_SILENCE_S and wait_ms > 0:
+            path += "&heartbeats=true"
 
         async def send_attempt(url: str) -> T | _RetryAfter:
             async with self._get_session().request(
@@ -359,13 +362,26 @@ class CoordinatorClient:
                 retry_after = response.headers.get("Retry-After", "")
                 if wait_ms and response.status == 429 and retry_after.isdecimal():
                     return _RetryAfter(int(retry_after))
-                return msgspec.json.decode(await read_response(response), type=response_type)
+                if expects_heartbeats and response.ok:
+                    data = await self._read_with_heartbeats(url, response)
+                else:
+                    data = await read_response(response)
+                return msgspec.json.decode(data, type=response_type)
 
         while True:
-            result = await self._failover.run_request(send_attempt, hedge_delay_s + wait_s)
+            result = await self._failover.run_request(
+                send_attempt, hedge_delay_s + wait_s, expects_heartbeats
+            )
             if not isinstance(result, _RetryAfter):
                 return result
             await asyncio.sleep(result.delay_s * random.uniform(0.5, 1.5))
+
+    async def _read_with_heartbeats(self, url: str, response: aiohttp.ClientResponse) -> bytes:
+        chunks = []
+        async for chunk in response.content.iter_any():
+            self._failover.record_heartbeat(url)
+            chunks.append(chunk)
+        return b"".join(chunks)
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

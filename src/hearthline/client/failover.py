@@ -18,6 +18,7 @@ _MAX_BACKOFF_S = 0.5
 _BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests are not hedged
 _MAX_BUSY_DELAY_S = 3.0
 _MAX_EXTRA_DELAY_S = 4.0
+MAX_SILENCE_S = 3.0  # of a request that expects heartbeats, before the next node is tried
 _LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
 
 
@@ -29,6 +30,7 @@ class Failover:
         self._timeout_s = timeout_s
         self._last_failure = "no response"
         self._answer_times: dict[str, float] = {}  # of each node's last answer to any request
+        self._heartbeat_times: dict[str, float] = {}
         self._extra_delay_s = 0.0
         self.add_urls(urls)
         if not self.urls:
@@ -47,17 +49,27 @@ class Failover:
         """Try `url` last, until it answers a request that another node did not."""
         self.urls.append(self.urls.pop(self.urls.index(url)))
 
-    async def run_request(self, send: Callable[[str], Awaitable[T]], hedge_delay_s: float) -> T:
+    def record_heartbeat(self, url: str) -> None:
+        """Record that `url` is still serving a long poll."""
+        self._heartbeat_times[url] = asyncio.get_running_loop().time()
+
+    async def run_request(
+        self,
+        send: Callable[[str], Awaitable[T]],
+        hedge_delay_s: float,
+        expects_heartbeats: bool = False,
+    ) -> T:
         """Return the first result of `send(url)`, or raise the first final refusal.
 
         An attempt that is silent for `hedge_delay_s` keeps running while the next node is tried,
         so a paused node costs one delay and a slow pool still answers. A node that answers other
         requests meanwhile is only busy; hedging then would multiply the load of a busy pool.
+        With `expects_heartbeats`, the next node is also tried after `MAX_SILENCE_S` without one.
         """
         attempts: dict[asyncio.Task[T | Refusal], str] = {}
         try:
             async with asyncio.timeout(self._timeout_s):
-                return await self._run_attempts(send, hedge_delay_s, attempts)
+                return await self._run_attempts(send, hedge_delay_s, expects_heartbeats, attempts)
         except TimeoutError:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
@@ -72,18 +84,23 @@ class Failover:
         self,
         send: Callable[[str], Awaitable[T]],
         hedge_delay_s: float,
+        expects_heartbeats: bool,
         attempts: dict[asyncio.Task[T | Refusal], str],
     ) -> T:
         loop = asyncio.get_running_loop()
         failure_count, start_times = 0, {}
         next_attempt_time = loop.time()
+        silence_deadline = math.inf
         latest_hedge_time = next_attempt_time + hedge_delay_s + _MAX_BUSY_DELAY_S
         while True:
             if len(attempts) == 1:
                 answer_time = self._answer_times.get(next(iter(attempts.values())), -math.inf)
                 busy_until = min(answer_time + _BUSY_DELAY_S, latest_hedge_time)
                 next_attempt_time = max(next_attempt_time, busy_until)
-            if not attempts or loop.time() >= next_attempt_time:
+            for running_url in attempts.values():
+                heartbeat_time = self._heartbeat_times.get(running_url, -math.inf)
+                silence_deadline = max(silence_deadline, heartbeat_time + MAX_SILENCE_S)
+            if not attempts or loop.time() >= min(next_attempt_time, silence_deadline):
                 if not attempts and failure_count:
                     await asyncio.sleep(next_attempt_time - loop.time())
                 if url := next((url for url in self.urls if url not in attempts.values()), None):
@@ -92,9 +109,11 @@ class Failover:
                 next_attempt_time = loop.time() + (hedge_delay_s + self._extra_delay_s) * len(
                     attempts
                 )
+                if expects_heartbeats:
+                    silence_deadline = loop.time() + MAX_SILENCE_S
             finished, _ = await asyncio.wait(
                 attempts,
-                timeout=next_attempt_time - loop.time(),
+                timeout=min(next_attempt_time, silence_deadline) - loop.time(),
                 return_when=asyncio.FIRST_COMPLETED,
             )
             for attempt in finished:

@@ -2,10 +2,13 @@
 
 from typing import Literal
 
+from aiohttp import web
 from msgspec import Raw
 
+from hearthline.client.coordinator import WRITER_HEADER
 from hearthline.coordinator.concurrency import AdmissionQueue, TaskCache
 from hearthline.coordinator.follower import Follower
+from hearthline.coordinator.heartbeats import HeartbeatSender
 from hearthline.coordinator.held_out_store import HeldOutStore
 from hearthline.coordinator.intake import Intake
 from hearthline.coordinator.peers import Peers
@@ -30,6 +33,7 @@ class Coordinator:
         self.writer = Writer(name, log, replica, self.follower, peers)
         self.intake = Intake(pool, replica, self.follower, self.writer)
         self.held_out = HeldOutStore(pool.held_out_directory, pool.genesis.model, peers)
+        self.heartbeats = HeartbeatSender(self.mark_response)
         self.response_cache = TaskCache[Raw](capacity=16)
         self.bulk_cache = TaskCache[bytes](capacity=2)
         self.bulk_response_count = 0
@@ -39,3 +43,9 @@ class Coordinator:
             "committer": AdmissionQueue(requests_per_iteration=64),  # larger appends cost less
             "public": AdmissionQueue(requests_per_iteration=8),
         }
+
+    def mark_response(self, response: web.StreamResponse) -> web.StreamResponse:
+        """Return `response`, with `WRITER_HEADER` if this coordinator is the writer."""
+        if self.replica.writer == self.name:
+            response.headers[WRITER_HEADER] = "1"
+        return response

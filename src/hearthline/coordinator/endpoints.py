@@ -4,11 +4,12 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any, TypeVar, get_type_hints
+from typing import Annotated, Any, TypeVar, get_type_hints
 
 from aiohttp import web
+from msgspec import Meta, Struct
 
-from hearthline.client.coordinator import WRITER_HEADER
+from hearthline.client.coordinator import HEARTBEAT_INTERVAL_S, MAX_WAIT_MS
 from hearthline.coordinator.components import Caller, Coordinator
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service import (
@@ -25,6 +26,16 @@ FunctionT = TypeVar("FunctionT", bound=Function)
 MAX_BULK_RESPONSES = 8
 BULK_CHUNK_SIZE = 2**18
 BULK_CHUNK_TIMEOUT_S = 15.0
+_HEARTBEAT_DESCRIPTION = f"Send a space every {HEARTBEAT_INTERVAL_S} s until the JSON is ready."
+
+
+class LongPollQuery(Struct, kw_only=True):
+    """The query parameters that all long polls share."""
+
+    wait_ms: Annotated[
+        int, Meta(ge=0, le=MAX_WAIT_MS, description="Longest wait of the long poll.")
+    ] = 0
+    heartbeats: Annotated[bool, Meta(description=_HEARTBEAT_DESCRIPTION)] = False
 
 
 @dataclass(frozen=True)
@@ -59,6 +70,18 @@ class Endpoint:
         """Authorize and parse `request`, call `function` and encode its result."""
         if self.is_internal:
             require_operator(request, coordinator.pool.operator_token)
+        parameter_type = self.argument_types.get("parameters")
+        parameters = read_parameters(request, parameter_type) if parameter_type else None
+        call = self._call_function(coordinator, request, parameters)
+        if isinstance(parameters, LongPollQuery) and parameters.heartbeats:
+            return await coordinator.heartbeats.respond_with_heartbeats(request, call)
+        if isinstance(result := await call, web.StreamResponse):
+            return result
+        return coordinator.mark_response(encode_response(result))
+
+    async def _call_function(
+        self, coordinator: Coordinator, request: web.Request, parameters: object
+    ) -> object:
         has_token = self.is_internal or is_operator(request, coordinator.pool.operator_token)
         queue = coordinator.admission_queues["operator" if has_token else self.caller]
         await queue.wait_for_admission()
@@ -66,21 +89,17 @@ class Endpoint:
             raise RefusedError(ErrorCode.REQUEST_TIMEOUT, "the client closed the connection")
         types = self.argument_types
         arguments: dict[str, object] = {"request": request} if "request" in types else {}
-        if "parameters" in types:
-            arguments["parameters"] = read_parameters(request, types["parameters"])
+        if parameters is not None:
+            arguments["parameters"] = parameters
         if "message" in types:
             arguments["message"] = await read_message(request, types["message"], self.max_size)
-        if self.is_bulk:
-            if coordinator.bulk_response_count >= MAX_BULK_RESPONSES and not has_token:
-                raise RefusedError(
-                    ErrorCode.OVERLOADED, f"{MAX_BULK_RESPONSES} large downloads are in progress"
-                )
-            return await self._send_bulk_response(coordinator, request, arguments)
-        result = await self.function(coordinator, **arguments)
-        response = result if isinstance(result, web.StreamResponse) else encode_response(result)
-        if coordinator.replica.writer == coordinator.name:
-            response.headers[WRITER_HEADER] = "1"
-        return response
+        if not self.is_bulk:
+            return await self.function(coordinator, **arguments)
+        if coordinator.bulk_response_count >= MAX_BULK_RESPONSES and not has_token:
+            raise RefusedError(
+                ErrorCode.OVERLOADED, f"{MAX_BULK_RESPONSES} large downloads are in progress"
+            )
+        return await self._send_bulk_response(coordinator, request, arguments)
 
     async def _send_bulk_response(
         self, coordinator: Coordinator, request: web.Request, arguments: dict[str, object]

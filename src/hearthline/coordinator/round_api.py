@@ -15,13 +15,12 @@ from msgspec import Meta, Raw
 
 from hearthline.client.coordinator import (
     MAX_PAGE_SIZE,
-    MAX_WAIT_MS,
     STATEMENT_POLLS_PER_S,
     STATUS_POLLS_PER_S,
 )
 from hearthline.coordinator import queries
 from hearthline.coordinator.components import Coordinator
-from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.endpoints import EndpointTable, LongPollQuery
 from hearthline.coordinator.follower import MAX_LONG_POLLS
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -47,7 +46,6 @@ from hearthline.service import RetryAfterError, is_operator
 from hearthline.service.connections import get_open_file_limit, is_above_high_water_mark
 
 T = TypeVar("T")
-WaitMs = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS, description="Longest wait of the long poll.")]
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 
 NEXT_OPENING_TIMEOUT_S = 0.5
@@ -57,9 +55,8 @@ STATUS_POLL_FRACTION = 0.1  # of RLIMIT_NOFILE, for status polls above the high-
 ENDPOINTS = EndpointTable()
 
 
-class _StatusQuery(msgspec.Struct):
+class _StatusQuery(LongPollQuery):
     after_version: Count = 0
-    wait_ms: WaitMs = 0
 
 
 class _HeadersQuery(msgspec.Struct):
@@ -71,8 +68,8 @@ class _RoundQuery(msgspec.Struct):
     round_number: Count
 
 
-class _HeaderQuery(_RoundQuery):
-    wait_ms: WaitMs = 0
+class _HeaderQuery(LongPollQuery):
+    round_number: Count
 
 
 class _BatchQuery(_RoundQuery):
@@ -83,8 +80,8 @@ class _KeyQuery(_RoundQuery):
     key: PublicKey
 
 
-class _StatementQuery(_KeyQuery):
-    wait_ms: WaitMs = 0
+class _StatementQuery(_HeaderQuery):
+    key: PublicKey
 
 
 class _FeedQuery(_StatementQuery):
