@@ -153,7 +153,7 @@ class CoordinatorClient:
     async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:
         """Wait until the round is final; `not_found` if it was skipped.
 
-        The statement also sets `latest_status`, and answers `get_opening` for the next round.
+        The statement also sets `latest_status`, and answers the next `get_worker_opening`.
         """
         while True:
             wait_ms = self.choose_wait_ms(STATEMENT_POLLS_PER_S)
@@ -184,9 +184,14 @@ class CoordinatorClient:
 
     async def get_opening(self, round_number: int) -> RoundOpening:
         """Return what was fixed when the round opened."""
+        return await self.send_request(f"/v1/rounds/{round_number}/opening", RoundOpening)
+
+    async def get_worker_opening(self, round_number: int) -> RoundOpening:
+        """Return the opening without `validators`, which are most of its bytes."""
         if self._opening is not None and self._opening.round_number == round_number:
             return self._opening
-        return await self.send_request(f"/v1/rounds/{round_number}/opening", RoundOpening)
+        path = f"/v1/rounds/{round_number}/opening?validators=false"
+        return await self.send_request(path, RoundOpening)
 
     async def get_challenge(self, round_number: int) -> RoundChallenge:
         """Return what was disclosed when the round's commits closed."""

@@ -68,6 +68,10 @@ class _RoundQuery(msgspec.Struct):
     round_number: Count
 
 
+class _OpeningQuery(_RoundQuery):
+    validators: Annotated[bool, Meta(description="If false, `validators` is empty.")] = True
+
+
 class _HeaderQuery(LongPollQuery):
     round_number: Count
 
@@ -231,7 +235,7 @@ async def get_statement(
         )
     statement["status"] = await _read_status(coordinator, arrival_time)
     if statement["header"] and (opening := replica.machine.get_opening()):
-        statement["next_opening"] = await _encode_opening(coordinator, opening)
+        statement["next_opening"] = await _encode_opening(coordinator, opening, False)
     return statement
 
 
@@ -242,11 +246,11 @@ async def get_update_result(coordinator: Coordinator, parameters: _KeyQuery) -> 
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/opening", RoundOpening)
-async def get_opening(coordinator: Coordinator, parameters: _RoundQuery) -> Raw:
+async def get_opening(coordinator: Coordinator, parameters: _OpeningQuery) -> Raw:
     """Get what was fixed when a round opened."""
     number = parameters.round_number
     opening = await _get_disclosed(coordinator, number, "opening", lambda item: item.opening)
-    return await _encode_opening(coordinator, opening)
+    return await _encode_opening(coordinator, opening, parameters.validators)
 
 
 @ENDPOINTS.add_endpoint(
@@ -315,11 +319,14 @@ async def _wait_for_round_end(
     return is_over()
 
 
-async def _encode_opening(coordinator: Coordinator, opening: RoundOpening) -> Raw:
+async def _encode_opening(
+    coordinator: Coordinator, opening: RoundOpening, has_validators: bool
+) -> Raw:
     async def encode_value() -> Raw:
-        return Raw(msgspec.json.encode(opening))
+        validators = opening.validators if has_validators else ()
+        return Raw(msgspec.json.encode(msgspec.structs.replace(opening, validators=validators)))
 
-    cache_key = ("opening", opening.round_number)
+    cache_key = ("opening", opening.round_number, has_validators)
     return await coordinator.response_cache.get_value(cache_key, encode_value)
 
 

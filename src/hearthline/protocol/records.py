@@ -186,7 +186,7 @@ class WorkerStatement(msgspec.Struct, frozen=True):
     status: Status
     header: RoundHeader | None = None
     result: UpdateResult | None = None  # None if the key did not commit
-    next_opening: RoundOpening | None = None  # of the round in `status`, if that is open
+    next_opening: RoundOpening | None = None  # of the open round in `status`; no `validators`
 
 
 class Stake(msgspec.Struct, frozen=True):

@@ -160,7 +160,7 @@ class Worker:
         return status
 
     async def _fetch_round(self, round_number: int) -> TrainingRound:
-        opening = await self._coordinator.get_opening(round_number)
+        opening = await self._coordinator.get_worker_opening(round_number)
         training_set = await self._assets.fetch_training_set(opening.data)
         adapter = await self._assets.fetch_adapter(opening.model)
         indexes = compute_shard(

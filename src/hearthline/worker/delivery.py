@@ -81,7 +81,7 @@ class Delivery:
             except RefusedError as error:
                 if error.code is not ErrorCode.TICKET_TOO_WEAK:
                     raise
-            seed = (await self._coordinator.get_opening(self._round_number)).shard_seed
+            seed = (await self._coordinator.get_worker_opening(self._round_number)).shard_seed
             bits = (await self._connection.get_status()).ticket_bits
             nonce = await asyncio.to_thread(solve_ticket, seed, self._commit.key, bits)
             body = replace(self._commit.body, ticket_nonce=nonce)
@@ -143,7 +143,7 @@ class Delivery:
         if result is None or result.zero_reason is None:
             return "round_abandoned", "The operator restored a backup and abandoned the round."
         if result.measurement is None:
-            opening = await self._coordinator.get_opening(self._round_number)
+            opening = await self._coordinator.get_worker_opening(self._round_number)
             detail = describe_uplink(len(self._pending.data), opening.parameters.reveal_window_ms)
         else:
             rules = (await self._coordinator.get_challenge(self._round_number)).rules
