@@ -2,7 +2,9 @@
 
 import asyncio
 import hmac
-from typing import TypeVar
+from collections.abc import Callable
+from functools import cache
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -18,12 +20,15 @@ SMALL_BODY_SIZE = 2**14  # bodies up to this size are exempt from MAX_BUFFERED_S
 MAX_BUFFERED_SIZE = 2**27
 
 _buffered_size = 0  # bytes of incomplete bodies in this process
+# `msgspec.json.decode` analyzes a type other than a Struct again in every call.
+_create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
 
 
 def decode_message(data: bytes | bytearray | str, message_type: type[T]) -> T:
     """Decode JSON `data` as `message_type`, or refuse it as malformed."""
     try:
-        return msgspec.json.decode(data, type=message_type)
+        message: T = _create_decoder(message_type).decode(data)
+        return message
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise RefusedError(
             ErrorCode.MALFORMED, f"invalid message: {error}"[:MAX_ERROR_LENGTH]
