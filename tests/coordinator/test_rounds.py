@@ -160,6 +160,9 @@ async def test_one_statement_has_the_header_the_result_and_the_next_opening(clus
     await wait_for_status(cluster.client, lambda status: status.round_number > number)
     statement = await client.wait_for_statement(number, submission.key)
     assert statement.status.round_number == number + 1
-    assert statement.next_opening == await cluster.client.get_opening(number + 1)
+    opening = await client.get_opening(number + 1)
+    assert len(opening.validators) == len(cluster.validator_keys)
+    assert statement.next_opening == replace(opening, validators=())
+    assert statement.next_opening == await cluster.client.get_worker_opening(number + 1)
     cluster.processes.kill("coordinator-0")
-    assert await client.get_opening(number + 1) == statement.next_opening
+    assert await client.get_worker_opening(number + 1) == statement.next_opening

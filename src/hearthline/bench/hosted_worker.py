@@ -162,7 +162,7 @@ class HostedWorker:
         status = self._client.latest_status or await self._client.get_status()
         while status.round_number <= header.round_number:
             status = await self._client.get_status(status.version)
-        await self._client.get_opening(header.round_number + 1)
+        await self._client.get_worker_opening(header.round_number + 1)
         return self._watcher.measure_since_deadline_ms(header)
 
     async def _wait_past_deadline(
