@@ -119,12 +119,12 @@ def test_log_outage_extends_the_open_window(machine, reveal):
     assert (status.commit_deadline_ms, status.reveal_deadline_ms) == (2000, 74_000)
 
 
-def test_storage_failure_near_the_deadline_extends_the_window_once(machine, reveal):
+def test_storage_failure_near_the_deadline_leaves_time_for_a_failover(machine, reveal):
     advance_time(machine, 13_500)
     advance_time(machine, 17_000, live_nodes=world.STORAGE_NODES[1:])
-    assert machine.get_status().reveal_deadline_ms == 19_600
+    assert machine.get_status().reveal_deadline_ms == 19_000
     assert isinstance(apply_entry(machine, replace(reveal, arrival_ms=17_000)), Receipt)
-    advance_time(machine, 19_700, live_nodes=world.STORAGE_NODES[1:])
+    advance_time(machine, 19_100, live_nodes=world.STORAGE_NODES[1:])
     assert machine.get_status().phase is Phase.SCORE
 
 

@@ -88,6 +88,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "deadline_to_final_s": elapsed_ms[-1] / 1000,
         "deadline_to_final_by_probe_s": [elapsed / 1000 for elapsed in elapsed_ms],
         "extension_ms": header.extension_ms,
+        "extensions": msgspec.to_builtins(header.extensions),
         "original_deadline_to_final_s": (elapsed_ms[-1] + header.extension_ms) / 1000,
         "timeline_ms": {name: time - deadline_ms for name, time in header.timeline_ms.items()},
         "held_out_loss_drop": (losses.get(0, 0) - losses.get(header.step, 0)) / LOSS_SCALE,

@@ -8,7 +8,7 @@ from hearthline.cli.output import print_fields, print_json
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
-    from hearthline.protocol.records import PoolInfo, RoundHeader, Status
+    from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, Status
 
 
 def describe_round(status: "Status") -> str:
@@ -31,6 +31,11 @@ def describe_progress(status: "Status") -> str:
     """Return `describe_round`, and what the round is waiting for."""
     delay = f"; waiting for {status.waiting_for}" if status.waiting_for else ""
     return describe_round(status) + delay
+
+
+def _describe_extension(extension: "Extension") -> str:
+    cause = " of ".join(filter(None, (extension.cause, extension.node)))
+    return f"{extension.phase} window +{extension.duration_ms / 1000:.1f} s ({cause})"
 
 
 def _describe_header(header: "RoundHeader") -> str:
@@ -76,14 +81,13 @@ def show_status(
         )
         return
     node_count, down_nodes = len(pool.storage_nodes), status.down_storage_nodes
-    extension = f"outages extended the deadlines by {status.extension_ms / 1000:.1f} s"
     print_fields(
         {
             "Pool": pool.pool_id,
             "Model": pool.genesis.model.name,
             "State": describe_round(status),
             "Waiting for": status.waiting_for,
-            "Extension": extension if status.extension_ms else None,
+            "Extension": "; ".join(map(_describe_extension, status.extensions)) or None,
             "Paused": status.is_paused or None,
             "Last final": header and _describe_header(header),
             "Held-out data": f"{status.remaining_round_count:,} rounds left",

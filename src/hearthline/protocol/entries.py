@@ -71,7 +71,8 @@ class HeartbeatEntry(_Entry, frozen=True):
 
     node: str
     drained_ms: Count
-    interruption_ms: Count = 0  # how long it has just failed its uploads: a pause or a restart
+    has_lost_uploads: bool = False  # since its last logged heartbeat: a restart or a failed write
+    stalls: tuple[tuple[Count, Count], ...] = ()  # (start, end) of recent pauses, in pool time
 
 
 class PayoutAddressEntry(_Entry, frozen=True):

@@ -101,6 +101,7 @@ def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
         validator_reward=sum(result.reward for result in body.validators),
         max_token_count=max(token_counts, default=0),
         extension_ms=round_.windows.extension_ms,
+        extensions=round_.windows.extensions,
         timeline_ms=round_.timeline_ms | {"final": now_ms},
     )
 

@@ -141,6 +141,7 @@ class StateMachine:
             is_paused=pool.is_paused,
             remaining_round_count=pool.remaining_round_count,
             waiting_for=round_.describe_delay() if round_ else pool.get_opening_blocker(),
+            extensions=round_.windows.extensions if round_ else (),
         )
 
     def get_opening(self) -> RoundOpening | None:
@@ -211,11 +212,10 @@ class StateMachine:
             ):
                 return self.check_message(entry.message) or self._process_round_entry(entry)
             case entries.HeartbeatEntry():
-                if entry.interruption_ms and self._round and self._round.phase is Phase.REVEAL:
-                    retry_end_ms = self.time_ms + entry.interruption_ms
-                    self._round.windows.process_storage_interruption(entry.node, retry_end_ms)
-                drained_ms = min(entry.drained_ms, self.time_ms)
-                self.pool.storage_health.process_heartbeat(entry.node, drained_ms)
+                if self._round is not None and self._round.phase is Phase.REVEAL:
+                    self._round.windows.process_heartbeat(entry, self.time_ms)
+                health = self.pool.storage_health
+                health.process_heartbeat(entry.node, entry.drained_ms, self.time_ms)
             case entries.ModelEntry():
                 if any(len(sketch) != SKETCH_SIZE for sketch in entry.sketches):
                     return _MALFORMED_SKETCH

@@ -24,11 +24,14 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int, _describe("Longest wait for storage nodes to log reveals that arrived in time.")
     ] = 20_000
     outage_threshold_ms: Annotated[
-        int, _describe("A longer gap in the log is an outage and extends the open window.")
+        int, _describe("A longer gap in the log is a fault, not the silence of other nodes.")
     ] = 1_000
     storage_timeout_ms: Annotated[
         int, _describe("A storage node without a heartbeat for this long is down.")
     ] = 3_000
+    failover_ms: Annotated[
+        int, _describe("Time that a worker needs to leave a failed node and repeat its message.")
+    ] = 5_000
     grace_ms: Annotated[int, _describe("Grace period for each silent seat of a leaf.")] = 300
     task_timeout_ms: Annotated[
         int, _describe("Time beyond its estimated cost after which a task gets new validators.")

@@ -24,6 +24,26 @@ class Phase(StrEnum):
     FINAL = "final"
 
 
+class ExtensionCause(StrEnum):
+    """The faults that move a deadline."""
+
+    LOG_OUTAGE = "log_outage"
+    LOG_STALL = "log_stall"
+    NO_WRITE_QUORUM = "no_write_quorum"
+    STORAGE_DOWN = "storage_down"
+    STORAGE_ERROR = "storage_error"
+    STORAGE_STALL = "storage_stall"
+
+
+class Extension(msgspec.Struct, frozen=True):
+    """How far one cause has moved the deadline of `phase` in one round."""
+
+    phase: Phase
+    cause: ExtensionCause
+    node: str | None  # the storage node, if the cause is the fault of one
+    duration_ms: int
+
+
 class PoolInfo(msgspec.Struct, frozen=True):
     """What a client needs to join."""
 
@@ -84,7 +104,7 @@ class Status(msgspec.Struct, frozen=True):
     model: BlobRef  # the latest final model
     commit_deadline_ms: int
     reveal_deadline_ms: int
-    extension_ms: int  # how far outages have moved the deadlines
+    extension_ms: int  # how far faults have moved the deadlines
     commit_count: int
     reveal_count: int
     ticket_bits: int
@@ -94,6 +114,7 @@ class Status(msgspec.Struct, frozen=True):
     is_paused: bool
     remaining_round_count: int  # rounds that the unused held-out data can still serve
     waiting_for: str | None
+    extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
 
     @property
     def final_round_number(self) -> int:
@@ -157,6 +178,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     validator_reward: int
     max_token_count: int  # the largest self-reported count of an unconvicted validator
     extension_ms: int
+    extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     # Pool time of opened, commit_deadline, reveal_deadline, sealed, scored, final and others.
     timeline_ms: dict[str, int]
 

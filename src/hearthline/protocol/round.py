@@ -95,7 +95,8 @@ class Round:
         """Account for the time since the previous batch, before this batch's entries."""
         now_ms = self._pool.time_ms
         self.registry.clock_ms += uptime_ms
-        self.windows.process_log_outage(now_ms - uptime_ms - outage_ms, outage_ms)
+        if outage_ms and not self.submissions.is_sealed:
+            self.windows.process_log_gap(now_ms - uptime_ms - outage_ms, now_ms, outage_ms)
         if self.phase is Phase.REVEAL:
             self.windows.process_storage_faults(now_ms, uptime_ms)
         elif self.phase is Phase.COMMIT and now_ms > self.windows.commit_deadline_ms:

@@ -10,6 +10,7 @@ class NodeHealth(msgspec.Struct):
 
     silence_ms: int = 0
     drained_ms: int = 0
+    heartbeat_ms: int = 0  # the pool time at which it was logged
 
 
 class StorageHealth(msgspec.Struct):
@@ -26,11 +27,11 @@ class StorageHealth(msgspec.Struct):
         for health in self.nodes.values():
             health.silence_ms += elapsed_ms
 
-    def process_heartbeat(self, name: str, drained_ms: int) -> None:
+    def process_heartbeat(self, name: str, drained_ms: int, now_ms: int) -> None:
         """Record a heartbeat; one from a node outside the pool is ignored."""
         if health := self.nodes.get(name):
-            health.silence_ms = 0
-            health.drained_ms = max(health.drained_ms, drained_ms)
+            health.silence_ms, health.heartbeat_ms = 0, now_ms
+            health.drained_ms = max(health.drained_ms, min(drained_ms, now_ms))
 
     def get_down_nodes(self, timeout_ms: int) -> tuple[str, ...]:
         """Return the nodes that have been silent for more than `timeout_ms`."""

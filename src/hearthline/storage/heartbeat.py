@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 
 from hearthline.protocol.entries import HeartbeatEntry
@@ -15,7 +16,8 @@ HEARTBEAT_INTERVAL_S = 0.5
 _HEARTBEAT_TIMEOUT_S = 3.0
 _TICK_S = 0.1
 _DRAIN_POLL_S = 0.002
-_MIN_INTERRUPTION_S = 0.5
+_MIN_STALL_S = 0.5
+_MAX_STALL_COUNT = 8  # per heartbeat
 
 
 class ArrivalClock:
@@ -51,8 +53,8 @@ class HeartbeatSender:
         self._context = context
         self._sent_s = self._logged_s = -math.inf
         self._sent_drained_ms = 0
-        self._interruption_s = math.inf  # a start follows an absence of unknown duration
-        self._interruption_count = 0
+        self._unlogged_stalls: deque[tuple[int, int]] = deque(maxlen=_MAX_STALL_COUNT)
+        self._loss_count, self._logged_loss_count = 1, 0  # a restart loses all uploads
 
     @property
     def is_connected(self) -> bool:
@@ -60,10 +62,9 @@ class HeartbeatSender:
         silence_ms = 1000 * (time.monotonic() - self._logged_s)
         return silence_ms < 0.8 * self._context.parameters.storage_timeout_ms
 
-    def report_interruption(self, duration_s: float = math.inf) -> None:
-        """Tell the log that this node failed its uploads for `duration_s`."""
-        self._interruption_s = max(self._interruption_s, duration_s)
-        self._interruption_count += 1
+    def report_lost_uploads(self) -> None:
+        """Tell the log that senders must repeat uploads because of a fault of this node."""
+        self._loss_count += 1
 
     async def send_heartbeats(self) -> None:
         """Run until cancelled."""
@@ -71,14 +72,15 @@ class HeartbeatSender:
             wait_s = self._send_due_heartbeat()
             start_s = time.monotonic()
             await asyncio.sleep(wait_s)
-            if (elapsed_s := time.monotonic() - start_s) > _MIN_INTERRUPTION_S:
-                self.report_interruption(elapsed_s)
+            if (elapsed_s := time.monotonic() - start_s) > _MIN_STALL_S:
+                end_ms = self._context.coordinator.get_pool_time_ms()
+                self._unlogged_stalls.append((max(0, end_ms - int(1000 * elapsed_s)), end_ms))
 
     def _send_due_heartbeat(self) -> float:
         """Start a heartbeat if one is due, and return the seconds until the next check."""
         context, status = self._context, self._context.status
         if context.store.disk.error is not None:
-            self.report_interruption()
+            self.report_lost_uploads()
             return _TICK_S
         now_ms, deadline_ms = context.coordinator.get_pool_time_ms(), status.reveal_deadline_ms
         drained_ms = min([now_ms, *(clock.read_ms() for clock in self.unlogged_arrivals)])
@@ -87,18 +89,19 @@ class HeartbeatSender:
         is_periodic = time.monotonic() - self._sent_s >= interval_s
         if is_periodic or (is_awaited and drained_ms > deadline_ms):
             self._sent_s, self._sent_drained_ms = time.monotonic(), drained_ms
-            timeout_ms = context.parameters.storage_timeout_ms
-            interruption_ms = int(min(1000 * self._interruption_s, timeout_ms))
-            entry = HeartbeatEntry(context.name, drained_ms, interruption_ms)
-            context.start_task(self._send_heartbeat(entry, self._interruption_count))
+            has_lost_uploads = self._loss_count > self._logged_loss_count
+            stalls = tuple(self._unlogged_stalls)
+            entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, stalls)
+            context.start_task(self._send_heartbeat(entry, self._loss_count))
         elif is_awaited:
             return min(_TICK_S, max(_DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
         return _DRAIN_POLL_S if is_awaited else _TICK_S
 
-    async def _send_heartbeat(self, entry: HeartbeatEntry, interruption_count: int) -> None:
+    async def _send_heartbeat(self, entry: HeartbeatEntry, loss_count: int) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_HEARTBEAT_TIMEOUT_S):
                 await self._context.coordinator.append_entries([entry])
             self._logged_s = time.monotonic()
-            if interruption_count == self._interruption_count:
-                self._interruption_s = 0
+            self._logged_loss_count = max(self._logged_loss_count, loss_count)
+            while self._unlogged_stalls and self._unlogged_stalls[0] in entry.stalls:
+                self._unlogged_stalls.popleft()

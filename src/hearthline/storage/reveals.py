@@ -184,7 +184,7 @@ class RevealReceiver:
                 raise RefusedError(ErrorCode.REVEAL_MISMATCH, text)
         except RefusedError as error:
             if upload.file.has_failed:
-                self._heartbeats.report_interruption()
+                self._heartbeats.report_lost_uploads()
             if upload.file.has_failed or not error.code.is_retryable:
                 self._drop_upload(upload, error.refusal.message)
             raise
@@ -271,5 +271,5 @@ class RevealReceiver:
                 blob = await self._context.store.add_file(upload.file, location)
             return await self._replicator.store_on_quorum(blob, location)
         except RefusedError:
-            self._heartbeats.report_interruption()
+            self._heartbeats.report_lost_uploads()
             raise
