@@ -6,7 +6,7 @@ from hearthline.bench.checker import MAX_CLOCK_SKEW_MS, check_history
 from hearthline.bench.history import History
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from tests.support.histories import REWARD, build_valid_history
+from tests.support.histories import REWARD, build_valid_history, generate_round
 
 WORKER = {"round_number": 1, "worker_index": 0}
 STALE_STATUS = {"round_number": 1, "phase": Phase.FINAL, "model": "1" * 12}
@@ -91,6 +91,28 @@ def test_corrupted_header_breaks_rule(expected_rule, changes):
         events.FinalRound, {"header": header}, {"header": replace(header, **changes)}
     )
     assert rules == {expected_rule, "P2/header-changed"}
+
+
+@pytest.mark.parametrize("paid_kind", [None, events.ResultRead, events.ValidatorOutcome])
+def test_abandoned_round_needs_no_scores_and_must_not_pay(paid_kind):
+    history = build_valid_history()
+    first, last = (history.final_rounds[number].header for number in (1, 2))
+    totals = {"step": 0, "accepted_count": 0, "worker_reward": 0, "validator_reward": 0}
+    header = replace(last, abandon_reason="test", model=first.model, **totals)
+    changes = {
+        events.FinalRound: {"header": header},
+        events.ResultRead: {"scorer_count": 0, "weight": 0, "reward": 0},
+        events.ValidatorOutcome: {"reward": 0},
+        paid_kind: {},
+    }
+    last_events = list(generate_round(last))
+    changed = [
+        replace(event, **changes.get(type(event), {})) if event in last_events else event
+        for event in history.events
+    ]
+    rules = {violation.rule for violation in check_history(History(history.plan, changed))}
+    assert ("P4/abandoned-in-part" in rules) == (paid_kind is not None)
+    assert "P4/reveal-unscored" not in rules
 
 
 def test_probes_with_different_headers_break_p2():

@@ -26,6 +26,7 @@ PARAMETERS = build_parameters(
     merge_fan_in=2,
     step_candidates=(1000,),
 )
+SHORT_PARAMETERS = replace(PARAMETERS, reveal_window_ms=1, task_timeout_ms=1)  # overdue at once
 
 
 class Schedule:
@@ -41,6 +42,7 @@ class Schedule:
         self.sent, self.log, self.records = [], [], []
         self.round_number, self.checkpoint = 0, (None, 0)
         self.acknowledged, self.refused = set(), set()
+        self.abandon_rate = self.rng.choice([0, 0, 0, 0.15])
 
     def run_rounds(self, round_count):
         while len(self.records) < round_count:
@@ -97,7 +99,8 @@ class Schedule:
         self.sent += drawn
         if self.sent:
             drawn += [rng.choice(self.sent), self.corrupt_entry(rng.choice(self.sent))]
-        drawn += [entries.HeartbeatEntry(node.name, time_ms) for node in world.STORAGE_NODES]
+        drawn += [self.draw_heartbeat(node.name, time_ms) for node in world.STORAGE_NODES]
+        drawn += self.draw_operator_entries()
         drawn = [
             replace(entry, arrival_ms=time_ms) if isinstance(entry, entries.RevealEntry) else entry
             for entry in drawn
@@ -105,6 +108,23 @@ class Schedule:
         ]
         rng.shuffle(drawn)
         return entries.Batch(time_ms, drawn)
+
+    def draw_heartbeat(self, name, time_ms):
+        if (value := self.rng.random()) < 0.98:
+            return entries.HeartbeatEntry(name, time_ms)
+        stall = (self.rng.randrange(time_ms + 1), self.rng.randrange(2 * time_ms + 1))
+        return entries.HeartbeatEntry(name, time_ms // 2, value < 0.99, (stall,))
+
+    def draw_operator_entries(self):
+        """Abandon the open round or a neighbor in any phase, and undo the effects on the pool."""
+        if not self.abandon_rate:
+            return []
+        if self.rng.random() > self.abandon_rate:
+            return [entries.SetParameters(PARAMETERS), entries.SetPaused(False)]
+        numbers = [self.round_number + self.rng.choice([-1, 0, 0, 1]) for _ in range(2)]
+        return [entries.SetParameters(SHORT_PARAMETERS)] + [
+            entries.AbandonRound(number, "test") for number in numbers
+        ]
 
     def corrupt_entry(self, entry):
         """Change one field of a message, and sign it with a key that the adversary holds."""
@@ -136,15 +156,27 @@ class Schedule:
             is_retried = isinstance(outcome, Refusal) and outcome.code in retried_codes
             if not is_retried and entry in self.pending:
                 self.pending.remove(entry)
+        abandoned_numbers = [
+            entry.round_number
+            for entry, outcome in zip(batch.entries, result.outcomes, strict=True)
+            if isinstance(entry, entries.AbandonRound) and outcome is None
+        ]
+        is_abandoned = result.record and result.record.header.abandon_reason
+        assert abandoned_numbers == ([result.record.header.round_number] if is_abandoned else [])
         if result.record:
             self.records.append(result.record)
         assert self.machine.get_status().round_number <= len(self.records) + 1
 
     def check_records(self):
-        previous_digest, counted = self.machine.pool_id, set()
+        previous_digest, counted, used_batches = self.machine.pool_id, set(), set()
         for number, record in enumerate(self.records, 1):
             header, model = record.header, record.body.opening.model
-            assert find_violations(record, self.colluders) == []
+            if header.abandon_reason is None:
+                assert find_violations(record, self.colluders) == []
+            else:
+                self.check_abandoned_record(record)
+            assert used_batches.isdisjoint(record.body.batches.values())
+            used_batches.update(record.body.batches.values())
             assert (header.round_number, header.previous_digest) == (number, previous_digest)
             previous_digest = compute_header_digest(header)
             for update in (update for update in record.body.updates if update.reveal):
@@ -154,6 +186,14 @@ class Schedule:
                 )
         assert counted == self.acknowledged
         assert counted.isdisjoint(self.refused)
+
+    def check_abandoned_record(self, record):
+        header, body = record.header, record.body
+        assert (header.model, header.velocity, header.step) == (body.opening.model, None, 0)
+        assert not any(update.weight or update.reward for update in body.updates)
+        assert not any(result.reward or result.slashed for result in body.validators)
+        duration_ms = header.timeline_ms["final"] - header.timeline_ms["opened"]
+        assert duration_ms >= PARAMETERS.commit_window_ms  # the bound that a restore assumes
 
     def check_replay(self):
         checkpoint, position = self.checkpoint
@@ -165,7 +205,7 @@ class Schedule:
 
 @pytest.mark.parametrize("shard", range(SHARD_COUNT))
 def test_promises_hold_under_hostile_schedules(shard):
-    jury_count = paid_count = 0
+    jury_count = paid_count = abandoned_count = 0
     for seed in range(shard * SCHEDULES_PER_SHARD, (shard + 1) * SCHEDULES_PER_SHARD):
         schedule = Schedule(seed)
         try:
@@ -177,4 +217,5 @@ def test_promises_hold_under_hostile_schedules(shard):
             raise
         jury_count += schedule.records[0].header.jury_count
         paid_count += schedule.records[0].header.accepted_count
-    assert jury_count > 50 and paid_count > 500
+        abandoned_count += schedule.records[0].header.abandon_reason is not None
+    assert jury_count > 50 and paid_count > 500 and abandoned_count > 30

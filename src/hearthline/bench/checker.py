@@ -122,7 +122,8 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
     quorum = compute_score_quorum(final.parameters, final.validator_count)
     for result in history.select_events(ResultRead, number):
         if not (result.weight or result.reward):
-            if result.digest and result.scorer_count < quorum and result.zero_reason != "duplicate":
+            needs_scores = final.header.abandon_reason is None and result.zero_reason != "duplicate"
+            if result.digest and result.scorer_count < quorum and needs_scores:
                 message = f"no quorum scored the reveal of worker {result.worker_index}"
                 yield Violation("P4/reveal-unscored", message)
             continue
@@ -162,6 +163,23 @@ def _check_totals(history: History, final: FinalRound) -> Iterator[Violation]:
             yield Violation("P4/partial-round", message)
 
 
+def _check_abandonment(history: History, final: FinalRound) -> Iterator[Violation]:
+    """An abandoned round pays nobody, slashes nobody and keeps the model."""
+    header, number = final.header, final.header.round_number
+    if header.abandon_reason is None:
+        return
+    previous = history.final_rounds.get(number - 1)
+    if (
+        header.step
+        or (previous and previous.header.model.digest != header.model.digest)
+        or any(read.weight or read.reward for read in history.select_events(ResultRead, number))
+        or any(
+            item.reward or item.slashed for item in history.select_events(ValidatorOutcome, number)
+        )
+    ):
+        yield Violation("P4/abandoned-in-part", "it has a new model, a reward or a slash")
+
+
 def _check_disputes(history: History, final: FinalRound) -> Iterator[Violation]:
     """Honest validators are never convicted, and each jury costs the coalition a member."""
     for outcome in history.select_events(ValidatorOutcome, final.header.round_number):
@@ -189,6 +207,7 @@ _ROUND_CHECKS = (
     _check_acknowledgements,
     _check_accepted_updates,
     _check_totals,
+    _check_abandonment,
     _check_disputes,
     _check_audits,
 )

@@ -101,6 +101,51 @@ def resume_pool(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
     print_result(status, f"Resumed{suffix}", as_json)
 
 
+@app.command("abandon-round")
+def abandon_open_round(
+    pool_path: PoolArgument,
+    round_number: Annotated[
+        int, typer.Argument(metavar="ROUND", min=1, max=2**53, help="The open round.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """End an overdue round unpaid, and pause the pool.
+
+    The round becomes final with the model unchanged. Nobody is paid or slashed.
+    """
+    from hearthline.operations.recovery import abandon_round
+
+    result = run_as_operator(
+        pool_path, lambda connection, _: abandon_round(connection, round_number)
+    )
+    lines = [
+        f"Abandoned round {round_number} ({result.header.abandon_reason}).",
+        *(f"Sent no report: {key}" for key in result.silent_validators),
+        *(f"Suspended: {key}" for key in result.suspended_validators),
+        "The pool is paused. Remove the cause, for example with `hearthline pool "
+        "retire-validator`, then run `hearthline pool resume`.",
+    ]
+    print_result(result, "\n".join(lines), as_json)
+
+
+@app.command("rebuild")
+def rebuild_lost_outputs(
+    pool_path: PoolArgument,
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=1, help="A final round.  [default: the latest]")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute a lost model or velocity from the updates."""
+    from hearthline.operations.recovery import rebuild_outputs
+
+    blobs = run_as_operator(
+        pool_path, lambda connection, _: rebuild_outputs(connection, round_number)
+    )
+    lines = [f"Rebuilt the {blob.name} of round {blob.round_number}." for blob in blobs]
+    print_result(blobs, "\n".join(lines) or "Nothing is lost.", as_json)
+
+
 @app.command("apply")
 def apply_pool_config(
     pool_path: PoolArgument,

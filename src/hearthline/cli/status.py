@@ -33,6 +33,13 @@ def describe_progress(status: "Status") -> str:
     return describe_round(status) + delay
 
 
+def _describe_remedy(status: "Status") -> str:
+    return (
+        "the operator can recompute a lost model or velocity with `hearthline pool rebuild POOL`, "
+        f"or end the round unpaid with `hearthline pool abandon-round POOL {status.round_number}`"
+    )
+
+
 def _describe_extension(extension: "Extension") -> str:
     cause = " of ".join(filter(None, (extension.cause, extension.node)))
     return f"{extension.phase} window +{extension.duration_ms / 1000:.1f} s ({cause})"
@@ -41,6 +48,8 @@ def _describe_extension(extension: "Extension") -> str:
 def _describe_header(header: "RoundHeader") -> str:
     from hearthline.protocol.scoring import LOSS_SCALE
 
+    if header.abandon_reason is not None:
+        return f"round {header.round_number} was abandoned ({header.abandon_reason})"
     text = (
         f"round {header.round_number} accepted {header.accepted_count:,} of "
         f"{header.commit_count:,} updates"
@@ -87,6 +96,7 @@ def show_status(
             "Model": pool.genesis.model.name,
             "State": describe_round(status),
             "Waiting for": status.waiting_for,
+            "Overdue": _describe_remedy(status) if status.is_overdue else None,
             "Extension": "; ".join(map(_describe_extension, status.extensions)) or None,
             "Paused": status.is_paused or None,
             "Last final": header and _describe_header(header),

@@ -65,6 +65,8 @@ def verify_pool(
 def _print_verdict(verdict: "RoundVerdict") -> None:
     if verdict.problems:
         outcome = "\n  ".join(["FAILED", *map(escape_text, verdict.problems)])
+    elif verdict.abandon_reason is not None:
+        outcome = f"verified; abandoned without pay ({escape_text(verdict.abandon_reason)})"
     elif verdict.is_model_checked:
         outcome = f"verified; {verdict.accepted_count:,} updates give model {verdict.model_digest}"
     else:

@@ -34,8 +34,11 @@ def find_record_problems(
     yield from _check_challenge(genesis.model, body)
     if len({update.commit.key for update in body.updates}) < len(body.updates):
         yield "a worker key has more than one commitment"
+    is_abandoned = record.header.abandon_reason is not None
+    yield from _check_abandonment(body) if is_abandoned else _check_batches(body)
     for index, update in enumerate(body.updates):
-        for problem in (*_check_commit(pool_id, body.opening, update), *_check_score(body, update)):
+        score_problems = () if is_abandoned else _check_score(body, update)
+        for problem in (*_check_commit(pool_id, body.opening, update), *score_problems):
             yield f"update {index}: {problem}"
     yield from _check_rewards(body)
     yield from _check_totals(record)
@@ -72,8 +75,22 @@ def _check_challenge(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
         yield "the seed does not match the opening's seed_digest"
     if body.challenge.rules != compute_round_rules(spec, body.opening, len(body.updates)):
         yield "the scoring rules do not follow from the opening"
+
+
+def _check_batches(body: RoundBody) -> Iterator[str]:
     if any(update.reveal for update in body.updates) and body.batches.keys() != {"score", "step"}:
         yield "updates were revealed, but the record does not name both held-out batches"
+
+
+def _check_abandonment(body: RoundBody) -> Iterator[str]:
+    """Without a weight or a credit, the other checks demand step 0 and no worker's reward."""
+    for index, update in enumerate(body.updates):
+        outcome = (update.measurement, update.zero_reason, update.credit, update.weight)
+        if outcome != (None, ZeroReason.ROUND_ABANDONED, 0, 0):
+            yield f"update {index} is scored, although the round was abandoned"
+    for result in body.validators:
+        if result.reward or result.slashed:
+            yield f"validator {result.key} is paid or slashed, although the round was abandoned"
 
 
 def _check_commit(pool_id: Digest, opening: RoundOpening, update: UpdateResult) -> Iterator[str]:
@@ -134,6 +151,7 @@ def _check_totals(record: RoundRecord) -> Iterator[str]:
         "jury_count": len(body.juries),
         "worker_reward": sum(update.reward for update in body.updates),
         "validator_reward": sum(result.reward for result in body.validators),
+        "extension_ms": sum(extension.duration_ms for extension in record.header.extensions),
     }
     for name, total in totals.items():
         yield from _compare_values(name, getattr(record.header, name), total)

@@ -5,32 +5,23 @@ import itertools
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import Connection, connect_pool
+from hearthline.operations.recomputation import (
+    MissingBlobError,
+    fetch_recorded_blob,
+    get_outputs,
+    recompute_outputs,
+)
 from hearthline.operations.record_checks import find_record_problems
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.protocol.crypto import Digest, compute_digest
-from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_momentum, apply_step, compute_mean, compute_weighted_sum
-from hearthline.protocol.records import PoolInfo, RoundRecord, UpdateResult
-from hearthline.protocol.tensors import (
-    Buffer,
-    decode_model,
-    decode_update,
-    decode_velocity,
-    encode_model,
-    encode_velocity,
-)
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.records import PoolInfo, RoundRecord
 
 MAX_PROBLEM_COUNT = 20  # per round
-
-_CONCURRENT_FETCH_COUNT = 8
-_GROUP_SIZE = 2**25  # bytes of updates that one fetcher collects before it adds them to the sum
 
 
 class RoundVerdict(msgspec.Struct, frozen=True):
@@ -41,6 +32,7 @@ class RoundVerdict(msgspec.Struct, frozen=True):
     model_digest: Digest
     is_model_checked: bool
     problems: list[str]
+    abandon_reason: str | None
 
 
 class RoundVerifier:
@@ -81,12 +73,21 @@ class RoundVerifier:
             if checks_model and not problems:
                 await self._check_model(record)
                 is_model_checked = True
+        except MissingBlobError as error:
+            problems.append(
+                f"{error}; a round past retention_rounds can be checked with --records-only"
+            )
         except HearthlineError as error:
             if isinstance(error, RefusedError) and error.code.is_retryable:
                 raise
             problems.append(str(error))
         return RoundVerdict(
-            round_number, header.accepted_count, header.model.digest, is_model_checked, problems
+            round_number,
+            header.accepted_count,
+            header.model.digest,
+            is_model_checked,
+            problems,
+            header.abandon_reason,
         )
 
     async def _fetch_previous_record(self, round_number: int) -> RoundRecord | None:
@@ -112,70 +113,11 @@ class RoundVerifier:
 
     async def _check_model(self, record: RoundRecord) -> None:
         """Raise unless the accepted updates give the bytes of the published model and velocity."""
-        spec, header, opening = self._genesis.model, record.header, record.body.opening
-        published = await self._fetch_blob(header.model, "the published model")
-        accepted = [update for update in record.body.updates if update.weight]
-        if not accepted:
-            return
-        start = await self._fetch_blob(opening.model, "the opening's model")
-        velocity = None
-        if opening.velocity is not None:
-            data = await self._fetch_blob(opening.velocity, "the opening's velocity")
-            velocity = decode_velocity(spec, data)
-        total = await self._sum_updates(accepted)
-        mean = compute_mean(total, sum(update.weight for update in accepted))
-        direction, velocity = apply_momentum(mean, velocity, opening.parameters.momentum)
-        adapter = apply_step(spec, decode_model(spec, start), direction, header.step)
-        _check_bytes("model", published, encode_model(spec, adapter))
-        if header.velocity is not None:
-            published = await self._fetch_blob(header.velocity, "the published velocity")
-            _check_bytes("velocity", published, encode_velocity(spec, velocity))
-
-    async def _sum_updates(self, accepted: Sequence[UpdateResult]) -> NDArray[np.int64]:
-        """Stream `accepted` into their weighted sum, in memory independent of their number."""
-        value_count = self._genesis.model.value_count
-        total, remaining = np.zeros(value_count, np.int64), iter(accepted)
-        group_length = 1 + _GROUP_SIZE // (2 * value_count)
-
-        async def add_groups() -> None:
-            while group := list(itertools.islice(remaining, group_length)):
-                terms = [(await self._fetch_values(update), update.weight) for update in group]
-                subtotal = await asyncio.to_thread(compute_weighted_sum, value_count, terms)
-                np.add(total, subtotal, out=total)
-                del terms, subtotal
-
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                for _ in range(_CONCURRENT_FETCH_COUNT):
-                    tasks.create_task(add_groups())
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
-        return total
-
-    async def _fetch_values(self, update: UpdateResult) -> NDArray[np.int16]:
-        assert update.reveal is not None  # the record checks passed
-        blob = BlobRef(update.reveal.digest, update.reveal.size)
-        data = await self._fetch_blob(blob, f"the update of worker {update.commit.key}")
-        return decode_update(self._genesis.model, update.commit.body.sequence_count, data)[0]
-
-    async def _fetch_blob(self, blob: BlobRef, description: str) -> Buffer:
-        try:
-            return await self._connection.storage.fetch_blob(blob)
-        except RefusedError as error:
-            if error.code is not ErrorCode.NOT_FOUND:
-                raise
-            raise HearthlineError(
-                f"no storage node has {description}; a round past retention_rounds can be "
-                "checked with --records-only"
-            ) from error
-
-
-def _check_bytes(name: str, published: Buffer, expected: bytes) -> None:
-    if expected != published:
-        raise HearthlineError(
-            f"the published {name} is {compute_digest(published)}, "
-            f"but the accepted updates give {compute_digest(expected)}"
-        )
+        storage = self._connection.storage
+        for name, blob in get_outputs(record.header).items():
+            await fetch_recorded_blob(storage, blob, f"the published {name}")
+        if record.header.accepted_count:
+            await recompute_outputs(storage, self._genesis.model, record)
 
 
 async def verify_rounds(

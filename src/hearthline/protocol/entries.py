@@ -1,6 +1,6 @@
 """Log entries. The operator's node that receives a signed message verifies it first."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -16,6 +16,8 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelRecipe
+
+MAX_REASON_LENGTH = 500
 
 
 class _Entry(msgspec.Struct, frozen=True, tag=True):
@@ -127,8 +129,18 @@ class AddData(_Entry, frozen=True):
     segment: DataSegment
 
 
+class AbandonRound(_Entry, frozen=True):
+    """Make the overdue round final without scores, pay or a new model, and pause the pool.
+
+    The pause lets the operator remove the cause before the next round fixes its validators.
+    """
+
+    round_number: Count
+    reason: Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]
+
+
 class SkipRounds(_Entry, frozen=True):
-    """After a restore, abandon every round below `next_round_number` that is not final.
+    """After a restore, skip every round below `next_round_number` that is not final.
 
     Their seeds and held-out batches may have been disclosed, so they are never used again.
     """
@@ -144,6 +156,7 @@ OperatorEntry = (
     | RegisterValidator
     | RetireValidator
     | AddData
+    | AbandonRound
     | SkipRounds
 )
 Entry = CommitEntry | ReportEntry | PayoutAddressEntry | LeaveEntry | StorageEntry | OperatorEntry

@@ -13,7 +13,7 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.rewards import choose_step, compute_reward_pools, split_reward
 from hearthline.protocol.round import Round
-from hearthline.protocol.scoring import Reference, advance_reference
+from hearthline.protocol.scoring import Reference, ZeroReason, advance_reference
 
 UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
 MEAN_HISTORY_ROUNDS = 1024  # the same for means, model differences and velocities
@@ -42,8 +42,10 @@ def finalize_round(pool: PoolState, round_: Round) -> RoundRecord:
 
 def _pay_workers(round_: Round) -> list[UpdateResult]:
     commits, reveals = round_.submissions.commits, round_.submissions.reveals
-    scored, unrevealed = round_.attempt.updates if round_.attempt else {}, ScoredUpdate()
-    outcomes = [scored.get(index, unrevealed) for index in range(len(commits))]
+    scored, unscored = round_.attempt.updates if round_.attempt else {}, ScoredUpdate()
+    if round_.abandon_reason is not None:
+        scored, unscored = {}, ScoredUpdate(zero_reason=ZeroReason.ROUND_ABANDONED)
+    outcomes = [scored.get(index, unscored) for index in range(len(commits))]
     worker_pool, _ = compute_reward_pools(round_.opening.parameters)
     rewards = split_reward(worker_pool, [outcome.credit for outcome in outcomes])
     return [
@@ -61,7 +63,8 @@ def _pay_and_slash_validators(pool: PoolState, round_: Round) -> list[ValidatorR
     parameters, registry = round_.opening.parameters, round_.registry
     _, validator_pool = compute_reward_pools(parameters)
     shares = [0 if conduct.conviction else conduct.pay_units for conduct in registry.conduct]
-    rewards = split_reward(validator_pool, shares)
+    is_settled = round_.abandon_reason is None  # else its convictions may be wrong
+    rewards = split_reward(validator_pool * is_settled, shares)
     return [
         ValidatorResult(
             key=key,
@@ -71,7 +74,9 @@ def _pay_and_slash_validators(pool: PoolState, round_: Round) -> list[ValidatorR
             token_count=conduct.token_count,
             conviction=conduct.conviction,
             slashed=(
-                pool.slash_validator(key, parameters.slash_percent) if conduct.is_error_gross else 0
+                pool.slash_validator(key, parameters.slash_percent)
+                if is_settled and conduct.is_error_gross
+                else 0
             ),
             reward=reward,
         )
@@ -81,7 +86,8 @@ def _pay_and_slash_validators(pool: PoolState, round_: Round) -> list[ValidatorR
 
 def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
     assert round_.final_model is not None
-    step_losses = round_.attempt.step_losses if round_.attempt else ()
+    attempt = round_.attempt if round_.abandon_reason is None else None
+    step_losses = attempt.step_losses if attempt else ()
     evaluation = round_.evaluation_vote.verdict if round_.evaluation_vote else None
     token_counts = [result.token_count for result in body.validators if not result.conviction]
     return RoundHeader(
@@ -103,6 +109,7 @@ def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
         extension_ms=round_.windows.extension_ms,
         extensions=round_.windows.extensions,
         timeline_ms=round_.timeline_ms | {"final": now_ms},
+        abandon_reason=round_.abandon_reason,
     )
 
 
@@ -121,14 +128,15 @@ def compute_next_reference(body: RoundBody) -> Reference:
 
 def _record_history(pool: PoolState, round_: Round, body: RoundBody) -> None:
     """Keep what later rounds need: the reference, the paid keys and the sketches."""
-    if round_.attempt is None:
-        return
     submissions = round_.submissions
+    if not submissions.reveals:
+        return
     pool.reference = compute_next_reference(body)
     paid = sorted((item for item in body.updates if item.credit), key=lambda item: -item.credit)
     pool.paid_workers = [update.commit.key for update in paid] or pool.paid_workers
     sketches = b"".join(update.entry.sketch for update in submissions.reveals.values())
     pool.update_sketches = [*pool.update_sketches, sketches][-UPDATE_HISTORY_ROUNDS:]
     assert round_.final_model is not None
-    published = b"".join([round_.attempt.tree.mean_sketch, *round_.final_model.sketches])
+    mean_sketch = round_.attempt.tree.mean_sketch if round_.attempt else b""
+    published = b"".join([mean_sketch, *round_.final_model.sketches])
     pool.mean_sketches = [*pool.mean_sketches, published][-MEAN_HISTORY_ROUNDS:]

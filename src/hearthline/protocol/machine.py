@@ -142,6 +142,7 @@ class StateMachine:
             remaining_round_count=pool.remaining_round_count,
             waiting_for=round_.describe_delay() if round_ else pool.get_opening_blocker(),
             extensions=round_.windows.extensions if round_ else (),
+            is_overdue=round_ is not None and round_.overdue_ms >= 0,
         )
 
     def get_opening(self) -> RoundOpening | None:
@@ -226,9 +227,11 @@ class StateMachine:
                 return refusal or self.pool.retire_validator(entry.message.key)
             case entries.PayoutAddressEntry():
                 pass
+            case entries.AbandonRound():
+                return self._abandon_round(entry)
             case _:
                 if isinstance(entry, entries.SkipRounds):
-                    self._abandon_round(entry.next_round_number)
+                    self._discard_round(entry.next_round_number)
                 return self.pool.process_operator_entry(entry)
         return None
 
@@ -250,7 +253,21 @@ class StateMachine:
                 return _MALFORMED_SKETCH
         return None
 
-    def _abandon_round(self, next_round_number: int) -> None:
+    def _abandon_round(self, entry: entries.AbandonRound) -> Refusal | None:
+        round_, number = self._round, entry.round_number
+        if round_ is None or round_.number != number or round_.final_model is not None:
+            return Refusal(ErrorCode.WRONG_ROUND, f"round {number} is not open")
+        if round_.overdue_ms < 0:
+            return Refusal(
+                ErrorCode.WRONG_ROUND,
+                f"round {number} is not overdue; it can be abandoned in "
+                f"{-(round_.overdue_ms // 1000)} s",
+            )
+        round_.abandon(entry.reason)
+        self.pool.is_paused = True
+        return None
+
+    def _discard_round(self, next_round_number: int) -> None:
         if self._round is not None and self._round.number < next_round_number:
             self.pool.used_batch_count += BATCHES_PER_ROUND - len(self._round.disclosed_batches)
             self._round = None

@@ -103,7 +103,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         return amount
 
     def process_operator_entry(self, entry: entries.OperatorEntry) -> Refusal | None:
-        """Apply one of the operator's entries."""
+        """Apply one of the operator's entries to the state that outlasts a round."""
         match entry:
             case entries.SetParameters():
                 if not (entry.is_initial and self.storage_nodes):

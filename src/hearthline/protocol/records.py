@@ -115,6 +115,7 @@ class Status(msgspec.Struct, frozen=True):
     remaining_round_count: int  # rounds that the unused held-out data can still serve
     waiting_for: str | None
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
+    is_overdue: bool = False  # the operator may abandon the round
 
     @property
     def final_round_number(self) -> int:
@@ -181,6 +182,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     # Pool time of opened, commit_deadline, reveal_deadline, sealed, scored, final and others.
     timeline_ms: dict[str, int]
+    abandon_reason: str | None = None  # set if the operator ended the round without scores or pay
 
 
 class RoundBody(msgspec.Struct, frozen=True):

@@ -30,6 +30,7 @@ from hearthline.protocol.votes import Vote
 from hearthline.protocol.windows import Windows
 
 RETRY_TIMEOUT_FACTOR = 10  # task timeouts between a mass suspension and the next attempt
+OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts beyond both windows after which a round is overdue
 
 
 class FinalModel(NamedTuple):
@@ -66,6 +67,7 @@ class Round:
         self.evaluation_vote: Vote | None = None
         self.attempt: Attempt | None = None
         self.final_model: FinalModel | None = None
+        self.abandon_reason: str | None = None
         self.timeline_ms = {"opened": pool.time_ms}
         self._milestones: dict[str, int] = {}
         self._pool = pool
@@ -90,6 +92,28 @@ class Round:
             return None
         step, mean = choose_step(self.attempt.step_losses), self.attempt.tree.mean
         return build_recipe(self.opening, mean, step) if step and mean else None
+
+    @property
+    def overdue_ms(self) -> int:
+        """For how long the operator has been allowed to abandon the round; negative before that.
+
+        The pool's current parameters count too, so a window that was set far too long can be
+        corrected. No round is shorter than a commit window, on which a restore relies.
+        """
+        return self.registry.clock_ms - min(
+            parameters.commit_window_ms
+            + parameters.reveal_window_ms
+            + OVERDUE_TIMEOUT_FACTOR * parameters.task_timeout_ms
+            for parameters in (self.opening.parameters, self._pool.parameters)
+        )
+
+    def abandon(self, reason: str) -> None:
+        """End the round with this batch. It keeps its submissions and its model."""
+        if self.phase is Phase.COMMIT:
+            self._close_commits()
+        self.submissions.is_sealed = True
+        self.timeline_ms.setdefault("reveal_deadline", self.windows.reveal_deadline_ms)
+        self.abandon_reason, self.final_model = reason, FinalModel(self.opening.model)
 
     def process_time(self, uptime_ms: int, *, outage_ms: int) -> None:
         """Account for the time since the previous batch, before this batch's entries."""
@@ -130,6 +154,8 @@ class Round:
 
     def advance(self) -> None:
         """Make the transitions that follow a batch's entries; the last one sets `final_model`."""
+        if self.abandon_reason is not None:
+            return
         now_ms = self._pool.time_ms
         if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
             self._seal_reveals()

@@ -48,10 +48,12 @@ class ZeroReason(StrEnum):
     NOT_SIGNIFICANT = "not_significant"
     MOSTLY_NOISE = "mostly_noise"
     SCORE_TOO_LOW = "score_too_low"
+    ROUND_ABANDONED = "round_abandoned"
 
 
 _EXPLANATIONS = {
     ZeroReason.NOT_REVEALED: "No reveal that matches the commitment arrived before the deadline.",
+    ZeroReason.ROUND_ABANDONED: "The operator abandoned the round, which paid nobody.",
     ZeroReason.MALFORMED: "The reveal is not a canonical update file for this pool's model.",
     ZeroReason.NORM_TOO_LARGE: "The update's norm exceeds the round's max_update_norm.",
     ZeroReason.PROOF_FAILED: (

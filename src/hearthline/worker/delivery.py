@@ -13,7 +13,7 @@ from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import UpdateResult
-from hearthline.protocol.scoring import LOSS_SCALE, explain_zero
+from hearthline.protocol.scoring import LOSS_SCALE, ZeroReason, explain_zero
 from hearthline.worker.connection import PoolConnection, retry_request
 from hearthline.worker.explanations import describe_limit, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
@@ -140,8 +140,9 @@ class Delivery:
             return "no_payout", f"{drop}, but the round paid no worker or the share rounds to 0."
         if refusal and refusal.code is not ErrorCode.REVEAL_LATE:
             return refusal.code, f"The pool refused the submission: {refusal.message}."
-        if result is None or result.zero_reason is None:
-            return "round_abandoned", "The operator restored a backup and abandoned the round."
+        abandoned = ZeroReason.ROUND_ABANDONED  # a round that a restore skips has no result
+        if result is None or result.zero_reason is None or result.zero_reason is abandoned:
+            return abandoned, explain_zero(abandoned)
         if result.measurement is None:
             opening = await self._coordinator.get_worker_opening(self._round_number)
             detail = describe_uplink(len(self._pending.data), opening.parameters.reveal_window_ms)

@@ -37,7 +37,7 @@ class RoundOutcome(msgspec.Struct, frozen=True, kw_only=True):
     round_number: int
     sequence_count: int
     reward: int
-    zero_reason: str | None  # a ZeroReason, an ErrorCode, "no_payout" or "round_abandoned"
+    zero_reason: str | None  # a ZeroReason, an ErrorCode or "no_payout"
     explanation: str
     measurement: Measurement | None
     receipts: tuple[Signed[Receipt], ...]  # the pool's signed acknowledgements

@@ -100,7 +100,7 @@ function formatHeader(header) {
     header.round_number,
     header.commit_count,
     header.reveal_count,
-    header.accepted_count,
+    header.abandon_reason === null ? header.accepted_count : "abandoned",
     header.jury_count,
     header.step / 1000,
     header.worker_reward,

@@ -1,0 +1,100 @@
+"""Recomputes a round's model and velocity from its record and the stored blobs."""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.client.storage import StorageClient
+from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.merge import apply_momentum, apply_step, compute_mean, compute_weighted_sum
+from hearthline.protocol.records import RoundHeader, RoundRecord, UpdateResult
+from hearthline.protocol.tensors import (
+    Buffer,
+    decode_model,
+    decode_update,
+    decode_velocity,
+    encode_model,
+    encode_velocity,
+)
+
+_CONCURRENT_FETCH_COUNT = 8
+_GROUP_SIZE = 2**25  # bytes of updates that one fetcher collects before it adds them to the sum
+
+
+class MissingBlobError(HearthlineError):
+    """Every storage node answered that it does not have a blob."""
+
+
+def get_outputs(header: RoundHeader) -> dict[str, BlobRef]:
+    """Return the blobs that a round published, by name."""
+    return {"model": header.model} | ({"velocity": header.velocity} if header.velocity else {})
+
+
+async def fetch_recorded_blob(storage: StorageClient, blob: BlobRef, description: str) -> Buffer:
+    """Return the bytes of `blob`, which `description` names in an error."""
+    try:
+        return await storage.fetch_blob(blob)
+    except RefusedError as error:
+        if error.code is not ErrorCode.NOT_FOUND:
+            raise
+        raise MissingBlobError(f"no storage node has {description}") from error
+
+
+async def recompute_outputs(
+    storage: StorageClient, spec: ModelSpec, record: RoundRecord
+) -> dict[str, bytes]:
+    """Return the bytes of `get_outputs` of a round that accepted updates, or raise a mismatch."""
+    opening = record.body.opening
+    accepted = [update for update in record.body.updates if update.weight]
+    start = await fetch_recorded_blob(storage, opening.model, "the opening's model")
+    velocity = None
+    if opening.velocity is not None:
+        data = await fetch_recorded_blob(storage, opening.velocity, "the opening's velocity")
+        velocity = decode_velocity(spec, data)
+    total = await _sum_updates(storage, spec, accepted)
+    mean = compute_mean(total, sum(update.weight for update in accepted))
+    direction, velocity = apply_momentum(mean, velocity, opening.parameters.momentum)
+    adapter = apply_step(spec, decode_model(spec, start), direction, record.header.step)
+    outputs = {"model": encode_model(spec, adapter)}
+    if record.header.velocity is not None:
+        outputs["velocity"] = encode_velocity(spec, velocity)
+    for name, blob in get_outputs(record.header).items():
+        if (digest := compute_digest(outputs[name])) != blob.digest:
+            raise HearthlineError(
+                f"the published {name} is {blob.digest}, but the accepted updates give {digest}"
+            )
+    return outputs
+
+
+async def _sum_updates(
+    storage: StorageClient, spec: ModelSpec, accepted: Sequence[UpdateResult]
+) -> NDArray[np.int64]:
+    """Stream `accepted` into their weighted sum, in memory independent of their number."""
+    total, remaining = np.zeros(spec.value_count, np.int64), iter(accepted)
+    group_length = 1 + _GROUP_SIZE // (2 * spec.value_count)
+
+    async def fetch_values(update: UpdateResult) -> NDArray[np.int16]:
+        assert update.reveal is not None  # only a revealed update has a weight
+        blob = BlobRef(update.reveal.digest, update.reveal.size)
+        data = await fetch_recorded_blob(storage, blob, f"the update of worker {update.commit.key}")
+        return decode_update(spec, update.commit.body.sequence_count, data)[0]
+
+    async def add_groups() -> None:
+        while group := list(itertools.islice(remaining, group_length)):
+            terms = [(await fetch_values(update), update.weight) for update in group]
+            subtotal = await asyncio.to_thread(compute_weighted_sum, spec.value_count, terms)
+            np.add(total, subtotal, out=total)
+            del terms, subtotal
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(_CONCURRENT_FETCH_COUNT):
+                tasks.create_task(add_groups())
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+    return total

@@ -1,0 +1,123 @@
+"""Rounds that cannot finish, and the operator's entry that ends them."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.bench.simulation import world
+from hearthline.protocol import entries
+from hearthline.protocol.errors import ErrorCode
+from hearthline.protocol.records import Phase, compute_header_digest
+from hearthline.protocol.scoring import ZeroReason
+from tests.support.simulation import (
+    advance_time,
+    apply_entry,
+    build_parameters,
+    create_pool,
+    open_machine,
+)
+
+WORKERS = world.build_keys("worker", 8)
+OVERDUE_MS = 2000 + 12_000 + 10 * 3000
+
+
+def abandon_round(machine, round_number, *later_entries):
+    batch = entries.Batch(
+        machine.time_ms, [entries.AbandonRound(round_number, "test"), *later_entries]
+    )
+    return machine.apply_batch(batch)
+
+
+@pytest.mark.parametrize("lost_entry", [entries.ReportEntry, entries.SumEntry, entries.ModelEntry])
+def test_abandoned_round_pays_nobody_and_the_next_round_extends_it(lost_entry):
+    pool = create_pool(7)
+    machine = pool.machine
+    pool.start_round(WORKERS)
+    first = pool.run_until_final().header
+    pool.is_entry_lost = lambda entry: isinstance(entry, lost_entry)
+    pool.start_round(WORKERS)
+    assert pool.run_until_final(timeout_ms=OVERDUE_MS) is None
+    assert machine.get_status().is_overdue
+
+    record = abandon_round(machine, 2).record
+    header = record.header
+    assert (header.abandon_reason, header.model, header.velocity) == ("test", first.model, None)
+    assert (header.reveal_count, header.accepted_count, header.step_losses) == (8, 0, ())
+    assert (header.worker_reward, header.validator_reward) == (0, 0)
+    assert {update.zero_reason for update in record.body.updates} == {ZeroReason.ROUND_ABANDONED}
+    advance_time(machine, machine.time_ms + 1000)
+    assert machine.get_status().phase is Phase.FINAL and machine.get_status().is_paused
+
+    pool.is_entry_lost = lambda entry: False
+    apply_entry(machine, entries.SetPaused(False))
+    pool.start_round(WORKERS)
+    last = pool.run_until_final()
+    assert (last.header.round_number, last.header.previous_digest) == (
+        3,
+        compute_header_digest(header),
+    )
+    assert last.header.accepted_count and min(last.body.batches.values()) > max(
+        record.body.batches.values()
+    )
+
+
+def test_convictions_of_an_abandoned_round_are_listed_but_not_slashed():
+    pool = create_pool(4)
+    sums = []
+    pool.is_entry_lost = lambda entry: (
+        isinstance(entry, entries.SumEntry) and not sums.append(entry)
+    )
+    pool.start_round(WORKERS)
+    pool.run_until_final(timeout_ms=OVERDUE_MS)
+    stakes = dict(pool.machine.pool.stakes)
+    wrong_sum = replace(sums[-1], checksum=sums[-1].checksum + 1)
+    apply_entry(pool.machine, wrong_sum)
+    results = abandon_round(pool.machine, 1).record.body.validators
+    assert [result.key for result in results if result.conviction] == [wrong_sum.message.key]
+    assert pool.machine.pool.stakes == stakes and not any(result.slashed for result in results)
+
+
+def test_update_revealed_in_an_abandoned_round_is_a_duplicate_in_the_next():
+    pool = create_pool(4)
+    machine, sketches = pool.machine, []
+    pool.is_entry_lost = lambda entry: isinstance(entry, entries.ReportEntry)
+    pool.start_round(WORKERS)
+    pool.run_until_final(timeout_ms=OVERDUE_MS)
+    for batch in pool.log:
+        sketches += [item.sketch for item in batch.entries if isinstance(item, entries.RevealEntry)]
+    abandon_round(machine, 1, entries.SetPaused(False))
+
+    pool.is_entry_lost = lambda entry: False
+    pool.start_round(WORKERS)
+    _, reveal = world.build_submission(machine.pool_id, machine.get_opening(), WORKERS[0])
+    apply_entry(machine, replace(reveal, sketch=sketches[0]))
+    assert pool.run_until_final().body.updates[0].zero_reason is ZeroReason.DUPLICATE
+
+
+@pytest.mark.parametrize(
+    ("round_number", "time_ms", "expected_text"),
+    [(1, OVERDUE_MS - 1500, "abandoned in 2 s"), (2, OVERDUE_MS, "not open")],
+)
+def test_only_the_open_and_overdue_round_can_be_abandoned(round_number, time_ms, expected_text):
+    machine = open_machine()
+    advance_time(machine, time_ms, live_nodes=())
+    (refusal,), record = abandon_round(machine, round_number)
+    assert refusal.code is ErrorCode.WRONG_ROUND and expected_text in refusal.message
+    assert record is None and not machine.get_status().is_paused
+
+
+def test_round_without_a_write_quorum_accepts_no_reveal_after_its_abandonment():
+    machine = open_machine()
+    commit, reveal = world.build_submission(machine.pool_id, machine.get_opening(), WORKERS[0])
+    apply_entry(machine, commit)
+    advance_time(machine, OVERDUE_MS, live_nodes=())
+    outcomes, record = abandon_round(machine, 1, reveal)
+    assert outcomes[1].code is ErrorCode.REVEAL_LATE
+    assert (record.header.commit_count, record.header.reveal_count) == (1, 0)
+
+
+def test_round_with_a_mistaken_window_can_be_abandoned_after_its_correction():
+    machine = open_machine(commit_window_ms=10**9)
+    advance_time(machine, OVERDUE_MS)
+    assert abandon_round(machine, 1).record is None
+    apply_entry(machine, entries.SetParameters(build_parameters()))
+    assert abandon_round(machine, 1).record.header.abandon_reason == "test"
