@@ -37,7 +37,7 @@ def verify_pool(
     timeout_s: TimeoutOption = BULK_TIMEOUT_S,
     as_json: JsonOption = False,
 ) -> None:
-    """Recompute final rounds from their public records."""
+    """Recompute models and rewards from recorded scores."""
     from hearthline.operations.verify import RoundVerifier
 
     async def collect_verdicts(connection: "Connection") -> list["RoundVerdict"]:
