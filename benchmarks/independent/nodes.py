@@ -18,7 +18,7 @@ GROSS_MODES = {"validator-7": "extreme-scores", "validator-8": "wrong-sum"}
 
 def create_pool(pool_directory, init_arguments):
     command = [*HEARTHLINE, "init", pool_directory, "--model=tiny"]
-    command += [f"--validators={VALIDATOR_COUNT}"]
+    command += [f"--validators={VALIDATOR_COUNT}", "--allow-cleartext"]
     command += ["--set=commit_window_ms=18000", "--set=reveal_window_ms=8000"]
     subprocess.run([*command, *init_arguments], check=True)
     paths = [pool_directory / "nodes" / name / "key" for name in GROSS_MODES]

@@ -49,6 +49,21 @@ def test_init_records_the_options_and_keeps_private_files_private(tmp_path, mode
         assert path.stat().st_mode & 0o077 == 0
 
 
+@pytest.mark.parametrize(
+    ("scheme", "options", "message"),
+    [
+        ("http", DATA_OPTIONS, "--allow-cleartext"),
+        ("https", [], "--data"),
+        ("http", ["--allow-cleartext"], "--data"),
+    ],
+)
+def test_remote_pool_needs_tls_and_private_data(tmp_path, scheme, options, message):
+    urls = [f"--coordinators={scheme}://a.example:7400", f"--storage={scheme}://a.example:7500"]
+    result = invoke_command("init", tmp_path / "pool", "--model=tiny", *urls, *options)
+    assert result.exit_code == 2 and message in result.output
+    assert not any(tmp_path.iterdir())
+
+
 def test_coordinators_are_added_and_removed_but_never_down_to_one(tmp_path):
     invoke_json("init", tmp_path, "--model=tiny", "--coordinators=3", *DATA_OPTIONS)
     invoke_json("pool", "add-coordinator", tmp_path, "added", "https://d.example:7400")

@@ -116,3 +116,13 @@ def test_free_ports_are_not_returned_twice_and_accept_a_server():
     ports = [port for _ in range(50) for port in find_free_ports(10)]
     assert len(set(ports)) == len(ports)
     socket.create_server(("127.0.0.1", ports[0])).close()
+
+
+@pytest.mark.parametrize("host", ["10.0.0.1", "127.example", "[2001:db8::1]"])
+def test_cleartext_url_beyond_loopback_needs_allow_cleartext(path, host):
+    node = config_editing.build_storage_config("added", f"http://{host}:7500")
+    with pytest.raises(HearthlineError, match="clear text"):
+        config_editing.add_node(path, node)
+    path.write_text(path.read_text().replace("allow_cleartext = false", "allow_cleartext = true"))
+    config_editing.add_node(path, node)
+    assert read_config(path).remote_urls == [node.url]

@@ -1,6 +1,5 @@
 """Writes a run directory: a new pool, and the plan that places it on machines."""
 
-import ipaddress
 import pkgutil
 import secrets
 from collections.abc import Callable, Sequence
@@ -16,7 +15,13 @@ from hearthline.bench.workers.behavior import load_behavior
 from hearthline.model.network import set_thread_count
 from hearthline.model.presets import PRESETS, ModelOptions
 from hearthline.operations.init import create_pool
-from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig, build_local_config
+from hearthline.pool.config import (
+    CoordinatorConfig,
+    PoolConfig,
+    StorageConfig,
+    build_local_config,
+    is_loopback_url,
+)
 from hearthline.pool.files import fill_empty_directory, write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.pool_state import BATCHES_PER_ROUND
@@ -79,7 +84,8 @@ def build_host_config(plan: RunPlan) -> PoolConfig:
 
     def allocate_addresses(host: str) -> tuple[str, str]:
         port = next(ports)
-        return f"http://{host}:{port}", f"{host if _is_loopback(host) else '0.0.0.0'}:{port}"
+        url = f"http://{host}:{port}"
+        return url, f"{host if is_loopback_url(url) else '0.0.0.0'}:{port}"
 
     machines = plan.machines
     coordinators = []
@@ -93,14 +99,7 @@ def build_host_config(plan: RunPlan) -> PoolConfig:
             (i, share.host) for share in machines for i in share.storage_nodes
         )
     ]
-    return PoolConfig(tuple(coordinators), tuple(storage))
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+    return PoolConfig(tuple(coordinators), tuple(storage), allow_cleartext=True)
 
 
 def _check_behaviors(scenario: Scenario) -> None:

@@ -31,7 +31,7 @@ def initialize_pool(
         list[Path] | None,
         typer.Option(
             help="Text, JSON Lines or Parquet file, or a directory of them. Repeatable.  "
-            "[default: the Python standard library]"
+            "[default on loopback: the Python standard library]"
         ),
     ] = None,
     fields: data_options.FieldOption = None,
@@ -64,6 +64,9 @@ def initialize_pool(
     ca_file: Annotated[
         str | None, typer.Option(help="Private CA of https nodes, such as tls/ca.pem (in POOL).")
     ] = None,
+    allow_cleartext: Annotated[
+        bool, typer.Option("--allow-cleartext", help="Allow http URLs on a trusted network.")
+    ] = False,
     validators: Annotated[
         int, typer.Option(min=0, max=1000, help="Validator keys to generate and stake.")
     ] = 3,
@@ -86,9 +89,15 @@ def initialize_pool(
     """
     validator_keys = [parse_digest(key, "--validator-key") for key in validator_key or ()]
     reference_keys = [parse_digest(key, "--reference-key") for key in reference_key or ()]
-    config = _build_config(coordinators, storage, ca_file, assignments or [])
+    config = _build_config(coordinators, storage, ca_file, allow_cleartext, assignments or [])
     if data:
         typer.echo(data_options.PUBLICITY_NOTICE, err=True)
+    elif config.remote_urls:
+        raise typer.BadParameter(
+            f"it is required for a pool at {config.remote_urls[0]}: the default corpus is public, "
+            "so workers could train on its held-out text",
+            param_hint="--data",
+        )
 
     from hearthline.model.corpus_files import CorpusOptions
     from hearthline.operations.init import create_pool
@@ -141,7 +150,11 @@ def _parse_nodes(text: str, option: str) -> tuple[int, list[str]]:
 
 
 def _build_config(
-    coordinators: str, storage: str, ca_file: str | None, assignments: list[str]
+    coordinators: str,
+    storage: str,
+    ca_file: str | None,
+    allow_cleartext: bool,
+    assignments: list[str],
 ) -> "PoolConfig":
     from hearthline.pool import config_editing
     from hearthline.pool.config import PoolConfig, TlsConfig, build_local_config
@@ -173,6 +186,7 @@ def _build_config(
             ),
             TlsConfig("tls/certificate.pem", "tls/key.pem", ca_file) if uses_tls else None,
             parameters=parameters,
+            allow_cleartext=allow_cleartext,
         )
     except ValueError as error:
         raise typer.BadParameter(str(error)) from error

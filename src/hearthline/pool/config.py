@@ -1,5 +1,6 @@
 """pool.toml: the operator's nodes and the pool's parameters."""
 
+import ipaddress
 import random
 import socket
 from collections import Counter
@@ -37,6 +38,15 @@ def check_url(field_name: str, url: str) -> None:
         raise ValueError(f"{field_name} is {url!r}, expected http://HOST:PORT or https://HOST:PORT")
     if url.endswith("/"):
         raise ValueError(f"{field_name} is {url!r}; remove the trailing slash")
+
+
+def is_loopback_url(url: str) -> bool:
+    """Return whether the host of `url` is `localhost` or a loopback address."""
+    host = urlsplit(url).hostname or ""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -116,6 +126,9 @@ class PoolConfig(_Section, frozen=True):
     tls: TlsConfig | None = None
     etcd: EtcdConfig = msgspec.field(default_factory=EtcdConfig)
     parameters: Parameters = msgspec.field(default_factory=Parameters)
+    allow_cleartext: Annotated[
+        bool, Meta(description="Allow http URLs beyond loopback; only for a trusted network.")
+    ] = False
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:
@@ -124,6 +137,12 @@ class PoolConfig(_Section, frozen=True):
             for value, count in Counter(getattr(node, field_name) for node in nodes).items():
                 if count > 1:
                     raise ValueError(f"{count} nodes have {field_name} {value!r}; make it unique")
+        for url in self.remote_urls:
+            if urlsplit(url).scheme == "http" and not self.allow_cleartext:
+                raise ValueError(
+                    f"{url} would carry the operator token and held-out data in clear text; use "
+                    "https, or on a trusted network set allow_cleartext (init --allow-cleartext)"
+                )
         if len(self.coordinators) > 1:
             for node in self.coordinators:
                 for field_name in ("etcd_client_url", "etcd_peer_url", "supervisor_url"):
@@ -135,6 +154,12 @@ class PoolConfig(_Section, frozen=True):
     def coordinator_urls(self) -> tuple[str, ...]:
         """The URL of each coordinator."""
         return tuple(node.url for node in self.coordinators)
+
+    @property
+    def remote_urls(self) -> list[str]:
+        """The URLs of the coordinators and storage nodes that other machines can reach."""
+        urls = (*self.coordinator_urls, *(node.url for node in self.storage))
+        return [url for url in urls if not is_loopback_url(url)]
 
     @property
     def ca_file(self) -> str | None:

@@ -10,7 +10,13 @@ from urllib.parse import urlsplit
 import msgspec
 import tomlkit
 
-from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig, read_config
+from hearthline.pool.config import (
+    CoordinatorConfig,
+    PoolConfig,
+    StorageConfig,
+    is_loopback_url,
+    read_config,
+)
 from hearthline.pool.files import write_atomically
 from hearthline.pool.toml_file import build_table, explain_validation_error
 from hearthline.protocol.errors import HearthlineError
@@ -33,7 +39,7 @@ def _split_url(url: str) -> tuple[str, int]:
 def build_storage_config(name: str, url: str) -> StorageConfig:
     """Return a node that listens on the port of `url`: on all interfaces, or only on loopback."""
     host, port = _split_url(url)
-    if host not in ("localhost", "[::1]") and not host.startswith("127."):
+    if not is_loopback_url(url):
         host = "[::]" if host.startswith("[") else "0.0.0.0"
     return StorageConfig(name, url.rstrip("/"), f"{host}:{port}")
 
