@@ -47,6 +47,7 @@ class VirtualHostPool(LocalPool):
             config,
             coordinators=tuple(self._assign_address(node) for node in config.coordinators),
             storage=tuple(self._assign_address(node) for node in config.storage),
+            allow_cleartext=True,
         )
         write_config(self.pool.config_path, self.pool.config)
 
