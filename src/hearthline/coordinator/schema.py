@@ -105,6 +105,8 @@ def prepare_schema(connection: sqlite3.Connection, pool_id: Digest) -> None:
 
 def write_changes(connection: sqlite3.Connection, changes: Changes) -> None:
     """Write `changes` in the open transaction. Rows that are already stored are left unchanged."""
+    # Otherwise the page cache would grow with the database until it reaches `cache_size`.
+    connection.execute("PRAGMA shrink_memory")
     checkpoint_index = 0
     if changes.checkpoint is not None:
         checkpoint_index = changes.checkpoint.position.index
