@@ -108,17 +108,17 @@ class Follower:
         if replica.database.is_backlogged:
             return "this coordinator's database is behind: its disk is slow or full"
         failure = "this coordinator cannot reach a quorum of the log"
-        loop, start_time = asyncio.get_running_loop(), time.monotonic()
-        timer: asyncio.TimerHandle
+        start_time = time.monotonic()
 
         # A slow barrier is reported but not restarted: under overload, none would ever finish.
-        def report_timeout() -> None:
-            nonlocal timer
-            self._set_failure(failure)
-            self._waiters.notify_topic("finished")
-            timer = loop.call_later(BARRIER_INTERVAL_S, report_timeout)
+        async def report_timeouts() -> None:
+            await asyncio.sleep(self._barrier_timeout_s)
+            while True:
+                self._set_failure(failure)
+                self._waiters.notify_topic("finished")
+                await asyncio.sleep(BARRIER_INTERVAL_S)
 
-        timer = loop.call_later(self._barrier_timeout_s, report_timeout)
+        reporter = asyncio.create_task(report_timeouts())
         try:
             position = replica.position
             head = await self._log.read_head()
@@ -130,7 +130,7 @@ class Follower:
         except LogUnavailableError as error:
             return f"{failure}: {error}"
         finally:
-            timer.cancel()
+            reporter.cancel()
         timeout_s = max(MIN_BARRIER_TIMEOUT_S, 2 * (time.monotonic() - start_time))
         self._barrier_timeout_s = min(timeout_s, MAX_BARRIER_TIMEOUT_S)
         return None

@@ -1,12 +1,15 @@
-"""Keeps garbage collections off the path from the seal to finality."""
+"""Keeps garbage collections rare, short, and off the path from the seal to finality."""
 
 import gc
+import random
 import time
 
 from hearthline.coordinator.replica import Replica
 from hearthline.protocol.records import Phase
 
-COLLECTION_INTERVAL_S = 0.5
+FREEZE_INTERVAL_S = 0.5
+SAMPLE_INTERVAL_S = 10.0  # between collections, while each finds at most MAX_GARBAGE_COUNT objects
+MAX_GARBAGE_COUNT = 100
 MAX_SUSPENSION_S = 30.0  # of collections, from the seal on
 MAX_FULL_COLLECTION_INTERVAL_S = 1800.0  # for a pool that is paused or delayed
 
@@ -14,20 +17,23 @@ MAX_FULL_COLLECTION_INTERVAL_S = 1800.0  # for a pool that is paused or delayed
 async def run_garbage_collections(replica: Replica) -> None:
     """Replace automatic collections (journal/coordinator-throughput.md).
 
-    Each collection scans only new objects. A full one runs early in each commit window.
+    Requests normally leave no reference cycles, so new objects are frozen without a scan unless
+    a sample finds garbage among them. A full collection runs early in each commit window.
     """
-    round_number, unsealed_time = 0, time.monotonic()
+    round_number, unsealed_time, sample_time = 0, time.monotonic(), 0.0
     full_collection_time = unsealed_time + MAX_FULL_COLLECTION_INTERVAL_S
     gc.disable()
     try:
         while True:
             gc.freeze()
-            await replica.waiters.wait_for_topic("final", COLLECTION_INTERVAL_S)
+            await replica.waiters.wait_for_topic("final", FREEZE_INTERVAL_S)
             pool, now = replica.machine.pool, time.monotonic()
             if pool.final_round_number != round_number:
                 round_number = pool.final_round_number
-                delay_s = pool.parameters.commit_window_ms / 1000 / 4
+                # Coordinators that stopped at the same time would interrupt the log.
+                delay_s = pool.parameters.commit_window_ms / 1000 * random.uniform(0.1, 0.5)
                 full_collection_time = min(full_collection_time, now + delay_s)
+                sample_time = now + SAMPLE_INTERVAL_S  # workers are reading their statements
                 continue
             if replica.get_status().phase not in (Phase.SCORE, Phase.MERGE):
                 unsealed_time = now
@@ -36,7 +42,9 @@ async def run_garbage_collections(replica: Replica) -> None:
             if now >= full_collection_time:
                 full_collection_time = now + MAX_FULL_COLLECTION_INTERVAL_S
                 gc.unfreeze()
-            gc.collect()
+                gc.collect()
+            elif now >= sample_time and gc.collect() <= MAX_GARBAGE_COUNT:
+                sample_time = now + SAMPLE_INTERVAL_S
     finally:
         gc.unfreeze()
         gc.enable()
