@@ -6,8 +6,10 @@ message is signed and every response is checked. Run: python -m benchmarks.coord
 
 import argparse
 import asyncio
+import gc
 import json
-import resource
+import math
+import random
 import shutil
 import socket
 import statistics
@@ -20,13 +22,14 @@ import psutil
 from playwright.async_api import async_playwright
 from yarl import URL
 
-from hearthline.client.coordinator import STATEMENT_POLLS_PER_S, CoordinatorClient
+from hearthline.client.coordinator import MAX_WAIT_MS, STATEMENT_POLLS_PER_S, CoordinatorClient
 from hearthline.protocol import entries
 from hearthline.protocol.records import Phase, compute_body_digest
+from hearthline.service.application import raise_open_file_limit
 from tests.support import synthetic_pool as synthetic
 
 VALIDATOR_PROCESS_COUNT = 3
-WORKER_PROCESS_COUNT = 2
+WORKERS_PER_PROCESS = 10_000
 STORAGE_NODE_COUNT = 100
 ENTRY_COUNT_METRIC = "hearthline_log_entries_total"
 # One process hosts many validators, so its own queueing must not make tasks time out.
@@ -54,13 +57,22 @@ def encode_request(path, message=None, token=""):
     ).encode() + body
 
 
+async def read_body(reader, head):
+    if b"Content-Length: " in head:
+        return await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
+    body = b""
+    while chunk := (await reader.readexactly(int(await reader.readuntil(b"\r\n"), 16) + 2))[:-2]:
+        body += chunk
+    return body.lstrip()
+
+
 async def exchange_request(reader, writer, request):
     while True:
         writer.write(request)
         head = await reader.readuntil(b"\r\n\r\n")
-        body = await reader.readexactly(int(head.split(b"Content-Length: ")[1].split()[0]))
+        body = await read_body(reader, head)
         if not head.startswith(b"HTTP/1.1 503"):
-            return body
+            return head, body
         await asyncio.sleep(0.25)
 
 
@@ -74,7 +86,7 @@ async def send_requests(urls, requests, connection_count, expected, reconnects=F
             start_time = time.monotonic()
             if writer is None or writer.is_closing():
                 reader, writer = await asyncio.open_connection(url.host, url.port)
-            body = await exchange_request(reader, writer, request)
+            _, body = await exchange_request(reader, writer, request)
             assert expected in body, body
             latencies.append(time.monotonic() - start_time)
             if reconnects:
@@ -90,20 +102,32 @@ async def send_requests(urls, requests, connection_count, expected, reconnects=F
 
 async def run_waiting_workers(urls, keys):
     """Hold one long poll per worker, as `wait_for_statement` does, until the round is final."""
-    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    raise_open_file_limit()
+    gc.disable()
     async with CoordinatorClient(urls) as client:
         number = (await client.get_status()).round_number
         wait_ms = client.choose_wait_ms(STATEMENT_POLLS_PER_S)
 
     async def run_worker(index):
-        request = encode_request(f"/v1/rounds/{number}/statements/{keys[index]}?wait_ms={wait_ms}")
+        query = f"wait_ms={wait_ms}&heartbeats=true"
+        request = encode_request(f"/v1/rounds/{number}/statements/{keys[index]}?{query}")
         await asyncio.sleep(index / len(keys) * wait_ms / 1000)
-        url = URL(urls[index % len(urls)])
-        source = (f"127.0.1.{index % 250 + 1}", 0)
-        reader, writer = await asyncio.open_connection(url.host, url.port, local_addr=source)
-        body = b'{"header":null'
-        while body.startswith(b'{"header":null'):
-            body = await exchange_request(reader, writer, request)
+        url, source = URL(urls[index % len(urls)]), (f"127.0.1.{index % 250 + 1}", 0)
+        writer, body = None, b""
+        while not body.startswith(b'{"header":{'):
+            if writer is None or writer.is_closing():
+                reader, writer = await asyncio.open_connection(
+                    url.host, url.port, local_addr=source
+                )
+            try:
+                head, body = await exchange_request(reader, writer, request)
+            except (ConnectionError, asyncio.IncompleteReadError):
+                head = b"Connection: close"
+            if b"Connection: close" in head:
+                writer.close()
+            if b"Retry-After: " in head:
+                delay_s = int(head.split(b"Retry-After: ")[1].split()[0])
+                await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
         writer.close()
         assert keys[index].encode() in body and b"shard_seed" in body, body
 
@@ -119,11 +143,14 @@ class RoundDriver:
     def read_cpu_times(self):
         return [sum(process.cpu_times()[:2]) for process in self.processes]
 
+    def measure_cpu_s(self, start_cpu_times):
+        return max(map(float.__sub__, self.read_cpu_times(), start_cpu_times))
+
     async def measure_rate(self, name, item_count, *request_arguments):
         entry_count = await self.cluster.read_metric(ENTRY_COUNT_METRIC)
         cpu_times, start_time = self.read_cpu_times(), time.monotonic()
         latencies = await send_requests(self.urls, *request_arguments)
-        cpu_s = max(map(float.__sub__, self.read_cpu_times(), cpu_times))
+        cpu_s = self.measure_cpu_s(cpu_times)
         self.report[name] = {
             "per_s": round(item_count / (time.monotonic() - start_time)),
             "cpu_us": round(cpu_s / item_count * 1e6),
@@ -160,26 +187,37 @@ class RoundDriver:
 
     async def finalize_round(self, number, keys):
         cluster, client, key = self.cluster, self.cluster.client, keys[0]
-        worker_names = [f"workers-{index}" for index in range(WORKER_PROCESS_COUNT)]
-        if self.arguments.waiting_workers:
-            for index, name in enumerate(worker_names):
-                options = {"urls": self.urls, "keys": keys[index :: len(worker_names)]}
-                cluster.processes.start(name, f"{__spec__.name}:run_waiting_workers", options)
-            await asyncio.sleep(2 + len(keys) / STATEMENT_POLLS_PER_S)
+        waiting_keys = keys[: self.arguments.waiting_workers]
+        process_count = math.ceil(len(waiting_keys) / WORKERS_PER_PROCESS)
+        worker_names = [f"workers-{index}" for index in range(process_count)]
+        for index, name in enumerate(worker_names):
+            options = {"urls": self.urls, "keys": waiting_keys[index::process_count]}
+            cluster.processes.start(name, f"{__spec__.name}:run_waiting_workers", options)
+        if waiting_keys:
+            await asyncio.sleep(2 + min(len(keys) / STATEMENT_POLLS_PER_S, MAX_WAIT_MS / 1000))
         names = [node.name for node in cluster.pool.config.storage]
-        seal_time = time.monotonic()
+        cpu_times, seal_time = self.read_cpu_times(), time.monotonic()
         await client.append_entries([entries.HeartbeatEntry(name, 2**53) for name in names])
         await synthetic.wait_for_status(client, lambda status: status.recipe)
         model_time = time.monotonic()
+        self.report["seal_to_recipe_cpu_ms"] = round(self.measure_cpu_s(cpu_times) * 1000)
         await synthetic.store_model(client, number)
         await client.get_update_result(number, key)
         self.report["seal_to_recipe_ms"] = round((model_time - seal_time) * 1000)
         self.report["model_to_result_ms"] = round((time.monotonic() - model_time) * 1000)
         assert (await client.get_account(key)).last_round == number
         self.report["model_to_account_ms"] = round((time.monotonic() - model_time) * 1000)
-        while any(map(cluster.processes.is_running, worker_names)):
-            await asyncio.sleep(0.02)
+        status_latencies = [0.0]
+        async with CoordinatorClient(self.urls) as reader:
+            while any(map(cluster.processes.is_running, worker_names)):
+                start_time = time.monotonic()
+                await reader.get_status()
+                status_latencies.append(time.monotonic() - start_time)
+                await asyncio.sleep(0.02)
+        if self.arguments.waiting_workers:
+            cluster.processes.check_exit_codes()
             self.report["model_to_all_headers_ms"] = round((time.monotonic() - model_time) * 1000)
+            self.report["slowest_status_ms"] = round(max(status_latencies) * 1000)
 
     async def measure_dashboard(self, key):
         async with async_playwright() as playwright:
@@ -236,8 +274,10 @@ class RoundDriver:
 
 
 async def run_benchmark(arguments, directory):
+    max_workers = max(PARAMETERS.max_workers, 2 * arguments.workers)
+    parameters = msgspec.structs.replace(PARAMETERS, max_workers=max_workers)
     pool = synthetic.create_synthetic_pool(
-        directory, arguments.coordinators, STORAGE_NODE_COUNT, PARAMETERS
+        directory, arguments.coordinators, STORAGE_NODE_COUNT, parameters
     )
     async with synthetic.start_cluster(pool, arguments.validators) as cluster:
         for first_index in range(VALIDATOR_PROCESS_COUNT):
@@ -265,7 +305,7 @@ def main():
     parser.add_argument("--readers", type=int, default=4000, help="concurrent reads after a round")
     parser.add_argument("--screenshot", help="time the dashboard and save its image here")
     parser.add_argument("--reconnect", action="store_true", help="one connection per commit")
-    parser.add_argument("--waiting-workers", action="store_true", help="one long poll per worker")
+    parser.add_argument("--waiting-workers", type=int, default=0, help="statement polls")
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(run_benchmark(parser.parse_args(), Path(directory)))
 
