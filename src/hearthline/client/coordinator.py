@@ -55,7 +55,7 @@ MAX_WAIT_MS = 30_000
 STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
 STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
-HEARTBEAT_INTERVAL_S = MAX_SILENCE_S / 2
+HEARTBEAT_INTERVAL_S = MAX_SILENCE_S - 1.5  # the margin is for a busy coordinator
 
 _HEDGE_DELAY_S = 0.5
 _BULK_HEDGE_DELAY_S = 5.0
@@ -354,7 +354,7 @@ class CoordinatorClient:
         hedge_delay_s = _BULK_HEDGE_DELAY_S if is_bulk else _HEDGE_DELAY_S
         wait_s = wait_ms / 1000 * _WAIT_MARGIN
         timeout = _build_timeout(hedge_delay_s, wait_s)
-        if expects_heartbeats := hedge_delay_s + wait_s > MAX_SILENCE_S and wait_ms > 0:
+        if expects_heartbeats := wait_ms / 1000 > 2 * HEARTBEAT_INTERVAL_S:
             path += "&heartbeats=true"
 
         async def send_attempt(url: str) -> T | _RetryAfter:

@@ -18,7 +18,7 @@ _MAX_BACKOFF_S = 0.5
 _BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests are not hedged
 _MAX_BUSY_DELAY_S = 3.0
 _MAX_EXTRA_DELAY_S = 4.0
-MAX_SILENCE_S = 3.0  # of a request that expects heartbeats, before the next node is tried
+MAX_SILENCE_S = 4.0  # of a request that expects heartbeats, before the next node is tried
 _LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
 
 
