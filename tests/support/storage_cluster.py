@@ -281,7 +281,8 @@ class StorageCluster:
 
     async def _submit_report(self, task, rows):
         report = Report(self.round_number, task.task_id, rows, 0)
-        await self.coordinator.submit_report(sign_message(VALIDATOR_KEY, self.pool.pool_id, report))
+        message = sign_message(VALIDATOR_KEY, self.pool.pool_id, report)
+        await self.coordinator.submit_reports([message])
 
     async def finish_round(self):
         """Answer all tasks correctly and return the round's header."""

@@ -56,6 +56,7 @@ STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer pe
 STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
 HEARTBEAT_INTERVAL_S = MAX_SILENCE_S - 1.5  # the margin is for a busy coordinator
+MAX_REPORTS_PER_REQUEST = 16
 
 _HEDGE_DELAY_S = 0.5
 _BULK_HEDGE_DELAY_S = 5.0
@@ -279,9 +280,9 @@ class CoordinatorClient:
         """Log a commit. An identical retry returns the same receipt."""
         return await self.send_request("/v1/commits", Signed[Receipt], message)
 
-    async def submit_report(self, message: Signed[Report]) -> None:
-        """Log a validator's report."""
-        await self.send_request("/v1/reports", Accepted, message)
+    async def submit_reports(self, messages: list[Signed[Report]]) -> None:
+        """Log a validator's reports. One for a closed or already answered task is ignored."""
+        await self.send_request("/v1/reports", Accepted, messages)
 
     async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
         """Log a payout address."""

@@ -1,13 +1,20 @@
 """Public writes: the signed messages of workers and validators."""
 
-from hearthline.client.coordinator import Accepted
+import asyncio
+from typing import Annotated
+
+from msgspec import Meta
+
+from hearthline.client.coordinator import MAX_REPORTS_PER_REQUEST, Accepted
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Receipt, Report
 
 MAX_REPORT_SIZE = MAX_PROPOSAL_SIZE // 2
+Reports = Annotated[list[Signed[Report]], Meta(min_length=1, max_length=MAX_REPORTS_PER_REQUEST)]
 
 ENDPOINTS = EndpointTable()
 
@@ -21,9 +28,22 @@ async def submit_commit(coordinator: Coordinator, message: Signed[Commit]) -> Si
 @ENDPOINTS.add_endpoint(
     "POST", "/v1/reports", Accepted, max_size=MAX_REPORT_SIZE, caller="validator"
 )
-async def submit_report(coordinator: Coordinator, message: Signed[Report]) -> Accepted:
-    """Answer a score, step or evaluation task."""
-    await coordinator.intake.submit_report(message)
+async def submit_reports(coordinator: Coordinator, message: Reports) -> Accepted:
+    """Answer score, step or evaluation tasks. Each valid report is logged, whatever the others are.
+
+    A report for a closed or already answered task is ignored, so a retry can repeat the request.
+    """
+    results = await asyncio.gather(
+        *map(coordinator.intake.submit_report, message), return_exceptions=True
+    )
+    final_error = None
+    for error in filter(None, results):
+        if not isinstance(error, RefusedError) or error.code.is_retryable:
+            raise error
+        if error.code not in (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED):
+            final_error = final_error or error
+    if final_error:
+        raise final_error
     return Accepted()
 
 

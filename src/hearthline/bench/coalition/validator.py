@@ -95,7 +95,7 @@ class ColludingRound(ValidatorRound):
         for report in list(self._sent_reports):
             with contextlib.suppress(RefusedError):
                 message = sign_message(context.signing_key, context.pool.pool_id, report)
-                await context.coordinator.submit_report(message)
+                await context.coordinator.submit_reports([message])
 
 
 def build_round_class(

@@ -41,6 +41,7 @@ class SimulatedValidator:
         self._is_colluding = is_colluding
         self._updates: dict[int, tuple[tasks.UpdateRevealed, ModelPass]] = {}
         self._closed_task_ids: set[int] = set()
+        self._unsent_reports: list[entries.Entry] = []
         self.thread.submit_pass(ModelPass(context.assignment.rules.shared_token_count))
 
     def process_events(self, events: list[tasks.Event]) -> None:
@@ -114,10 +115,22 @@ class SimulatedValidator:
         return timing.estimate_transfer_ms(world.UPDATE_SIZE) if passes else 0
 
     def _send_answer(self, task: tasks.Task, action: Action) -> None:
-        context = self._context
-        if task.task_id not in self._closed_task_ids:
-            submit = functools.partial(context.propose_entries, [self._build_answer(task, action)])
-            context.events.schedule_call(context.timing.hop_ms, submit)
+        if task.task_id in self._closed_task_ids:
+            return
+        if isinstance(task, tasks.SumTask):
+            self._send_entries([self._build_answer(task, action)])
+            return
+        if not self._unsent_reports:  # reports that are ready together share a request
+            self._context.events.schedule_call(0, self._send_reports)
+        self._unsent_reports.append(self._build_answer(task, action))
+
+    def _send_reports(self) -> None:
+        self._send_entries(self._unsent_reports)
+        self._unsent_reports = []
+
+    def _send_entries(self, answers: list[entries.Entry]) -> None:
+        propose = functools.partial(self._context.propose_entries, answers)
+        self._context.events.schedule_call(self._context.timing.hop_ms, propose)
 
     def _build_answer(self, task: tasks.Task, action: Action) -> entries.Entry:
         context, opening = self._context, self._context.opening
