@@ -11,7 +11,7 @@ STAGES = {
     "sealed": "drain and seal",
     "majority_reported": "half of the reports",
     "scored": "other reports, grace, juries, spares",
-    "summed_level_0": "last leaf sum",
+    "leaves_summed": "last leaf sum",
     "merged": "inner sums",
     "step_chosen": "step votes",
     "final": "store the model",

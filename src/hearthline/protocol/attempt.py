@@ -76,8 +76,7 @@ class Attempt:
         """Return the timeline's milestones; each one's time is the last change of its value."""
         milestones = self.agreement.get_milestones()
         if self.agreement.is_complete:
-            for level, sums in enumerate(self.tree.build_view()[:-1]):
-                milestones[f"summed_level_{level}"] = all(sums)
+            milestones["leaves_summed"] = all(self.tree.build_view()[0])
             milestones |= {"merged": self.tree.is_complete, "step_chosen": bool(self.step_losses)}
         return milestones
 

@@ -14,7 +14,8 @@ from hearthline.protocol.task_registry import OpenSumTask, TaskRegistry
 from hearthline.protocol.tasks import SumTask
 
 LOST_INPUT_TIMEOUT_COUNT = 3
-INNER_SEAT_COUNT = 2  # at the start of an inner task; leaf tasks are many, and start with one
+INNER_SEAT_COUNT = 2  # at the start of a task; most leaf tasks have slack, and start with one
+LATE_LEAF_DIVISOR = 10  # the last tenth of the leaves to lock start like inner tasks
 
 
 @dataclass(slots=True, eq=False)
@@ -37,7 +38,10 @@ class _Node:
 
 
 class MergeTree:
-    """Sums each leaf as soon as it locks. A task closes on its first correct checksum."""
+    """Sums each leaf as soon as it locks. A task closes on its first correct checksum.
+
+    Inner tasks take whichever sums are done, so the last leaves to lock are inputs of the root.
+    """
 
     def __init__(
         self, registry: TaskRegistry, parameters: Parameters, costs: CostModel, leaf_count: int
@@ -50,14 +54,12 @@ class MergeTree:
         self._first_seat_counts: Counter[int] = Counter()
         self._latencies_ms: deque[int] = deque(maxlen=15)  # of the latest accepted sums
         self._last_sum_ms = 0
-        self._levels = [[_Node(0, []) for _ in range(leaf_count)]]
-        while len(children := self._levels[-1]) > 1:
-            count = -(-len(children) // parameters.merge_fan_in)
-            parents = [_Node(len(self._levels), children[index::count]) for index in range(count)]
-            for index, child in enumerate(children):
-                child.parent = parents[index % count]
-            self._levels.append(parents)
-        self._root = self._levels[-1][0]
+        self._leaves = [_Node(0, []) for _ in range(leaf_count)]
+        self._inner_nodes: list[_Node] = []
+        self._root = self._leaves[0] if leaf_count == 1 else _Node(1, [])
+        self._unlocked_count = leaf_count
+        self._pending_count = leaf_count  # nodes below the root that are not done
+        self._unmerged: list[_Node] = []  # nodes that have a sum and no parent
 
     @property
     def is_complete(self) -> bool:
@@ -73,7 +75,8 @@ class MergeTree:
         self, index: int, updates: list[tuple[RevealedUpdate, int]], holders: list[int]
     ) -> None:
         """Start the sum of leaf `index`; the validators `holders` already have its `updates`."""
-        node = self._levels[0][index]
+        node = self._leaves[index]
+        self._unlocked_count -= 1
         node.updates = updates
         node.holders = sorted(holders, key=self._first_seat_counts.__getitem__)
         node.weight = sum(weight for _, weight in updates)
@@ -85,12 +88,57 @@ class MergeTree:
             self._complete_node(node, None)
 
     def advance(self, down_storage_nodes: tuple[str, ...]) -> None:
+        """Open the inner tasks that are due, and repeat slow tasks."""
+        self._merge_sums()
+        self._repeat_slow_tasks(down_storage_nodes)
+
+    def recompute_mean(self) -> None:
+        """Issue the root task again, since the only copy of the mean may be lost."""
+        if self._root.task_id is None:
+            self._issue_task(self._root)
+
+    def describe_progress(self) -> str:
+        """Return what the tree is waiting for."""
+        return f"validators to upload {len(self._open_nodes)} sums"
+
+    def build_view(self) -> list[list[bool]]:
+        """Return whether each sum is done: the leaves, the inner tasks so far, and the root."""
+        rows = [self._leaves, self._inner_nodes, [self._root] * (len(self._leaves) > 1)]
+        return [[node.is_done for node in row] for row in rows if row]
+
+    def _merge_sums(self) -> None:
+        """Merge full groups, and a smaller one if all that then remains fits into the root."""
+        fan_in, unmerged = self._parameters.merge_fan_in, self._unmerged
+        while self._pending_count + len(unmerged) > fan_in:
+            if len(unmerged) < fan_in <= self._pending_count:
+                return
+            self._inner_nodes.append(_Node(1, []))
+            self._pending_count += 1
+            self._adopt_sums(self._inner_nodes[-1])
+        if self._pending_count or self._root.is_done or self._root.task_id is not None:
+            return
+        if unmerged:
+            self._adopt_sums(self._root)
+        else:
+            self._complete_node(self._root, None)
+
+    def _adopt_sums(self, parent: _Node) -> None:
+        parent.children = self._unmerged[: self._parameters.merge_fan_in]
+        del self._unmerged[: len(parent.children)]
+        for child in parent.children:
+            child.parent = parent
+        parent.level = 1 + max(child.level for child in parent.children)
+        parent.weight = sum(child.weight for child in parent.children)
+        parent.checksum = combine_checksums((child.checksum, 1) for child in parent.children)
+        self._issue_task(parent)
+
+    def _repeat_slow_tasks(self, down_storage_nodes: tuple[str, ...]) -> None:
         """Give slow tasks more seats, and recompute the inputs that are probably lost.
 
         Recomputing every input at every timeout would multiply the load of a merely slow pool.
         """
         clock_ms = self._registry.clock_ms
-        is_busy = 3 * len(self._open_nodes) > len(self._levels[0])
+        is_busy = 3 * len(self._open_nodes) > len(self._leaves)
         if is_busy and clock_ms < self._last_sum_ms + self._parameters.hedge_delay_ms:
             return  # slow tasks cannot yet be told from silent seats
         latencies_ms = sorted(self._latencies_ms) or [self._parameters.task_timeout_ms // 3]
@@ -111,19 +159,6 @@ class MergeTree:
                 if is_down or node.timeout_count >= LOST_INPUT_TIMEOUT_COUNT:
                     self._issue_task(child)
 
-    def recompute_mean(self) -> None:
-        """Issue the root task again, since the only copy of the mean may be lost."""
-        if self._root.task_id is None:
-            self._issue_task(self._root)
-
-    def describe_progress(self) -> str:
-        """Return what the tree is waiting for."""
-        return f"validators to upload {len(self._open_nodes)} sums"
-
-    def build_view(self) -> list[list[bool]]:
-        """Return, per level, whether each sum is done."""
-        return [[node.is_done for node in level] for level in self._levels]
-
     def _issue_task(self, node: _Node) -> None:
         """Open the task of `node` or repeat it with its current inputs, and add seats."""
         registry, parameters, costs = self._registry, self._parameters, self._costs
@@ -136,7 +171,9 @@ class MergeTree:
         if task != node.task:
             node.task = task
             registry.publish_event(node.seats, task)
-        self._add_seats(node, INNER_SEAT_COUNT if node.level or node.timeout_count else 1)
+        is_late = LATE_LEAF_DIVISOR * (self._unlocked_count + 1) <= len(self._leaves)
+        has_slack = not (node.level or node.timeout_count or is_late)
+        self._add_seats(node, 1 if has_slack else INNER_SEAT_COUNT)
         work_ms = costs.estimate_transfer_ms(costs.sum_size + sum(b.size for b in task.inputs))
         holder_work_ms = work_ms if node.level else costs.estimate_transfer_ms(costs.sum_size)
         node.hedge_delay_ms = parameters.hedge_delay_ms + holder_work_ms
@@ -183,19 +220,16 @@ class MergeTree:
         self._complete_node(node, entry.blob)
 
     def _complete_node(self, node: _Node, blob: BlobRef | None) -> None:
+        if not node.is_done and node is not self._root:
+            self._pending_count -= 1
+            self._unmerged += [node] if blob else []
         node.is_done, node.blob = True, blob
         self._close_subtree(node)
-        parent = node.parent
-        if parent is None or (parent.is_done and parent.task_id is None):
+        parent = node.parent  # is set only if this node has been recomputed
+        if parent is None or parent.task_id is None:
             return
-        if not all(child.is_done and child.task_id is None for child in parent.children):
-            return
-        parent.weight = sum(child.weight for child in parent.children)
-        parent.checksum = combine_checksums((child.checksum, 1) for child in parent.children)
-        if parent.weight:
+        if all(child.task_id is None for child in parent.children):
             self._issue_task(parent)
-        else:
-            self._complete_node(parent, None)
 
     def _close_subtree(self, node: _Node) -> None:
         if node.task_id is not None:
