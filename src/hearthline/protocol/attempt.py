@@ -42,11 +42,13 @@ class Attempt:
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self._registry = registry
         self._parameters = parameters
+        self._spec = assignment.spec
         self._rules = assignment.rules
         self._reveals = reveals
         self._duplicates = duplicates
         self._step_search: StepSearch | None = None
-        self._mean_deadline_ms = 0
+        self._has_accepted_updates = False
+        self._mean_deadline_ms: int | None = None
         self._mean_timeout_count = 0
 
     @property
@@ -59,18 +61,13 @@ class Attempt:
         for leaf in self.agreement.advance():
             self._judge_leaf(leaf)
         self.tree.advance(down_storage_nodes)
-        if (mean := self.tree.mean) is None:
+        if not (self.agreement.is_complete and self._has_accepted_updates):
             return
-        clock_ms = self._registry.clock_ms
         if self._step_search is None:
-            self._step_search = StepSearch(self._registry, self._parameters, mean)
-            self._mean_deadline_ms = clock_ms + self._step_search.timeout_ms
-        elif clock_ms >= self._mean_deadline_ms:
-            self.tree.recompute_mean()
-            self._mean_timeout_count += 1
-            timeout_ms = compute_backoff_ms(self._step_search.timeout_ms, self._mean_timeout_count)
-            self._mean_deadline_ms = clock_ms + timeout_ms
-        self.step_losses = self._step_search.advance(mean)
+            self._step_search = StepSearch(self._registry, self._parameters, self._spec)
+        if self.tree.mean is not None:
+            self._recompute_lost_mean(self._step_search.timeout_ms)
+        self.step_losses = self._step_search.advance(self.tree.mean)
 
     def get_milestones(self) -> dict[str, int]:
         """Return the timeline's milestones; each one's time is the last change of its value."""
@@ -84,9 +81,19 @@ class Attempt:
         """Return which validators' work the attempt is waiting for."""
         if not self.agreement.is_complete:
             return self.agreement.describe_progress()
-        if self._step_search is None:
+        if self._step_search is None or not self.tree.is_complete:
             return self.tree.describe_progress()
         return self._step_search.describe_progress()
+
+    def _recompute_lost_mean(self, timeout_ms: int) -> None:
+        """Recompute the mean each time the round is still open `timeout_ms` later, with backoff."""
+        clock_ms = self._registry.clock_ms
+        if self._mean_deadline_ms is not None:
+            if clock_ms < self._mean_deadline_ms:
+                return
+            self.tree.recompute_mean()
+            self._mean_timeout_count += 1
+        self._mean_deadline_ms = clock_ms + compute_backoff_ms(timeout_ms, self._mean_timeout_count)
 
     def _judge_leaf(self, leaf: Leaf) -> None:
         accepted = []
@@ -99,5 +106,6 @@ class Attempt:
             self.updates[index] = ScoredUpdate(measurement, scorers, zero_reason, credit, weight)
             if weight:
                 accepted.append((update, weight))
+                self._has_accepted_updates = True
         holders = [validator for validator in leaf.committee if validator in leaf.reports]
         self.tree.set_leaf(leaf.index, accepted, holders)

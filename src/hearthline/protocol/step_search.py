@@ -1,15 +1,17 @@
-"""The choice of the step size, by one vote on the loss of each candidate."""
+"""The choice of the step size, by votes on the loss of each candidate."""
 
 import functools
 
 import numpy as np
 
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring import LOSS_TOLERANCE
 from hearthline.protocol.task_registry import TaskRegistry
 from hearthline.protocol.tasks import EvaluationTask, Event, StepTask
 from hearthline.protocol.votes import Vote
+
+MAX_STEP_PART_COUNT = 4  # smaller parts have larger rounding errors
 
 _TOLERANCE = np.array([LOSS_TOLERANCE], np.int64)
 
@@ -26,48 +28,73 @@ def open_evaluation_vote(registry: TaskRegistry, parameters: Parameters) -> Vote
     )
 
 
+def compute_step_part_count(
+    parameters: Parameters, validator_count: int, batch_sequence_count: int
+) -> int:
+    """Return the most equal parts of the step batch for which no validator needs two seats."""
+    limit = validator_count // (len(parameters.step_candidates) * parameters.jury_size)
+    counts = range(2, min(limit, MAX_STEP_PART_COUNT) + 1)
+    return max((count for count in counts if batch_sequence_count % count == 0), default=1)
+
+
 class StepSearch:
-    """Measures every candidate step, and step 0, side by side."""
+    """Measures step 0 while the tree is summed, and then every candidate step side by side.
 
-    def __init__(self, registry: TaskRegistry, parameters: Parameters, mean: BlobRef) -> None:
-        self.mean = mean
-        steps = sorted({0, *parameters.step_candidates})
+    Each part of the step batch has its own vote for each step.
+    """
+
+    def __init__(self, registry: TaskRegistry, parameters: Parameters, spec: ModelSpec) -> None:
+        validator_count = len(registry.keys)
+        self._registry = registry
+        self._parameters = parameters
+        self._mean: BlobRef | None = None
+        self._part_count = compute_step_part_count(
+            parameters, validator_count, spec.batch_sequence_count
+        )
         # In a small pool, one validator sits in several votes and measures them in sequence.
-        seat_count = len(steps) * min(parameters.jury_size, len(registry.keys))
-        evaluation_count = 1 + -(-seat_count // len(registry.keys))
-        work_ms = evaluation_count * parameters.evaluation_time_ms
-        transfer_ms = 1000 * mean.size // parameters.validator_bytes_per_s
+        step_count = 1 + len(parameters.step_candidates)
+        seat_count = step_count * min(parameters.jury_size, validator_count)
+        work_ms = (1 + -(-seat_count // validator_count)) * parameters.evaluation_time_ms
+        transfer_ms = 1000 * 2 * spec.value_count // parameters.validator_bytes_per_s
         self.timeout_ms = parameters.task_timeout_ms + work_ms + 4 * transfer_ms
-        self._votes = {
-            step: Vote(
-                registry,
-                f"the loss at step {step}",
-                functools.partial(self._build_events, step),
-                tolerance=_TOLERANCE,
-                seat_count=parameters.jury_size,
-                timeout_ms=self.timeout_ms,
-            )
-            for step in steps
-        }
+        self._votes = {0: self._open_votes(0)}
 
-    def advance(self, mean: BlobRef) -> tuple[tuple[int, int], ...]:
+    def advance(self, mean: BlobRef | None) -> tuple[tuple[int, int], ...]:
         """Return (step, loss) of every candidate once all are decided, else nothing.
 
-        `mean` has another holder after it has been recomputed.
+        `mean` is None until the tree is summed, and has another holder after it is recomputed.
         """
-        has_moved, self.mean = mean != self.mean, mean
+        previous_mean, self._mean = self._mean, mean
+        if mean and not previous_mean:
+            steps = sorted(set(self._parameters.step_candidates))
+            self._votes |= {step: self._open_votes(step) for step in steps}
         losses = []
-        for step, vote in self._votes.items():
-            if verdict := vote.advance():
-                losses.append((step, int(verdict.row[0])))
-            elif has_moved:
-                vote.republish_task()
-        return tuple(losses) if len(losses) == len(self._votes) else ()
+        for step, votes in self._votes.items():
+            for vote in votes:
+                if not vote.advance() and step and previous_mean not in (None, mean):
+                    vote.republish_task()
+            parts = [int(vote.verdict.row[0]) for vote in votes if vote.verdict]
+            if len(parts) == len(votes):
+                losses.append((step, sum(parts) // len(parts)))
+        return tuple(losses) if mean and len(losses) == len(self._votes) else ()
 
     def describe_progress(self) -> str | None:
         """Return what the first undecided vote is waiting for."""
-        votes = self._votes.values()
+        votes = (vote for votes in self._votes.values() for vote in votes)
         return next((vote.describe_progress() for vote in votes if vote.verdict is None), None)
 
-    def _build_events(self, step: int, task_id: int) -> list[Event]:
-        return [StepTask(task_id, self.mean, step)]
+    def _open_votes(self, step: int) -> list[Vote]:
+        return [
+            Vote(
+                self._registry,
+                f"the loss at step {step} on part {part_index + 1} of {self._part_count}",
+                functools.partial(self._build_events, step, part_index),
+                tolerance=_TOLERANCE,
+                seat_count=self._parameters.jury_size,
+                timeout_ms=self.timeout_ms,
+            )
+            for part_index in range(self._part_count)
+        ]
+
+    def _build_events(self, step: int, part_index: int, task_id: int) -> list[Event]:
+        return [StepTask(task_id, self._mean if step else None, step, part_index, self._part_count)]

@@ -45,11 +45,13 @@ class SumTask(_Event, frozen=True):
 
 
 class StepTask(_Event, frozen=True):
-    """Report the loss on the step batch after `step` in the direction that `mean` gives."""
+    """Report the loss after `step` in the direction that `mean` gives, on a part of the batch."""
 
     task_id: int
-    mean: BlobRef
+    mean: BlobRef | None  # None for step 0
     step: int
+    part_index: int  # among `part_count` equal runs of the step batch's sequences
+    part_count: int
 
 
 class EvaluationTask(_Event, frozen=True):

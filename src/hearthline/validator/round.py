@@ -31,7 +31,7 @@ from hearthline.validator.measurer import Measurer
 
 ReportRows = Sequence[tuple[int, ...]]
 SumValues = NDArray[np.signedinteger[Any]]
-_StepInputs = tuple[NDArray[np.int32], NDArray[np.int32]]  # the direction and the step batch
+_StepInputs = tuple[NDArray[np.int32] | None, NDArray[np.int32]]  # the direction and the batch
 
 _logger = logging.getLogger(__name__)
 
@@ -58,7 +58,7 @@ class ValidatorRound:
         self._group = asyncio.TaskGroup()
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
         self._updates: dict[int, tasks.UpdateRevealed] = {}
-        self._step_inputs: dict[BlobRef, asyncio.Task[_StepInputs]] = {}
+        self._step_inputs: dict[BlobRef | None, asyncio.Task[_StepInputs]] = {}
 
     async def run_until_final(self) -> None:
         """Process the feed from its start, which also resumes a round after a restart."""
@@ -150,15 +150,17 @@ class ValidatorRound:
 
     async def compute_loss(self, task: tasks.StepTask | tasks.EvaluationTask) -> int:
         """Return the loss that `task` asks for."""
+        adapter = self._adapter
         if isinstance(task, tasks.EvaluationTask):
-            adapter, tokens = self._adapter, await self.context.assets.fetch_evaluation_tokens()
+            tokens = await self.context.assets.fetch_evaluation_tokens()
         else:
             if task.mean not in self._step_inputs:
-                self._step_inputs[task.mean] = self._group.create_task(
-                    self._fetch_step_inputs(task)
-                )
-            direction, tokens = await asyncio.shield(self._step_inputs[task.mean])
-            adapter = apply_step(self.spec, self._adapter, direction, task.step)
+                fetch = self._group.create_task(self._fetch_step_inputs(task.mean))
+                self._step_inputs[task.mean] = fetch
+            direction, batch = await asyncio.shield(self._step_inputs[task.mean])
+            tokens = np.split(batch, task.part_count)[task.part_index]
+            if direction is not None:
+                adapter = apply_step(self.spec, adapter, direction, task.step)
         return await self.context.run_model(self.context.network.compute_loss, adapter, tokens)
 
     async def submit_report(self, task_id: int, rows: ReportRows) -> None:
@@ -185,9 +187,11 @@ class ValidatorRound:
         batch = await self.context.coordinator.get_batch(self.opening.round_number, purpose)
         return decode_held_out_batch(self.spec, self.opening.data, batch)
 
-    async def _fetch_step_inputs(self, task: tasks.StepTask) -> _StepInputs:
+    async def _fetch_step_inputs(self, mean: BlobRef | None) -> _StepInputs:
+        if mean is None:
+            return None, await self._fetch_batch("step")
         data, tokens = await asyncio.gather(
-            self._downloads.fetch_blob(task.mean, is_popular=True), self._fetch_batch("step")
+            self._downloads.fetch_blob(mean, is_popular=True), self._fetch_batch("step")
         )
         momentum = self.opening.parameters.momentum
         direction, _ = apply_momentum(decode_mean(self.spec, data), self._velocity, momentum)

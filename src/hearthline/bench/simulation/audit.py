@@ -7,7 +7,7 @@ from hearthline.protocol.merge import combine_checksums
 from hearthline.protocol.parameters import compute_score_quorum
 from hearthline.protocol.records import RoundRecord, build_recipe
 from hearthline.protocol.rewards import choose_step
-from hearthline.protocol.tasks import StepTask
+from hearthline.protocol.scoring import LOSS_TOLERANCE
 
 
 def count_wrong_scores(record: RoundRecord) -> int:
@@ -43,6 +43,10 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
         ),
         "there are more juries than colluders": header.jury_count > len(colluders),
         "rewards exceed round_reward": total_reward > parameters.round_reward,
+        "a step loss is outside the tolerance": any(
+            abs(loss - world.compute_step_loss(step)) > LOSS_TOLERANCE
+            for step, loss in header.step_losses
+        ),
         "the model is wrong": header.model.digest != model.digest,
         "the velocity is wrong": header.velocity != velocity,
     }
@@ -58,7 +62,7 @@ def _compute_expected_outputs(record: RoundRecord) -> tuple[BlobRef, BlobRef | N
     ]
     mean = BlobRef(f"{combine_checksums(terms):064x}", 0)
     steps = (0, *opening.parameters.step_candidates)
-    step = choose_step((step, world.compute_true_loss(StepTask(0, mean, step))) for step in steps)
+    step = choose_step((step, world.compute_step_loss(step)) for step in steps)
     if not terms or not step:
         return opening.model, None
     entry = world.build_model(opening.round_number, build_recipe(opening, mean, step))

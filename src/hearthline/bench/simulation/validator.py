@@ -97,7 +97,8 @@ class SimulatedValidator:
         if isinstance(task, tasks.SumTask):
             return []
         if not isinstance(task, tasks.ScoreTask):
-            return [ModelPass(world.SPEC.batch_token_count)]
+            part_count = task.part_count if isinstance(task, tasks.StepTask) else 1
+            return [ModelPass(world.SPEC.batch_token_count // part_count)]
         passes = (self._updates[index][1] for index in task.update_indexes)
         return [model_pass for model_pass in passes if not model_pass.is_done]
 
@@ -110,7 +111,7 @@ class SimulatedValidator:
                 blobs = tuple(blob for blob in blobs if blob.digest not in held)
             download_ms = timing.estimate_transfer_ms(sum(blob.size for blob in blobs))
             return download_ms + timing.estimate_transfer_ms(2 * world.UPDATE_SIZE)
-        if isinstance(task, tasks.StepTask):
+        if isinstance(task, tasks.StepTask) and task.mean:
             return timing.relay_hop_count * timing.estimate_transfer_ms(task.mean.size)
         return timing.estimate_transfer_ms(world.UPDATE_SIZE) if passes else 0
 

@@ -108,10 +108,16 @@ def add_rounding_error(row: Measurement, rules: ScoringRules, rng: random.Random
     return row._replace(score=row.score + int(rng.uniform(-1, 1) * rules.tolerance.score / 32))
 
 
-def compute_true_loss(task: StepTask | EvaluationTask) -> int:
-    """Return the right answer to `task`; the loss is lowest at BEST_STEP."""
-    step = task.step if isinstance(task, StepTask) else 0
+def compute_step_loss(step: int) -> int:
+    """Return the loss on the whole step batch after `step`; it is lowest at BEST_STEP."""
     return 2 * 10**9 + abs(step - BEST_STEP) * LOSS_TOLERANCE + step * LOSS_TOLERANCE // 100
+
+
+def compute_true_loss(task: StepTask | EvaluationTask) -> int:
+    """Return the right answer to `task`. The parts of the step batch have different losses."""
+    if isinstance(task, EvaluationTask):
+        return compute_step_loss(0)
+    return compute_step_loss(task.step) + (2 * task.part_index + 1 - task.part_count) * 10**8
 
 
 def build_report(
