@@ -17,8 +17,9 @@ from hearthline.protocol.task_registry import OpenReportTask, Rows, TaskRegistry
 from hearthline.protocol.tasks import ScoreTask
 
 LEAF_PAY_UNITS = 16  # a vote, a sum or a spare's report is 1
-SPARE_PART_COUNT = 8  # a missing seat is split among this many spares, to finish sooner
+SPARE_PART_COUNT = 24  # a missing seat is split among this many spares, to finish sooner
 EXTRA_SPARE_COUNT = 3  # spares beyond the missing reports, since spares may be silent too
+SHORT_LEAF_DIVISOR = 16  # spares for a sixteenth of the leaves add under 4% to the work
 
 
 class ScoreAgreement:
@@ -83,6 +84,7 @@ class ScoreAgreement:
         locked = []
         end_ms, quorum = self._progress.end_ms, self._get_quorum()
         is_before_grace = end_ms is None or self._registry.clock_ms < end_ms
+        are_spares_cheap = not is_before_grace and self._are_few_leaves_short()
         for index, silent in list(self._silent.items()):
             leaf = self.leaves[index]
             is_undisturbed = is_before_grace and not leaf.conflicts and not leaf.spares
@@ -94,7 +96,7 @@ class ScoreAgreement:
             if self._is_lockable(leaf, silent):
                 self._lock_leaf(leaf)
                 locked.append(leaf)
-            elif self._are_spares_due(leaf, silent) and not self._has_quorum(leaf):
+            elif self._are_spares_due(leaf, silent, are_spares_cheap=are_spares_cheap):
                 self._add_spares(leaf)
         return locked
 
@@ -172,22 +174,24 @@ class ScoreAgreement:
         end_ms = max(end_ms, self._assignment.backlog.get_end_ms(silent))
         return clock_ms >= end_ms + self._parameters.grace_ms * len(silent)
 
-    def _are_spares_due(self, leaf: Leaf, silent: set[int]) -> bool:
-        """Return whether the members that reported or are still in grace fall short of a quorum."""
-        if self._registry.clock_ms < leaf.spare_deadline_ms:
-            return False
-        missing_count = self._get_quorum() - len(leaf.reports.keys() & leaf.committee)
-        if missing_count > 0 and not self._are_reports_arriving():
-            silent = {validator for validator in silent if not self._is_grace_over({validator})}
-        return missing_count > len(silent)
+    def _are_few_leaves_short(self) -> bool:
+        quorum = self._get_quorum()
+        short_count = sum(len(self.leaves[index].reports) < quorum for index in self._silent)
+        return SHORT_LEAF_DIVISOR * short_count <= len(self.leaves)
 
-    def _are_reports_arriving(self) -> bool:
-        """Return whether silence may still be mere slowness, which spares would make worse."""
-        progress, parameters, clock_ms = self._progress, self._parameters, self._registry.clock_ms
-        return progress.end_ms is None or clock_ms < min(
-            progress.last_report_ms + parameters.grace_ms,
-            progress.end_ms + parameters.task_timeout_ms // 2,
-        )
+    def _are_spares_due(self, leaf: Leaf, silent: set[int], *, are_spares_cheap: bool) -> bool:
+        """Return whether the members that reported or are still awaited fall short of a quorum.
+
+        Cheap spares run beside the grace period. When many leaves are short, their members are
+        probably only slow, which spares would make worse.
+        """
+        clock_ms, end_ms = self._registry.clock_ms, self._progress.end_ms
+        missing_count = self._get_quorum() - len(leaf.reports.keys() & leaf.committee)
+        if missing_count <= 0 or clock_ms < leaf.spare_deadline_ms or self._has_quorum(leaf):
+            return False
+        if end_ms is not None and clock_ms >= end_ms + self._parameters.task_timeout_ms // 2:
+            silent = {validator for validator in silent if not self._is_grace_over({validator})}
+        return are_spares_cheap or missing_count > len(silent)
 
     def _add_spares(self, leaf: Leaf) -> None:
         """Seat spares for the positions that lack a quorum, a few positions per spare."""

@@ -79,12 +79,11 @@ class Progress:
         self.end_ms: int | None = None
         self.report_count = 0
         self.seat_count = seat_count
-        self.last_report_ms = self._sealed_ms = sealed_ms
+        self._sealed_ms = sealed_ms
 
     def add_report(self, clock_ms: int) -> None:
         """Count one committee seat that reported, or was suspended, at `clock_ms`."""
         self.report_count += 1
-        self.last_report_ms = clock_ms
         elapsed_ms = clock_ms - self._sealed_ms
         if self.end_ms is None and 2 * self.report_count > self.seat_count:
             self.end_ms = clock_ms + elapsed_ms
