@@ -87,7 +87,7 @@ async def send_requests(urls, requests, connection_count, expected, reconnects=F
             if writer is None or writer.is_closing():
                 reader, writer = await asyncio.open_connection(url.host, url.port)
             _, body = await exchange_request(reader, writer, request)
-            assert expected in body, body
+            assert expected in body and b'"code":' not in body, body
             latencies.append(time.monotonic() - start_time)
             if reconnects:
                 writer.close()
@@ -175,9 +175,8 @@ class RoundDriver:
         token, requests = cluster.pool.operator_token, []
         for start in range(0, count, self.arguments.reveals_per_request):
             batch = items[start : start + self.arguments.reveals_per_request]
-            requests += [
-                encode_request("/internal/v1/reveal-checks", i.reveal, token) for i in batch
-            ]
+            message = [item.reveal for item in batch]
+            requests.append(encode_request("/internal/v1/reveal-checks", message, token))
             message = [item.build_entry() for item in batch]
             requests.append(encode_request("/internal/v1/entries", message, token))
         await self.measure_rate(

@@ -6,12 +6,14 @@ import random
 import secrets
 import time
 from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
 
+from hearthline.client.batching import RequestBatcher
 from hearthline.client.failover import MAX_SILENCE_S, Failover
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.pool.files import compute_blob_ref
@@ -63,6 +65,7 @@ _BULK_HEDGE_DELAY_S = 5.0
 _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedge delays
 _WAIT_MARGIN = 1.25  # longer polls mean more workers, whose answers take longer to send
 _CONNECT_TIMEOUT_S = 5.0
+_MAX_CONCURRENT_CHECKS = 2
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
 
 
@@ -112,6 +115,11 @@ class CoordinatorClient:
         self._opening: RoundOpening | None = None
         self._writer_url: str | None = None
         self._clock_offset_ms = -math.inf
+        self._reveal_checks = RequestBatcher[Signed[Reveal], Outcome](
+            partial(self.send_request, "/internal/v1/reveal-checks", list[Outcome]),
+            _MAX_CONCURRENT_CHECKS,
+            MAX_ENTRIES_PER_REQUEST,
+        )
 
     async def __aenter__(self) -> Self:
         return self
@@ -308,7 +316,7 @@ class CoordinatorClient:
 
     async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
         """Return whether a reveal is logged, refused or acceptable. Needs the operator token."""
-        return await self.send_request("/internal/v1/reveal-checks", Outcome, message)
+        return await self._reveal_checks.submit_item(message)
 
     async def check_sum(self, message: Signed[SumClaim]) -> Outcome:
         """Return whether a sum claim is acceptable. Needs the operator token."""

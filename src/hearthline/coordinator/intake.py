@@ -1,6 +1,7 @@
 """Checks messages before they reach the log, and turns outcomes into answers."""
 
 import asyncio
+import time
 from collections.abc import Hashable, Sequence
 from typing import Any
 
@@ -101,10 +102,16 @@ class Intake:
         stake = self._replica.machine.pool.stakes.get(key)
         return await self._replica.database.run_query(queries.read_account, key, stake)
 
-    async def check_upload(self, message: Signed[Reveal] | Signed[SumClaim]) -> SignedOutcome:
-        """Tell a storage node whether to read the body that accompanies `message`."""
+    async def check_uploads(
+        self, messages: Sequence[Signed[Reveal] | Signed[SumClaim]]
+    ) -> list[SignedOutcome]:
+        """Tell a storage node whether to read the body that accompanies each of `messages`."""
         self._follower.require_available()
-        return self._sign_outcome(await self._precheck_message(message))
+        arrival_time = time.monotonic()  # so that all refusals share one barrier
+        return [
+            self._sign_outcome(await self._precheck_message(message, arrival_time))
+            for message in messages
+        ]
 
     async def append_entries(
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
@@ -147,11 +154,11 @@ class Intake:
             return await self._find_archived_receipt(entry.message) or outcome
         return outcome
 
-    async def _precheck_message(self, message: Signed[Any]) -> Outcome:
+    async def _precheck_message(self, message: Signed[Any], since: float | None = None) -> Outcome:
         """Check `message`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
         outcome = self._replica.machine.check_message(message)
         if isinstance(outcome, Refusal) and outcome.code not in _PERMANENT_CODES:
-            await self._follower.wait_for_barrier()
+            await self._follower.wait_for_barrier(since)
             outcome = self._replica.machine.check_message(message)
         if isinstance(outcome, Refusal):
             return await self._find_archived_receipt(message) or outcome

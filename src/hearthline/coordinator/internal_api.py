@@ -21,6 +21,7 @@ from hearthline.protocol.records import RoundHeader, RoundRecord
 Entries = Annotated[
     list[StorageEntry | OperatorEntry], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)
 ]
+Reveals = Annotated[list[Signed[Reveal]], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)]
 
 ENDPOINTS = EndpointTable()
 
@@ -45,16 +46,19 @@ async def append_entries(
     return await coordinator.intake.append_entries(message, parameters.idempotency_key)
 
 
-@ENDPOINTS.add_endpoint("POST", "/internal/v1/reveal-checks", Outcome)
-async def check_reveal(coordinator: Coordinator, message: Signed[Reveal]) -> Outcome:
-    """Check a reveal without logging it."""
-    return await coordinator.intake.check_upload(message)
+@ENDPOINTS.add_endpoint(
+    "POST", "/internal/v1/reveal-checks", list[Outcome], max_size=MAX_PROPOSAL_SIZE
+)
+async def check_reveals(coordinator: Coordinator, message: Reveals) -> list[Outcome]:
+    """Check reveals without logging them."""
+    return await coordinator.intake.check_uploads(message)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/sum-checks", Outcome)
 async def check_sum(coordinator: Coordinator, message: Signed[SumClaim]) -> Outcome:
     """Check a sum claim without logging it."""
-    return await coordinator.intake.check_upload(message)
+    (outcome,) = await coordinator.intake.check_uploads([message])
+    return outcome
 
 
 @ENDPOINTS.add_endpoint("PUT", "/internal/v1/held-out/{digest}", Accepted)
