@@ -131,6 +131,11 @@ class AdmissionQueue:
         self._admitted_count = 0
         self._queue: deque[asyncio.Future[None]] = deque()
 
+    @property
+    def is_backlogged(self) -> bool:
+        """Whether requests are waiting for admission."""
+        return bool(self._queue)
+
     async def wait_for_admission(self) -> None:
         """Return when the request may proceed, or refuse with `overloaded`."""
         if self._admitted_count == 0:

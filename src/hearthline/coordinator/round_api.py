@@ -208,6 +208,8 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
     elif replica.get_status().phase is Phase.REVEAL and (opening := replica.machine.get_opening()):
         # Each reveal wakes a whole committee. Collect several per response, until the seal.
         interval_s = min(timeout_s, len(opening.validators) / REVEAL_FEEDS_PER_S)
+        if coordinator.admission_queues["operator"].is_backlogged:
+            interval_s = timeout_s  # receipts come first
         if (delay_s := arrival_time + interval_s - time.monotonic()) > 0:
             await waiters.wait_for_topic("status", delay_s)
     return read_feed()
