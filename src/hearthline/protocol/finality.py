@@ -1,6 +1,11 @@
 """Finalization: the round's record, its rewards and slashes, and the next pool state."""
 
-from hearthline.protocol.attempt import ScoredUpdate
+from typing import NamedTuple
+
+import msgspec
+
+from hearthline.protocol.attempt import Attempt, ScoredUpdate
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     RoundBody,
@@ -19,20 +24,40 @@ UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compar
 MEAN_HISTORY_ROUNDS = 1024  # the same for means, model differences and velocities
 
 
-def finalize_round(pool: PoolState, round_: Round) -> RoundRecord:
-    """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`."""
+class WorkerResults(NamedTuple):
+    """The results of all commitments according to `attempt`, and their JSON encoding."""
+
+    attempt: Attempt | None
+    updates: list[UpdateResult]
+    encoded: bytes
+
+
+def build_worker_results(round_: Round) -> WorkerResults:
+    """Return the costly part of the record of `round_`, which is fixed once its scores are."""
+    updates = _pay_workers(round_)
+    return WorkerResults(round_.attempt, updates, msgspec.json.encode(updates))
+
+
+def finalize_round(pool: PoolState, round_: Round, results: WorkerResults | None) -> RoundRecord:
+    """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`.
+
+    `results` may have been built in advance; they are used only if they still apply.
+    """
+    if not results or results.attempt is not round_.attempt or round_.abandon_reason is not None:
+        results = build_worker_results(round_)
     assert round_.challenge is not None
     view = round_.build_tree_view()
     body = RoundBody(
         opening=round_.opening,
         challenge=round_.challenge,
         batches=round_.disclosed_batches,
-        updates=_pay_workers(round_),
+        updates=results.updates,
         validators=_pay_and_slash_validators(pool, round_),
         juries=view.juries,
         reveals_per_second=view.reveals_per_second,
     )
-    header = _build_header(round_, body, pool.time_ms)
+    body_digest = compute_body_digest(body, results.encoded)
+    header = _build_header(round_, body, body_digest, pool.time_ms)
     pool.final_round_number = round_.number
     pool.previous_digest = compute_header_digest(header)
     pool.model, pool.velocity = header.model, header.velocity
@@ -84,7 +109,7 @@ def _pay_and_slash_validators(pool: PoolState, round_: Round) -> list[ValidatorR
     ]
 
 
-def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
+def _build_header(round_: Round, body: RoundBody, body_digest: Digest, now_ms: int) -> RoundHeader:
     assert round_.final_model is not None
     attempt = round_.attempt if round_.abandon_reason is None else None
     step_losses = attempt.step_losses if attempt else ()
@@ -93,7 +118,7 @@ def _build_header(round_: Round, body: RoundBody, now_ms: int) -> RoundHeader:
     return RoundHeader(
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
-        body_digest=compute_body_digest(body),
+        body_digest=body_digest,
         model=round_.final_model.model,
         velocity=round_.final_model.velocity,
         step=choose_step(step_losses),

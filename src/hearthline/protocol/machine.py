@@ -8,7 +8,7 @@ from hearthline.protocol import entries
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.duplicates import SKETCH_SIZE
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.finality import finalize_round
+from hearthline.protocol.finality import WorkerResults, build_worker_results, finalize_round
 from hearthline.protocol.genesis import Genesis, compute_pool_id
 from hearthline.protocol.messages import Commit, LeaveRequest, Receipt, Reveal
 from hearthline.protocol.pool_state import BATCHES_PER_ROUND, PoolState, build_initial_state
@@ -26,6 +26,7 @@ from hearthline.protocol.tasks import Feed
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
+STEP_DISPATCH_MS = 200  # after the merge, by when validators have read their step tasks
 VERSIONS_PER_ROUND = 2**20  # keeps `Status.version` growing across rounds skipped after a restore
 
 _LATE_CODES: dict[type, ErrorCode] = {Commit: ErrorCode.COMMIT_LATE, Reveal: ErrorCode.REVEAL_LATE}
@@ -54,6 +55,7 @@ class StateMachine:
         self._spec = genesis.model
         self._secret = secret
         self._round: Round | None = None
+        self._worker_results: WorkerResults | None = None
         self._final_tree_view: TreeView | None = None
 
     @property
@@ -75,8 +77,13 @@ class StateMachine:
         if self._round is not None:
             self._round.advance()
             if self._round.final_model is not None:
-                record = finalize_round(pool, self._round)
+                record = finalize_round(pool, self._round, self._worker_results)
                 self._final_tree_view, self._round = self._round.build_tree_view(), None
+                self._worker_results = None
+            elif self._worker_results is None and _is_step_search_running(
+                self._round, pool.time_ms
+            ):
+                self._worker_results = build_worker_results(self._round)
         elif pool.get_opening_blocker() is None:
             self._round = Round(self.pool_id, self._spec, self._secret, pool)
             pool.status_version = max(pool.status_version, self._round.number * VERSIONS_PER_ROUND)
@@ -283,3 +290,9 @@ class StateMachine:
                 f"round_number is {message.body.round_number}, expected {latest_number}",
             )
         return None
+
+
+def _is_step_search_running(round_: Round, now_ms: int) -> bool:
+    """Return whether the scores are fixed and coordinators are idle until validators vote."""
+    is_merged = round_.attempt is not None and round_.attempt.tree.is_complete
+    return is_merged and now_ms >= round_.timeline_ms["merged"] + STEP_DISPATCH_MS

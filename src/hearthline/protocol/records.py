@@ -4,8 +4,9 @@ from enum import StrEnum
 from typing import Literal
 
 import msgspec
+from blake3 import blake3
 
-from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed, hash_tagged
+from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed, encode_tagged, hash_tagged
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode
 from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -252,6 +253,14 @@ def compute_header_digest(header: RoundHeader) -> Digest:
     return hash_tagged("round-header", header)
 
 
-def compute_body_digest(body: RoundBody) -> Digest:
-    """Return the digest that `RoundHeader.body_digest` holds."""
-    return hash_tagged("round-body", body)
+def compute_body_digest(body: RoundBody, encoded_updates: bytes | None = None) -> Digest:
+    """Return the digest that `RoundHeader.body_digest` holds.
+
+    `encoded_updates` is the JSON of `body.updates`, which then is neither encoded nor copied.
+    """
+    if encoded_updates is None:
+        return hash_tagged("round-body", body)
+    marker = b"\0"  # which JSON never contains
+    outline = msgspec.structs.replace(body, updates=msgspec.Raw(marker))
+    prefix, suffix = encode_tagged("round-body", outline).split(marker)
+    return blake3(prefix).update(encoded_updates).update(suffix).hexdigest()
