@@ -184,6 +184,14 @@ class StorageCluster:
         proof = np.zeros((self.spec.shard_sequence_count, proof_size), np.uint8)
         return tensors.encode_update(self.spec, values, proof)
 
+    def build_distinct_updates(self, count):
+        """Return `count` rotations of one update, which is faster than drawing new values."""
+        data = self.build_update()
+        return [
+            b"".join([data[:1000], data[offset:], data[1000:offset]])
+            for offset in range(1000, 1000 + 2 * count, 2)
+        ]
+
     def sign_submission(self, round_number, model, data):
         signing_key, pool_id = SigningKey.generate(), self.pool.pool_id
         reveal = Reveal(round_number, compute_digest(data), len(data), os.urandom(32).hex())

@@ -1,0 +1,138 @@
+"""A burst of reveals up to the deadline: how many are logged, how soon, and with how much traffic.
+
+Run from the repository root: python -m benchmarks.storage_burst DIRECTORY
+
+All traffic crosses the loopback interface. To limit it, use a network namespace (`unshare -n`) and
+`ip link set lo up && tc qdisc add dev lo root tbf rate 2gbit burst 1mb latency 50ms`.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import os
+import random
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from hearthline.pool.config import build_local_config
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.records import Phase
+from tests.support.storage_cluster import PARAMETERS, run_cluster
+
+DOWNLOADS_PER_READER = 8  # as in a validator
+
+
+def get_loopback_size():
+    return psutil.net_io_counters(pernic=True)["lo"].bytes_sent
+
+
+async def discard_chunks(chunks):
+    async for _ in chunks:
+        pass
+
+
+class Burst:
+    """One round in which every worker has a client of its own, and readers fetch every reveal."""
+
+    def __init__(self, cluster, options):
+        self.latencies_s = []
+        self._cluster = cluster
+        self._options = options
+        self._readers = [
+            (cluster.create_client(), asyncio.Semaphore(DOWNLOADS_PER_READER))
+            for _ in range(options.readers)
+        ]
+
+    async def send_reveal(self, submission, scheduled_s):
+        await asyncio.sleep(scheduled_s - time.monotonic())
+        client = self._cluster.create_client()
+        with contextlib.suppress(RefusedError):
+            await client.upload_reveal(submission.reveal, submission.data)
+            self.latencies_s.append(time.monotonic() - scheduled_s)
+            await asyncio.gather(*(self._read_blob(submission.blob, *r) for r in self._readers))
+
+    async def _read_blob(self, blob, client, semaphore):
+        async with semaphore:
+            while True:
+                with contextlib.suppress(RefusedError):
+                    names = client.list_likely_holders(blob)
+                    return await client.read_blob(blob, names, discard_chunks)
+                await asyncio.sleep(0.25)
+
+    async def pause_nodes(self, scheduled_s):
+        await asyncio.sleep(scheduled_s - time.monotonic())
+        names = ["storage-0"] * ("storage" in self._options.pause)
+        if "writer" in self._options.pause:
+            names.append((await self._cluster.coordinator.send_request("/healthz", dict))["writer"])
+        for name in names:
+            self._cluster.processes.pause(name)
+
+    async def wait_for_seal(self):
+        while (status := await self._cluster.coordinator.get_status()).phase is Phase.REVEAL:
+            await asyncio.sleep(0.1)
+        return status, time.monotonic()
+
+
+async def run_once(directory, options, seed):
+    cores, rng = sorted(os.sched_getaffinity(0)), random.Random(seed)
+    config = build_local_config(options.coordinators, options.nodes, PARAMETERS)
+    value_count = int(options.update_mb * 500_000)
+    async with run_cluster(directory, value_count=value_count, config=config) as cluster:
+        for name in cluster.names if options.storage_cores else []:
+            for thread in psutil.Process(cluster.processes.get_pid(name)).threads():
+                os.sched_setaffinity(thread.id, cores[: options.storage_cores])
+        updates = await asyncio.to_thread(cluster.build_distinct_updates, options.workers)
+        submissions = await cluster.open_reveal_window(
+            updates, commit_window_ms=3000, reveal_window_ms=int(1000 * options.burst_s) + 1000
+        )
+        status = await cluster.coordinator.get_status()
+        deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
+        burst, initial_size = Burst(cluster, options), get_loopback_size()
+        # The arrival rate rises linearly until `margin_s` before the deadline.
+        leads_s = [rng.triangular(options.margin_s, options.burst_s, options.margin_s) for _ in updates]
+        (status, seal_s), *_ = await asyncio.gather(
+            burst.wait_for_seal(),
+            burst.pause_nodes(deadline_s - options.burst_s / 4),
+            *map(burst.send_reveal, submissions, [deadline_s - lead_s for lead_s in leads_s]),
+        )
+        copy_count = min(options.nodes, 2) + options.readers
+        traffic = (get_loopback_size() - initial_size) / (copy_count * sum(map(len, updates)))
+        p50, p99 = np.percentile(burst.latencies_s or [np.nan], [50, 99])
+        print(
+            f"logged {status.reveal_count} of {options.workers}; "
+            f"acknowledged after p50 {p50:.2f} s, p99 {p99:.2f} s; traffic {traffic:.2f}x; "
+            f"extension {status.extension_ms / 1000:.1f} s; after the first deadline: "
+            f"seal {seal_s - deadline_s:.1f} s, last read {time.monotonic() - deadline_s:.1f} s",
+            flush=True,
+        )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", help="a directory for the nodes' data")
+    parser.add_argument("--workers", type=int, default=650)
+    parser.add_argument("--update-mb", type=float, default=2.2)
+    parser.add_argument("--burst-s", type=float, default=8, help="first reveal to deadline")
+    parser.add_argument("--margin-s", type=float, default=0.5, help="last reveal to deadline")
+    parser.add_argument("--readers", type=int, default=0, help="each reads every logged reveal")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--coordinators", type=int, default=1)
+    parser.add_argument("--storage-cores", type=int, help="cores that all storage nodes share")
+    parser.add_argument(
+        "--pause", nargs="*", default=[], choices=["storage", "writer"], help="stopped at the peak"
+    )
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=0, help="of the first run's schedule")
+    options = parser.parse_args()
+    os.makedirs(options.directory, exist_ok=True)
+    for seed in range(options.seed, options.seed + options.repeats):
+        with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+            asyncio.run(run_once(Path(directory), options, seed))
+
+
+if __name__ == "__main__":
+    main()
