@@ -1,11 +1,19 @@
+import asyncio
 import shutil
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from hearthline.client.storage import StorageClient
 from hearthline.pool.files import write_to_store
 from hearthline.protocol.entries import SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.records import Phase
 from hearthline.storage.node import run_storage
+from hearthline.storage.repair import Repairer
+from hearthline.storage.store import PERMANENT
 from tests.support.storage_cluster import run_cluster, wait_until
 
 
@@ -39,6 +47,27 @@ async def test_destroyed_node_is_substituted_and_its_replacement_is_refilled(tmp
         await wait_for_placement(cluster, submissions, model, {"storage-0"})
         cluster.processes.restart("storage-0")
         await wait_for_placement(cluster, submissions, model)
+
+
+async def test_repair_copies_several_blobs_to_each_node_at_once():
+    blobs, pending_names = [BlobRef(f"{index:064x}", 1) for index in range(100)], []
+    context = mock.Mock(final_round_number=1, status=SimpleNamespace(phase=Phase.FINAL))
+    context.name, context.parameters.replica_count = "a", 3
+    context.store.list_locations.return_value = [PERMANENT]
+    context.store.list_blobs.return_value = blobs
+    context.peers = StorageClient(StorageNode(name, "") for name in "abc")
+    context.peers.send_request = mock.AsyncMock(return_value=[blob.digest for blob in blobs])
+
+    async def request_replica(name, *_):
+        pending_names.append(name)
+        await asyncio.Event().wait()
+
+    repairer = Repairer(context, SimpleNamespace(request_replica=request_replica))
+    repairer.pending_locations.add(PERMANENT)
+    task = asyncio.create_task(repairer.run_repairs())
+    await wait_until(lambda: len(pending_names) >= 20)
+    task.cancel()
+    assert sorted(pending_names) == ["b"] * 10 + ["c"] * 10
 
 
 async def test_node_removed_from_the_pool_hands_over_its_only_copies(cluster):

@@ -3,13 +3,16 @@
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 
+from hearthline.client.hedging import cancel_task
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -18,8 +21,14 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.replication import Replicator, compute_copy_timeout_s
 from hearthline.storage.store import PERMANENT, BlobKind, Location
 
+ItemT = TypeVar("ItemT")
+
 MAX_INVENTORY_LENGTH = 2000
 
+_COPIES_PER_TARGET = 32  # concurrent, from all nodes together
+_MAX_CONCURRENT_TARGETS = 16
+_CONCURRENT_REMOVALS = 4
+_INVENTORY_LENGTH_PER_COPY = 8  # short pages skip most blobs that another holder has just copied
 _FULL_PASS_INTERVAL_S = 3600.0
 _POLL_INTERVAL_S = 0.25
 _RETRY_DELAY_S = 1.0
@@ -195,16 +204,37 @@ class Repairer:
                 blobs_by_node[name].append(blob)
             await asyncio.sleep(0)
         blobs_by_node.pop(context.name, None)
-        is_complete = True
-        for name, blobs in blobs_by_node.items():
+
+        def is_current() -> bool:
+            return may_continue() and peers.health.down_names == down_names
+
+        async def copy_to_node(name: str) -> bool:
             try:
-                for blob in await self._find_missing_blobs(name, location, blobs):
-                    if not may_continue() or peers.health.down_names != down_names:
-                        return False
-                    is_complete &= await self._request_replica(name, blob, location)
+                return await self._copy_blobs(name, location, blobs_by_node[name], is_current)
             except _PEER_ERRORS as error:
                 _logger.warning("cannot repair %s on %s: %r", location, name, error)
-                is_complete = False
+                return False
+
+        return await _run_concurrently(copy_to_node, blobs_by_node, _MAX_CONCURRENT_TARGETS)
+
+    async def _copy_blobs(
+        self, name: str, location: Location, blobs: list[BlobRef], may_continue: Callable[[], bool]
+    ) -> bool:
+        """Give the node `name` those of `blobs` that it lacks, and return whether it has all."""
+
+        async def copy_blob(blob: BlobRef) -> bool:
+            return may_continue() and await self._request_replica(name, blob, location)
+
+        concurrency = max(1, _COPIES_PER_TARGET // len(self._context.peers.urls))
+        page_length, is_complete = concurrency * _INVENTORY_LENGTH_PER_COPY, True
+        blobs = await self._find_missing_blobs(name, location, blobs)
+        random.shuffle(blobs)  # the other holders then copy different blobs
+        for start in range(0, len(blobs), page_length):
+            if not may_continue():
+                return False
+            page = blobs[start : start + page_length]
+            page = await self._find_missing_blobs(name, location, page) if start else page
+            is_complete &= await _run_concurrently(copy_blob, page, concurrency)
         return is_complete
 
     async def _find_missing_blobs(
@@ -233,20 +263,23 @@ class Repairer:
         context, peers = self._context, self._context.peers
         if location.kind is not BlobKind.UPDATE or context.name not in peers.urls:
             return True
-        for blob in context.store.list_blobs(location):
+
+        async def remove_if_surplus(blob: BlobRef) -> bool:
             await asyncio.sleep(0)
             names = peers.placement.rank_nodes(blob.digest)[: context.parameters.replica_count]
             if context.name in names or peers.health.down_names.intersection(names):
-                continue
-            if not self.is_pool_idle():
-                return False
-            try:
-                if not all([await self._request_replica(name, blob, location) for name in names]):
+                return True
+            for name in names:
+                if not (self.is_pool_idle() and await self._request_replica(name, blob, location)):
                     return False
-                await context.store.remove_blob(blob.digest, location)
-            except _PEER_ERRORS:
-                return False
-        return True
+            await context.store.remove_blob(blob.digest, location)
+            return True
+
+        try:
+            blobs = context.store.list_blobs(location)
+            return await _run_concurrently(remove_if_surplus, blobs, _CONCURRENT_REMOVALS)
+        except _PEER_ERRORS:
+            return False
 
     async def _request_replica(self, name: str, blob: BlobRef, location: Location) -> bool:
         """Return False if the node refuses this blob, and raise if the node is unreachable."""
@@ -257,3 +290,20 @@ class Repairer:
             _logger.warning("%s refuses blob %s: %s", name, blob.digest, error)
             return False
         return True
+
+
+async def _run_concurrently(
+    operation: Callable[[ItemT], Awaitable[bool]], items: Iterable[ItemT], concurrency: int
+) -> bool:
+    """Return whether `operation` is true for all `items`. An exception cancels the others."""
+    remaining_items = iter(items)
+
+    async def process_items() -> bool:
+        return all([await operation(item) for item in remaining_items])
+
+    tasks = [asyncio.create_task(process_items()) for _ in range(concurrency)]
+    try:
+        return all(await asyncio.gather(*tasks))
+    finally:
+        for task in tasks:
+            cancel_task(task)
