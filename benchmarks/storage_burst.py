@@ -40,6 +40,7 @@ class Burst:
 
     def __init__(self, cluster, options):
         self.latencies_s = []
+        self.refused_times_s = []  # at which the refused reveals were sent
         self._cluster = cluster
         self._options = options
         self._readers = [
@@ -50,8 +51,11 @@ class Burst:
     async def send_reveal(self, submission, scheduled_s):
         await asyncio.sleep(scheduled_s - time.monotonic())
         client = self._cluster.create_client()
-        with contextlib.suppress(RefusedError):
+        try:
             await client.upload_reveal(submission.reveal, submission.data)
+        except RefusedError:
+            self.refused_times_s.append(scheduled_s)
+        else:
             self.latencies_s.append(time.monotonic() - scheduled_s)
             await asyncio.gather(*(self._read_blob(submission.blob, *r) for r in self._readers))
 
@@ -93,7 +97,9 @@ async def run_once(directory, options, seed):
         deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
         burst, initial_size = Burst(cluster, options), get_loopback_size()
         # The arrival rate rises linearly until `margin_s` before the deadline.
-        leads_s = [rng.triangular(options.margin_s, options.burst_s, options.margin_s) for _ in updates]
+        leads_s = [
+            rng.triangular(options.margin_s, options.burst_s, options.margin_s) for _ in updates
+        ]
         (status, seal_s), *_ = await asyncio.gather(
             burst.wait_for_seal(),
             burst.pause_nodes(deadline_s - options.burst_s / 4),
@@ -102,8 +108,10 @@ async def run_once(directory, options, seed):
         copy_count = min(options.nodes, 2) + options.readers
         traffic = (get_loopback_size() - initial_size) / (copy_count * sum(map(len, updates)))
         p50, p99 = np.percentile(burst.latencies_s or [np.nan], [50, 99])
+        refused_lead_s = deadline_s - min(burst.refused_times_s, default=deadline_s)
         print(
-            f"logged {status.reveal_count} of {options.workers}; "
+            f"logged {status.reveal_count} of {options.workers} "
+            f"(the others were sent in the last {refused_lead_s:.1f} s); "
             f"acknowledged after p50 {p50:.2f} s, p99 {p99:.2f} s; traffic {traffic:.2f}x; "
             f"extension {status.extension_ms / 1000:.1f} s; after the first deadline: "
             f"seal {seal_s - deadline_s:.1f} s, last read {time.monotonic() - deadline_s:.1f} s",

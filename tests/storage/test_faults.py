@@ -8,13 +8,6 @@ from hearthline.protocol.errors import RefusedError
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
 
-async def wait_for_deadline(cluster, offset_ms):
-    """Return the first status whose time is `offset_ms` or more past the reveal deadline."""
-    return await cluster.wait_for_status(
-        lambda status: status.now_ms >= status.reveal_deadline_ms + offset_ms
-    )
-
-
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
     submissions = await cluster.open_reveal_window(24)
@@ -35,11 +28,11 @@ async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
 async def test_reveal_in_flight_at_the_deadline_survives_the_failure_of_its_node(cluster, recovery):
     (submission,) = await cluster.open_reveal_window(reveal_window_ms=3000, storage_timeout_ms=6000)
     name = cluster.rank_nodes(submission.blob)[0]
-    await wait_for_deadline(cluster, -1500)
+    await cluster.wait_for_deadline(-1500)
     cluster.processes.pause(name)
-    await wait_for_deadline(cluster, -300)
+    await cluster.wait_for_deadline(-300)
     upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
-    await wait_for_deadline(cluster, 100)
+    await cluster.wait_for_deadline(100)
     if recovery != "none":
         getattr(cluster.processes, recovery)(name)
     await upload
@@ -51,7 +44,7 @@ async def test_reveal_in_flight_at_the_deadline_survives_the_failure_of_its_node
 async def test_reveal_at_the_deadline_survives_a_paused_coordinator(tmp_path):
     async with run_cluster(tmp_path, config=build_local_config(3, 3, PARAMETERS)) as cluster:
         submissions = await cluster.open_reveal_window(12, reveal_window_ms=3000)
-        await wait_for_deadline(cluster, -1000)
+        await cluster.wait_for_deadline(-1000)
         health = await cluster.coordinator.send_request("/healthz", dict)
         cluster.processes.pause(health["writer"])
         await cluster.upload_reveals(submissions)

@@ -4,33 +4,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.storage_reveals import UploadState
 from hearthline.protocol import tensors
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring import ZeroReason
 from hearthline.storage.reveals import MAX_UPLOADS_PER_DIGEST
-from tests.support.storage_cluster import read_raw_response, wait_until
+from tests.support.storage_cluster import read_raw_response
 
 NODE = "storage-0"
-
-
-async def wait_for_offset(cluster, submission, offset, name=NODE):
-    async def has_offset():
-        path = f"/v1/reveals/{cluster.round_number}/{submission.reveal.key}"
-        return (await cluster.client.send_request(name, "GET", path, UploadState)).offset == offset
-
-    await wait_until(has_offset)
-
-
-async def send_prefix(cluster, submission, size, name=NODE):
-    reader, writer = await cluster.open_upload(
-        name, "/v1/reveals", submission.reveal, len(submission.data)
-    )
-    writer.write(submission.data[:size])
-    await wait_for_offset(cluster, submission, size, name)
-    return reader, writer
 
 
 async def test_receipt_means_logged_and_stored_on_exactly_a_write_quorum(cluster):
@@ -91,7 +73,7 @@ async def test_refusals_precede_the_body(single_node_cluster):
 async def test_upload_resumes_while_its_old_connection_is_still_open(single_node_cluster, overlap):
     cluster = single_node_cluster
     (submission,) = await cluster.open_reveal_window()
-    reader, writer = await send_prefix(cluster, submission, 70_001)
+    reader, writer = await cluster.send_prefix(submission, 70_001)
     message, data, offset = submission.reveal, submission.data, 70_001 - overlap
     with pytest.raises(RefusedError, match=r"wrong_offset.* has 70001 bytes"):
         await cluster.put_message(NODE, "/v1/reveals?offset=70002", message, data[70_002:])
@@ -118,7 +100,7 @@ async def test_client_resumes_after_a_lost_connection(proxied_cluster):
 async def test_trickling_and_stalled_uploads_time_out_without_blocking_others(single_node_cluster):
     cluster = single_node_cluster
     stalled, trickling, prompt = await cluster.open_reveal_window(3)
-    connections = [await send_prefix(cluster, item, 1000) for item in (stalled, trickling)]
+    connections = [await cluster.send_prefix(item, 1000) for item in (stalled, trickling)]
     responses = asyncio.gather(*(read_raw_response(reader) for reader, _ in connections))
     await cluster.upload_reveals([prompt])
     for offset in range(1000, len(trickling.data)):
@@ -133,8 +115,8 @@ async def test_late_last_byte_is_refused_and_unfinished_upload_does_not_delay_se
     late, unfinished = await cluster.open_reveal_window(
         2, reveal_window_ms=4000, drain_timeout_ms=600_000, storage_timeout_ms=5000
     )
-    late_reader, late_writer = await send_prefix(cluster, late, len(late.data) - 1)
-    unfinished_reader, _writer = await send_prefix(cluster, unfinished, 1000)
+    late_reader, late_writer = await cluster.send_prefix(late, len(late.data) - 1)
+    unfinished_reader, _writer = await cluster.send_prefix(unfinished, 1000)
     await cluster.wait_for_status(lambda status: status.phase is Phase.FINAL)
     late_writer.write(late.data[-1:])
     for reader, submission in [(late_reader, late), (unfinished_reader, unfinished)]:
@@ -149,7 +131,7 @@ async def test_many_copies_of_one_update_spread_over_the_nodes(cluster):
     submissions = await cluster.open_reveal_window([cluster.build_update()] * 40)
     first_name = cluster.rank_nodes(submissions[0].blob)[0]
     connections = [
-        await send_prefix(cluster, submission, 1000, first_name)
+        await cluster.send_prefix(submission, 1000, first_name)
         for submission in submissions[:MAX_UPLOADS_PER_DIGEST]
     ]
     last = submissions[-1]

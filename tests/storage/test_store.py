@@ -11,7 +11,6 @@ from hypothesis import strategies as st
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.sketch import BLOCK_LENGTH
 from hearthline.storage.bodies import VectorParser
-from hearthline.storage.heartbeat import ArrivalClock
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
 from tests.support.storage_cluster import wait_until
 
@@ -112,18 +111,3 @@ def test_blocks_do_not_depend_on_chunk_boundaries(value_count, dtype, cuts):
         parser.parse_chunk(data[start:end])
     assert all(len(block) == BLOCK_LENGTH for block in blocks[:-1])
     assert np.array_equal(np.concatenate(blocks), values)
-
-
-def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
-    times_ms = [1000]
-    clock = ArrivalClock(lambda: times_ms[-1])
-    times_ms.append(3000)
-    clock.start()
-    times_ms.append(3040)
-    clock.stop()
-    times_ms.append(9000)
-    assert clock.read_ms() == 1040
-    times_ms.append(500)
-    assert clock.read_ms() == 500
-    times_ms.append(9000)
-    assert clock.read_ms() == 500

@@ -20,6 +20,7 @@ from hearthline.bench.simulation import world
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import build_local_config, write_config
@@ -178,6 +179,12 @@ class StorageCluster:
 
         return await wait_until(get_matching_status)
 
+    async def wait_for_deadline(self, offset_ms):
+        """Return the first status whose time is `offset_ms` or more past the reveal deadline."""
+        return await self.wait_for_status(
+            lambda status: status.now_ms >= status.reveal_deadline_ms + offset_ms
+        )
+
     def build_update(self):
         values = self._rng.integers(-3000, 3000, self.spec.value_count, np.int16)
         proof_size = self.spec.sequence_length * tensors.PROOF_BYTES_PER_TOKEN
@@ -255,6 +262,19 @@ class StorageCluster:
             f"PUT {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {content_length}\r\n"
             f"{MESSAGE_HEADER}: {msgspec.json.encode(message).decode()}\r\n\r\n".encode()
         )
+        return reader, writer
+
+    async def send_prefix(self, submission, size, name="storage-0"):
+        """Have the node `name` receive `size` bytes of a reveal; return the open streams."""
+        message, data = submission.reveal, submission.data
+        reader, writer = await self.open_upload(name, "/v1/reveals", message, len(data))
+        writer.write(data[:size])
+
+        async def has_prefix():
+            path = f"/v1/reveals/{self.round_number}/{message.key}"
+            return (await self.client.send_request(name, "GET", path, UploadState)).offset == size
+
+        await wait_until(has_prefix)
         return reader, writer
 
     def sign_sum(self, task, data):

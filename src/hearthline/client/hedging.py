@@ -64,11 +64,11 @@ class Attempt:
     longest_gap_s: float = 0.0
     is_hedged: bool = False
 
-    def record_progress(self) -> None:
-        """Restart the stall timeout."""
+    def record_progress(self, grace_s: float = 0.0) -> None:
+        """Restart the stall timeout after `grace_s`, unless an earlier grace period ends later."""
         now = time.monotonic()
         self.longest_gap_s = max(self.longest_gap_s, now - self.last_progress_s)
-        self.last_progress_s = now
+        self.last_progress_s = max(self.last_progress_s, now + grace_s)
 
 
 class HedgedOperation(Generic[ResultT]):

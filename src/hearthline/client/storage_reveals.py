@@ -20,18 +20,24 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.tensors import Buffer
 
-_POLICY = HedgePolicy(stall_timeout_s=1.5, retries_nodes=True)
-_PROBE_INTERVAL_S = 0.5
+# A node that has never answered is left sooner than one that has. All delays together stay below
+# the default `failover_ms`.
+_POLICY = HedgePolicy(stall_timeout_s=0.4, retries_nodes=True)
+_FIRST_PROBE_DELAY_S = 0.15
+_PROBE_INTERVAL_S = 0.8
+_PROBE_GRACE_S = 1.2  # after an answer, before the stall timeout starts
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
 _CONGESTION_FACTOR = 8  # the stall timeout grows by this multiple of the slowest probe's latency
-_MAX_CONGESTION_DELAY_S = 3.0  # keeps a retry within the extension that follows a node's failure
+_MAX_CONGESTION_DELAY_S = 2.5
+_PEER_ERRORS = (aiohttp.ClientError, TimeoutError, RefusedError)
 
 
 class UploadState(msgspec.Struct, frozen=True):
     """One node's state of a worker's reveal."""
 
     offset: int  # bytes received; an interrupted upload resumes here
-    is_active: bool  # the node is healthy and is serving a request for this reveal
+    is_active: bool  # the node is serving a request for this reveal
+    is_connected: bool  # the node's heartbeats reach the log
 
 
 class RevealUpload:
@@ -84,7 +90,7 @@ class RevealUpload:
             remaining_s = progress_s + _POLICY.stall_timeout_s + delay_s - time.monotonic()
             if remaining_s <= 0:
                 return
-            await asyncio.sleep(min(remaining_s, _PROBE_INTERVAL_S))
+            await asyncio.sleep(min(remaining_s, _POLICY.stall_timeout_s))
 
     async def _send_data(self, attempt: Attempt) -> Signed[Receipt]:
         """Upload to one node, and resume for as long as each connection advances the offset."""
@@ -107,14 +113,24 @@ class RevealUpload:
 
     async def _monitor_attempt(self, attempt: Attempt) -> None:
         """Poll the node for progress, which socket buffers hide from the sender."""
+        await asyncio.sleep(_FIRST_PROBE_DELAY_S)
         while True:
+            if attempt.last_progress_s < time.monotonic() + _PROBE_GRACE_S - _PROBE_INTERVAL_S / 2:
+                with contextlib.suppress(*_PEER_ERRORS):
+                    if await self._is_node_serving(attempt.name):
+                        for other_attempt in self._attempts_by_node[attempt.name]:
+                            other_attempt.record_progress(_PROBE_GRACE_S)
             await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1))
-            if time.monotonic() - attempt.last_progress_s < _PROBE_INTERVAL_S / 2:
-                continue
-            with contextlib.suppress(aiohttp.ClientError, TimeoutError, RefusedError):
-                if (await self._probe_node(attempt.name)).is_active:
-                    for other_attempt in self._attempts_by_node[attempt.name]:
-                        other_attempt.record_progress()
+
+    async def _is_node_serving(self, name: str) -> bool:
+        """Return whether the node has the request, and can log it as soon as another could."""
+        state = await self._probe_node(name)
+        other_names = [other for other in self._transport.urls if other != name]
+        if state.is_connected or not state.is_active or not other_names:
+            return state.is_active
+        with contextlib.suppress(*_PEER_ERRORS):  # an outage of the log affects every node
+            return not (await self._probe_node(random.choice(other_names))).is_connected
+        return False
 
     async def _probe_node(self, name: str) -> UploadState:
         path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import numpy as np
-from aiohttp import StreamReader, web
+from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from numpy.typing import NDArray
 
@@ -19,24 +19,27 @@ MIN_BYTES_PER_S = 8192
 _SOCKET_READ_SIZE = 2**20  # 14% less CPU per reveal than asyncio's 256 KiB
 
 
-def accept_body(request: web.Request, expected_size: int) -> None:
-    """Prepare to read `expected_size` bytes; refuse `request` if it declares another length."""
+def check_body_size(request: web.Request, expected_size: int) -> None:
+    """Refuse `request` unless it declares `expected_size` bytes."""
     size = request.content_length
     if size != expected_size:
         code = ErrorCode.TOO_LARGE if size and size > expected_size else ErrorCode.MALFORMED
         raise RefusedError(code, f"Content-Length is {size}, expected {expected_size}")
-    if request.transport is not None:
-        request.transport.max_size = _SOCKET_READ_SIZE  # type: ignore[attr-defined]
 
 
-async def read_chunks(reader: StreamReader, size: int) -> AsyncIterator[bytes]:
+async def read_chunks(request: web.Request, size: int) -> AsyncIterator[bytes]:
     """Yield the `size` bytes of a body.
 
     A sender is refused once it is `IDLE_TIMEOUT_S` behind the rate `MIN_BYTES_PER_S`.
     """
-    timeout_s = IDLE_TIMEOUT_S
+    reader, timeout_s = request.content, IDLE_TIMEOUT_S
+    if request.transport is not None:
+        request.transport.max_size = _SOCKET_READ_SIZE  # type: ignore[attr-defined]
     while size > 0:
         start_s = time.monotonic()
+        if reader.is_eof() and reader.exception():
+            # After a disconnect, aiohttp withholds even a body that it has received completely.
+            reader.set_exception(None)  # type: ignore[arg-type]
         try:
             async with asyncio.timeout(timeout_s):
                 chunk, _ = await reader.readchunk()

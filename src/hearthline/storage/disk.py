@@ -40,6 +40,7 @@ class Disk:
         partial_directory.mkdir(parents=True, exist_ok=True)
         self.error: OSError | None = None  # why the disk refuses writes
         self.free_size = shutil.disk_usage(partial_directory).free
+        self.appended_size = 0  # bytes of all files since the start
         self.partial_files: set[PartialFile] = set()
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
         self._partial_directory = partial_directory
@@ -144,6 +145,7 @@ class PartialFile:
         self._chunks.append(chunk)
         self._buffered_size += len(chunk)
         self.size += len(chunk)
+        self._disk.appended_size += len(chunk)
 
     async def drain(self) -> None:
         """Start writing the buffer if it is full."""

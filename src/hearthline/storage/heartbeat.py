@@ -1,14 +1,14 @@
-"""Arrival times of reveals, and the heartbeats that tell the log which of them are drained."""
+"""Heartbeats, which tell the log that a node is up and which of its reveals are drained."""
 
 import asyncio
 import contextlib
 import math
 import time
 from collections import deque
-from collections.abc import Callable
 
 from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.records import Phase
+from hearthline.storage.arrivals import UnloggedArrivals
 from hearthline.storage.context import NodeContext
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -20,37 +20,12 @@ _MIN_STALL_S = 0.5
 _MAX_STALL_COUNT = 8  # per heartbeat
 
 
-class ArrivalClock:
-    """Pool time, less the time for which the node itself kept one upload waiting."""
-
-    def __init__(self, get_pool_time_ms: Callable[[], int]) -> None:
-        self._get_pool_time_ms = get_pool_time_ms
-        self._delay_ms = 0
-        self._stopped_ms: int | None = get_pool_time_ms()
-
-    def read_ms(self) -> int:
-        """Return the time. It steps back only with the pool time, after a restart of the pool."""
-        if self._stopped_ms is None:
-            return max(0, self._get_pool_time_ms() - self._delay_ms)
-        self._stopped_ms = min(self._stopped_ms, self._get_pool_time_ms())
-        return self._stopped_ms
-
-    def start(self) -> None:
-        """Run the clock, because the node is ready for more bytes."""
-        self._delay_ms = max(0, self._get_pool_time_ms() - self.read_ms())
-        self._stopped_ms = None
-
-    def stop(self) -> None:
-        """Stop the clock at its current time."""
-        self._stopped_ms = self.read_ms()
-
-
 class HeartbeatSender:
     """Logs a heartbeat periodically, and at once when the reveal window has drained."""
 
-    def __init__(self, context: NodeContext) -> None:
-        self.unlogged_arrivals: set[ArrivalClock] = set()
+    def __init__(self, context: NodeContext, arrivals: UnloggedArrivals) -> None:
         self._context = context
+        self._arrivals = arrivals
         self._sent_s = self._logged_s = -math.inf
         self._sent_drained_ms = 0
         self._unlogged_stalls: deque[tuple[int, int]] = deque(maxlen=_MAX_STALL_COUNT)
@@ -69,25 +44,25 @@ class HeartbeatSender:
     async def send_heartbeats(self) -> None:
         """Run until cancelled."""
         while True:
-            wait_s = self._send_due_heartbeat()
             start_s = time.monotonic()
-            await asyncio.sleep(wait_s)
+            await asyncio.sleep(await self._send_due_heartbeat())
             if (elapsed_s := time.monotonic() - start_s) > _MIN_STALL_S:
                 end_ms = self._context.coordinator.get_pool_time_ms()
                 self._unlogged_stalls.append((max(0, end_ms - int(1000 * elapsed_s)), end_ms))
 
-    def _send_due_heartbeat(self) -> float:
+    async def _send_due_heartbeat(self) -> float:
         """Start a heartbeat if one is due, and return the seconds until the next check."""
         context, status = self._context, self._context.status
         if context.store.disk.error is not None:
             self.report_lost_uploads()
             return _TICK_S
         now_ms, deadline_ms = context.coordinator.get_pool_time_ms(), status.reveal_deadline_ms
-        drained_ms = min([now_ms, *(clock.read_ms() for clock in self.unlogged_arrivals)])
         is_awaited = status.phase is Phase.REVEAL and self._sent_drained_ms <= deadline_ms
         interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 3000)
         is_periodic = time.monotonic() - self._sent_s >= interval_s
-        if is_periodic or (is_awaited and drained_ms > deadline_ms):
+        is_closed = is_awaited and now_ms > deadline_ms
+        if is_periodic or (is_closed and not self._arrivals.has_timely_reveal(deadline_ms)):
+            drained_ms = await self._arrivals.compute_drained_ms(deadline_ms)
             self._sent_s, self._sent_drained_ms = time.monotonic(), drained_ms
             has_lost_uploads = self._loss_count > self._logged_loss_count
             stalls = tuple(self._unlogged_stalls)

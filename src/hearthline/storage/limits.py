@@ -11,6 +11,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 ResultT = TypeVar("ResultT")
 
 COORDINATOR_TIMEOUT_S = 10.0
+MIN_LINK_BYTES_PER_S = 30_000_000  # assumed of all transfers of a node together
 
 
 class ConcurrencyLimit:

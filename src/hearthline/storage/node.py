@@ -23,10 +23,12 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Reveal, SumClaim
 from hearthline.storage.appender import EntryAppender
+from hearthline.storage.arrivals import UnloggedArrivals
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatSender
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.models import ModelBuilder
+from hearthline.storage.reads import BlobSender
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import ReplicaRequest, Replicator
 from hearthline.storage.restore import FileReceiver
@@ -34,6 +36,7 @@ from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobStore
 from hearthline.storage.sums import SumReceiver
+from hearthline.storage.upload_queue import UploadQueue
 
 MessageT = TypeVar("MessageT")
 
@@ -71,8 +74,13 @@ class StorageServer:
         appender = EntryAppender(context)
         self._context = context
         self._replicator = replicator = Replicator(context)
-        self._heartbeats = HeartbeatSender(context)
-        self._reveals = RevealReceiver(context, replicator, appender, self._heartbeats)
+        arrivals = UnloggedArrivals(context.coordinator.get_pool_time_ms)
+        self._heartbeats = HeartbeatSender(context, arrivals)
+        self._queue = UploadQueue(context.store.disk)
+        self._reveals = RevealReceiver(
+            context, replicator, appender, self._heartbeats, arrivals, self._queue
+        )
+        self._sender = BlobSender(context, arrivals)
         self._sums = SumReceiver(context, appender)
         self._models = ModelBuilder(context, replicator, appender)
         self._repairer = Repairer(context, replicator)
@@ -102,6 +110,7 @@ class StorageServer:
             ("blobs", "Stored blobs.", lambda: store.blob_count),
             ("free_bytes", "Free disk space.", lambda: store.disk.free_size),
             ("uploads", "Reveals started and not logged.", lambda: self._reveals.upload_count),
+            ("queued", "Reveals that wait for their turn.", lambda: self._queue.waiting_count),
             ("pulled_bytes", "Bytes pulled from peers.", lambda: self._context.peers.byte_count),
             ("corrupt_blobs", "Corrupt files found.", lambda: self._scrubber.corrupt_count),
             ("repairs", "Directories to compare.", self._repairer.count_pending_repairs),
@@ -120,6 +129,7 @@ class StorageServer:
             for run_loop in (
                 self._heartbeats.send_heartbeats,
                 self._reveals.drop_sealed_uploads,
+                self._queue.admit_while_idle,
                 self._models.follow_recipes,
                 self._repairer.follow_pool,
                 self._repairer.run_repairs,
@@ -163,10 +173,17 @@ class StorageServer:
             with self._relay_limit.acquire_slot():
                 await self._replicator.cache_popular_blob(blob)
         path = store.get_path(query.digest)
-        if path is not None and not path.exists():
-            self._scrubber.add_suspect(query.digest)
-        elif path is not None and (not query.for_relay or store.is_popular(query.digest)):
-            return web.FileResponse(path, headers={"Content-Type": "application/octet-stream"})
+        is_peer = service.is_operator(request, self._context.operator_token)
+
+        def record_progress() -> None:
+            if is_peer:
+                self._replicator.record_pull(query.digest)
+
+        if path is not None and (not query.for_relay or store.is_popular(query.digest)):
+            try:
+                return await self._sender.send_file(request, path, record_progress)
+            except FileNotFoundError:
+                self._scrubber.add_suspect(query.digest)
         raise RefusedError(ErrorCode.NOT_FOUND, f"the node does not have blob {query.digest}")
 
     async def _restore_blob(self, request: web.Request) -> web.Response:

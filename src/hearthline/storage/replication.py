@@ -1,24 +1,27 @@
 """Copies between nodes. The receiver always pulls, so the sender's side is one sendfile call."""
 
 import asyncio
+import itertools
 import time
-from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Hashable, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
 import msgspec
 
 from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import find_relay_parent
 from hearthline.storage.context import NodeContext
+from hearthline.storage.limits import MIN_LINK_BYTES_PER_S
 from hearthline.storage.store import BlobKind, Location
 
-_MIN_STALL_TIMEOUT_S = 0.25
-_MAX_STALL_TIMEOUT_S = 8.0
-_MIN_BYTES_PER_S = 30_000_000  # of all transfers of a node together
+_MIN_STALL_TIMEOUT_S = 0.15
+_MIN_GRACE_S = 0.1
+_MAX_GRACE_S = 8.0
 _ABANDON_TIMEOUT_S = 8.0
 _SUBSTITUTE_COUNT = 3
 _MAX_HEDGED_COPIES = 16
@@ -33,13 +36,24 @@ class ReplicaRequest(msgspec.Struct, frozen=True):
     source: StorageNode  # with its URL, since it may have left the pool
 
 
+@dataclass(eq=False)
+class _Copy:
+    """A peer's pending copy of one blob."""
+
+    attempt: Attempt
+    size: int
+    start_s: float = field(default_factory=time.monotonic)
+    has_started: bool = False  # whether the peer has begun to pull
+
+
 class Replicator:
     """Makes local blobs durable on other nodes, and pulls blobs from them."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._shared_tasks: dict[Hashable, asyncio.Task[None]] = {}
-        self._attempts: dict[str, set[Attempt]] = defaultdict(set)
+        self._copies: dict[Digest, set[_Copy]] = {}
+        self._mean_start_delay_s = 0.0
         self._mean_copy_duration_s = 0.0
 
     async def store_on_quorum(self, blob: BlobRef, location: Location) -> BlobRef:
@@ -47,7 +61,8 @@ class Replicator:
         context, peers = self._context, self._context.peers
         ranking = [name for name in peers.placement.rank_nodes(blob.digest) if name != context.name]
         names = [context.name] * (context.name in peers.urls) + peers.health.sort_nodes(ranking)
-        stall_timeout_s = self._compute_stall_timeout_s(blob)
+        # A live peer starts to pull within a round trip, and only then gets time for the transfer.
+        stall_timeout_s = _MIN_STALL_TIMEOUT_S + _SLOW_COPY_FACTOR * self._mean_start_delay_s
         policy = HedgePolicy(
             stall_timeout_s=stall_timeout_s,
             abandon_timeout_s=stall_timeout_s + compute_copy_timeout_s(blob),
@@ -65,6 +80,15 @@ class Replicator:
         except RefusedError as error:
             raise RefusedError(ErrorCode.UNAVAILABLE, error.refusal.message) from error
         return BlobRef(blob.digest, blob.size, tuple(holders))
+
+    def record_pull(self, digest: Digest) -> None:
+        """Note that a peer is reading `digest`, so its copy is making progress."""
+        for copy in self._copies.get(digest, ()):
+            if not copy.has_started and not copy.attempt.is_hedged:
+                delay_s = time.monotonic() - copy.start_s
+                self._mean_start_delay_s += (delay_s - self._mean_start_delay_s) / 16
+            copy.has_started = True
+            copy.attempt.record_progress(self._compute_grace_s(copy.size))
 
     async def request_replica(
         self, name: str, blob: BlobRef, location: Location, timeout_s: float | None = None
@@ -105,34 +129,36 @@ class Replicator:
         location = Location(BlobKind.RELAYED, context.status.round_number)
         await self._run_once(blob, lambda: self._pull_blob(blob, location, names, parents))
 
-    def _compute_stall_timeout_s(self, blob: BlobRef) -> float:
+    def _compute_grace_s(self, size: int) -> float:
         """Allow for the transfers that share the link, and for the duration of recent copies."""
-        transfer_count = 1 + len(self._context.store.disk.partial_files)
-        transfer_count += sum(map(len, self._attempts.values()))
+        transfer_count = len(self._context.store.disk.partial_files) + len(self._copies) + 1
         expected_s = max(
-            transfer_count * blob.size / _MIN_BYTES_PER_S,
+            transfer_count * size / MIN_LINK_BYTES_PER_S,
             _SLOW_COPY_FACTOR * self._mean_copy_duration_s,
         )
-        return min(_MIN_STALL_TIMEOUT_S + expected_s, _MAX_STALL_TIMEOUT_S)
+        return min(_MIN_GRACE_S + expected_s, _MAX_GRACE_S)
 
     async def _store_copy(self, attempt: Attempt, blob: BlobRef, location: Location) -> str:
         if attempt.name == self._context.name:
+            attempt.record_progress(self._compute_grace_s(blob.size))
             await self._context.store.sync_blob(blob.digest)
             return attempt.name
-        start_s = time.monotonic()
-        attempts = self._attempts[attempt.name]
-        attempts.add(attempt)
+        copy, copies = _Copy(attempt, blob.size), self._copies.setdefault(blob.digest, set())
+        copies.add(copy)
         try:
             await self.request_replica(attempt.name, blob, location)
         finally:
-            attempts.discard(attempt)
+            copies.remove(copy)
+            if not copies:
+                del self._copies[blob.digest]
         # A node that completes copies about as fast as the others is congested like them, not
         # faulty. Hedging its other copies would only add traffic.
-        duration_s = time.monotonic() - start_s
+        duration_s = time.monotonic() - copy.start_s
         self._mean_copy_duration_s += (duration_s - self._mean_copy_duration_s) / 16
         if duration_s <= _SLOW_COPY_FACTOR * self._mean_copy_duration_s:
-            for other_attempt in attempts:
-                other_attempt.record_progress()
+            for other in itertools.chain.from_iterable(self._copies.values()):
+                if other.attempt.name == attempt.name:
+                    other.attempt.record_progress(self._compute_grace_s(other.size))
         return attempt.name
 
     async def _run_once(
@@ -168,4 +194,4 @@ class Replicator:
 
 def compute_copy_timeout_s(blob: BlobRef) -> float:
     """Return the time after which a copy of `blob` to a silent node is abandoned."""
-    return _ABANDON_TIMEOUT_S + 12 * blob.size / _MIN_BYTES_PER_S
+    return _ABANDON_TIMEOUT_S + 12 * blob.size / MIN_LINK_BYTES_PER_S

@@ -5,7 +5,7 @@ from aiohttp import web
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.storage.bodies import accept_body, read_chunks
+from hearthline.storage.bodies import check_body_size, read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.repair import Repairer
@@ -28,10 +28,10 @@ class FileReceiver:
         self, request: web.Request, blob: BlobRef, location: Location
     ) -> BlobRef:
         """Store the body of `request`, which must match `blob`, and return it with its holders."""
-        accept_body(request, blob.size)
+        check_body_size(request, blob.size)
         store = self._context.store
         with store.disk.create_partial_file(blob.size) as file:
-            async for chunk in read_chunks(request.content, blob.size):
+            async for chunk in read_chunks(request, blob.size):
                 file.append(chunk)
                 await file.drain()
             if (digest := file.get_blob().digest) != blob.digest:

@@ -1,13 +1,10 @@
 """Resumable uploads of reveals, from the precheck to the logged receipt."""
 
 import asyncio
-import contextlib
 import time
 from collections import Counter
 
-import numpy as np
-from aiohttp import StreamReader, web
-from numpy.typing import NDArray
+from aiohttp import web
 
 from hearthline.client.storage_reveals import UploadState
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
@@ -16,15 +13,17 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase
-from hearthline.protocol.sketch import ChecksumBuilder, SketchBuilder
 from hearthline.protocol.tensors import build_update_header
 from hearthline.storage.appender import EntryAppender
-from hearthline.storage.bodies import VectorParser, accept_body, read_chunks
+from hearthline.storage.arrivals import ArrivalClock, UnloggedArrivals
+from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
-from hearthline.storage.heartbeat import ArrivalClock, HeartbeatSender
+from hearthline.storage.heartbeat import HeartbeatSender
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.upload import Upload
+from hearthline.storage.upload_queue import UploadQueue
 
 MAX_PRECHECKS = 4096
 MAX_REQUESTS_PER_REVEAL = 64
@@ -33,64 +32,9 @@ MAX_UPLOADS_PER_DIGEST = 8  # further copies of one update go to the next nodes
 MIN_EVICTION_AGE_S = 30.0
 
 _LATE_RETRY_S = 0.5
+_REPEATED_REQUEST_POLL_S = 0.05
 
 _UploadKey = tuple[int, PublicKey]  # round number and worker
-
-
-class Upload:
-    """The received prefix of one update, with its running digest, sketch and checksum."""
-
-    def __init__(self, context: NodeContext, message: Signed[Reveal], header: bytes) -> None:
-        self.message = message
-        self.key = (message.body.round_number, message.key)
-        self.file = context.store.disk.create_partial_file(message.body.size)
-        self.sketch_builder = SketchBuilder(context.sketch_key)
-        self.checksum_builder = ChecksumBuilder(context.sketch_key)
-        self.created_s = time.monotonic()
-        self._request_scope: asyncio.Timeout | None = None
-        self._interruption_reason = ""
-        builders = (self.sketch_builder, self.checksum_builder)
-
-        def add_block(block: NDArray[np.int16]) -> None:
-            for builder in builders:
-                builder.add_block(block)
-
-        self._parser = VectorParser(header, "<i2", context.genesis.model.value_count, add_block)
-
-    def interrupt_request(self, reason: str) -> None:
-        """Fail the request that is sending this upload, if any, with a retryable refusal."""
-        if self._request_scope is not None:
-            self._request_scope.reschedule(0)
-            self._request_scope, self._interruption_reason = None, reason
-
-    async def receive_body(self, reader: StreamReader, offset: int, clock: ArrivalClock) -> None:
-        """Read the bytes from `offset` on. `clock` runs only while the sender is awaited."""
-        self.interrupt_request("a newer request resumed this upload")
-        self._request_scope = scope = asyncio.timeout(None)
-        try:
-            with contextlib.suppress(TimeoutError):
-                async with scope:
-                    await self._append_chunks(reader, offset, clock)
-            if self._request_scope is not scope:
-                raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
-        finally:
-            if self._request_scope is scope:
-                self._request_scope = None
-
-    async def _append_chunks(self, reader: StreamReader, offset: int, clock: ArrivalClock) -> None:
-        scope = self._request_scope
-        clock.start()
-        async for chunk in read_chunks(reader, self.message.body.size - offset):
-            clock.stop()
-            if self._request_scope is not scope:  # interrupted, and not cancelled yet
-                break
-            new_bytes = chunk[self.file.size - offset :]
-            offset += len(chunk)
-            self._parser.parse_chunk(new_bytes)
-            self.file.append(new_bytes)
-            await self.file.drain()
-            clock.start()
-        clock.stop()
 
 
 class RevealReceiver:
@@ -102,11 +46,15 @@ class RevealReceiver:
         replicator: Replicator,
         appender: EntryAppender,
         heartbeats: HeartbeatSender,
+        arrivals: UnloggedArrivals,
+        queue: UploadQueue,
     ) -> None:
         self._context = context
         self._replicator = replicator
         self._appender = appender
         self._heartbeats = heartbeats
+        self._arrivals = arrivals
+        self._queue = queue
         spec = context.genesis.model
         headers = (build_update_header(spec, n + 1) for n in range(spec.shard_sequence_count))
         self._headers_by_size = {size: header for header, size in headers}
@@ -128,7 +76,7 @@ class RevealReceiver:
         upload = self._incomplete.get(key)
         offset = upload.file.size if upload else self._finishing_sizes.get(key, 0)
         has_request = self._request_limit.get_count(f"{round_number}/{worker}") > 0
-        return UploadState(offset, has_request and self._heartbeats.is_connected)
+        return UploadState(offset, has_request, self._heartbeats.is_connected)
 
     async def receive_reveal(
         self, request: web.Request, message: Signed[Reveal], offset: int
@@ -143,22 +91,24 @@ class RevealReceiver:
     ) -> Signed[Receipt]:
         context, key = self._context, (message.body.round_number, message.key)
         await wait_for_coordinator(context.wait_for_status())
-        clock = ArrivalClock(context.coordinator.get_pool_time_ms)
-        self._heartbeats.unlogged_arrivals.add(clock)
+        clock = self._arrivals.add_request(request, key)
         task = None
         try:
             with self._precheck_limit.acquire_slot():
                 outcome = await wait_for_coordinator(context.coordinator.check_reveal(message))
             outcome.raise_refusal()
-            accept_body(request, max(0, message.body.size - offset))
+            check_body_size(request, max(0, message.body.size - offset))
             if outcome.receipt is not None:
                 return outcome.receipt
+            # A repeated request must not replace an earlier arrival.
+            while key not in self._finishing and self._arrivals.has_earlier_arrival(clock):
+                await asyncio.sleep(_REPEATED_REQUEST_POLL_S)
             if key not in self._finishing:
                 upload = await self._receive_upload(request, message, offset, clock)
                 task = self._start_finishing(upload, clock)
         finally:
             if task is None:
-                self._heartbeats.unlogged_arrivals.discard(clock)
+                self._arrivals.remove_clock(clock)
         return await asyncio.shield(self._finishing[key])
 
     async def drop_sealed_uploads(self) -> None:
@@ -177,7 +127,7 @@ class RevealReceiver:
     ) -> Upload:
         upload = self._open_upload(message, offset)
         try:
-            await upload.receive_body(request.content, offset, clock)
+            await upload.receive_body(request, offset, clock)
             digest = upload.file.get_blob().digest
             if digest != message.body.digest:
                 text = f"the body has digest {digest}, but {message.body.digest} was committed"
@@ -202,7 +152,8 @@ class RevealReceiver:
         if upload:
             self._drop_upload(upload, "a newer request restarted this upload")
         self._check_capacity(message.body.digest)
-        upload = Upload(self._context, message, self._headers_by_size[message.body.size])
+        header = self._headers_by_size[message.body.size]
+        upload = Upload(self._context, self._queue, message, header)
         self._incomplete[upload.key] = upload
         self._digest_counts[message.body.digest] += 1
         return upload
@@ -242,7 +193,7 @@ class RevealReceiver:
 
         def release_upload(_: object) -> None:
             del self._finishing[upload.key], self._finishing_sizes[upload.key]
-            self._heartbeats.unlogged_arrivals.discard(clock)
+            self._arrivals.remove_clock(clock)
 
         task = self._context.start_task(self._finish_upload(upload, clock))
         self._finishing[upload.key], self._finishing_sizes[upload.key] = task, upload.file.size

@@ -15,7 +15,7 @@ from hearthline.protocol.messages import SumClaim
 from hearthline.protocol.sketch import MAX_CHECKED_MAGNITUDE, ChecksumBuilder, SketchBuilder
 from hearthline.protocol.tensors import build_mean_header, build_sum_header
 from hearthline.storage.appender import EntryAppender
-from hearthline.storage.bodies import VectorParser, accept_body, read_chunks
+from hearthline.storage.bodies import VectorParser, check_body_size, read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import PartialFile
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
@@ -94,13 +94,13 @@ class SumReceiver:
         with self._precheck_limit.acquire_slot():
             outcome = await wait_for_coordinator(context.coordinator.check_sum(message))
             outcome.raise_refusal()
-        accept_body(request, claim.size)
+        check_body_size(request, claim.size)
         with (
             self._upload_limit.acquire_slot(message.key),
             context.store.disk.create_partial_file(0) as file,
         ):
             writer = SumWriter(context, claim, file)
-            async for chunk in read_chunks(request.content, claim.size):
+            async for chunk in read_chunks(request, claim.size):
                 writer.add_chunk(chunk)
                 await file.drain()
             entry = writer.build_entry(message, context.name)

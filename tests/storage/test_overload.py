@@ -1,0 +1,181 @@
+"""A node that is slow to read, copy or log a reveal still logs it if it arrived in time."""
+
+import asyncio
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from hearthline import service
+from hearthline.client.storage import StorageClient
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.records import Phase
+from hearthline.storage import reads
+from hearthline.storage.arrivals import ArrivalClock
+from hearthline.storage.upload_queue import MAX_ACTIVE_UPLOADS, UploadQueue
+from tests.support.storage_cluster import read_raw_response, run_cluster, wait_until
+
+NODE = "storage-0"
+
+
+async def test_kernel_times_the_last_byte_while_the_node_does_not_run(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=5000) as cluster:
+        started, unaccepted, disconnected, repeated, late = await cluster.open_reveal_window(
+            5, reveal_window_ms=3000, storage_timeout_ms=60_000, failover_ms=1
+        )
+        connections = {item.data: await cluster.send_prefix(item, 1000) for item in (started, late)}
+        cluster.processes.pause(NODE)
+        connections[started.data][1].write(started.data[1000:])
+        for item in (unaccepted, disconnected, repeated):
+            connection = await cluster.open_upload(NODE, "/v1/reveals", item.reveal, len(item.data))
+            connection[1].write(item.data)
+            connections[item.data] = connection
+        connections[disconnected.data][1].close()
+        await cluster.wait_for_deadline(300)
+        connections[late.data][1].write(late.data[1000:])
+        repetition = asyncio.ensure_future(cluster.upload_reveals([repeated]))
+        cluster.processes.resume(NODE)
+        await repetition
+        status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        assert status.reveal_count == 4
+        assert (await read_raw_response(connections[late.data][0]))["code"] == "reveal_late"
+
+
+async def test_seal_waits_past_the_drain_timeout_while_reveals_are_logged(proxied_cluster):
+    cluster = proxied_cluster
+    submissions = await cluster.open_reveal_window(2, reveal_window_ms=1500, drain_timeout_ms=3000)
+    uploads = []
+    for node, item in zip(cluster.pool.config.storage, submissions, strict=False):
+        cluster.proxies[node.name].is_forwarding.clear()  # no peer can pull the second copy
+        address = StorageNode(node.name, f"http://{node.listen}")
+        client = StorageClient([address], session=cluster.session)
+        uploads.append(asyncio.ensure_future(cluster.upload_reveals([item], client)))
+    for name, upload, offset_ms in zip(cluster.names, uploads, (1500, 3300), strict=False):
+        assert (await cluster.wait_for_deadline(offset_ms)).phase is Phase.REVEAL
+        cluster.proxies[name].is_forwarding.set()
+        await upload
+    assert (await cluster.finish_round()).reveal_count == 2
+
+
+async def test_outage_of_the_log_causes_no_second_upload(proxied_cluster):
+    cluster = proxied_cluster
+    (submission,) = await cluster.open_reveal_window(replica_count=1, storage_timeout_ms=1000)
+    cluster.processes.pause("coordinator-0")
+    upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
+    await asyncio.sleep(3.5)
+    sizes = [proxy.received_size for proxy in cluster.proxies.values()]
+    cluster.processes.resume("coordinator-0")
+    await upload
+    assert sum(size > 50_000 for size in sizes) == 1
+
+
+async def test_stalled_uploads_do_not_block_the_queue(single_node_cluster):
+    cluster = single_node_cluster
+    prompt, *stalled = await cluster.open_reveal_window(
+        MAX_ACTIVE_UPLOADS + 3, drain_timeout_ms=600_000
+    )
+    connections = [await cluster.send_prefix(item, 1000) for item in stalled]
+    await cluster.upload_reveals([prompt])
+    for item, (reader, writer) in zip(stalled, connections, strict=True):
+        writer.write(item.data[1000:])
+        assert (await read_raw_response(reader))["body"]["kind"] == "reveal"
+
+
+async def test_busy_node_admits_uploads_in_order_or_after_their_timeout():
+    queue, admitted = UploadQueue(SimpleNamespace()), []
+
+    async def hold_slot(index, timeout_s=600):
+        async with queue.admit_upload(timeout_s):
+            admitted.append(index - MAX_ACTIVE_UPLOADS)
+            await asyncio.Event().wait()
+
+    tasks = [asyncio.create_task(hold_slot(index)) for index in range(MAX_ACTIVE_UPLOADS + 4)]
+    tasks.append(asyncio.create_task(hold_slot(len(tasks), timeout_s=0.01)))
+    await wait_until(lambda: 4 in admitted)
+    for index in (MAX_ACTIVE_UPLOADS + 1, -1, 0, 1):
+        tasks[index].cancel()
+    await wait_until(lambda: 2 in admitted)
+    assert (admitted[MAX_ACTIVE_UPLOADS:], queue.waiting_count) == ([4, 0, 2], 1)
+    for task in tasks:
+        task.cancel()
+
+
+def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
+    times_ms = [1010]
+    clock = ArrivalClock(lambda: times_ms[-1], SimpleNamespace(get_idle_ms=lambda: 10))
+    times_ms.append(3000)
+    clock.start()
+    times_ms.append(3040)
+    clock.stop()
+    times_ms.append(9000)
+    assert clock.read_ms() == 1040
+    times_ms.append(500)
+    assert clock.read_ms() == 500
+    times_ms.append(9000)
+    assert clock.read_ms() == 500
+
+
+@pytest.fixture
+async def blob_server(tmp_path):
+    """Serves `path` through a `BlobSender`. The deadline is at 10 s, and updates have 5 MB."""
+    server = SimpleNamespace(
+        path=tmp_path / "blob", now_ms=0, has_upload_due=False, piece_count=0, is_done=False
+    )
+    coordinator = SimpleNamespace(
+        latest_status=SimpleNamespace(phase=Phase.REVEAL, reveal_deadline_ms=10_000),
+        get_pool_time_ms=lambda: server.now_ms,
+    )
+    genesis = SimpleNamespace(model=SimpleNamespace(value_count=2_500_000))
+    sender = reads.BlobSender(
+        SimpleNamespace(coordinator=coordinator, genesis=genesis),
+        SimpleNamespace(has_upload_due=lambda *_: server.has_upload_due),
+    )
+
+    def count_piece():
+        server.piece_count += 1
+
+    async def send_blob(request):
+        response = await sender.send_file(request, server.path, count_piece)
+        server.is_done = True
+        return response
+
+    application = service.create_application("test")
+    application.add_routes([web.get("/", send_blob)])
+    async with (
+        service.serve_application(application, "127.0.0.1:0") as port,
+        aiohttp.ClientSession(f"http://127.0.0.1:{port}") as server.session,
+    ):
+        yield server
+
+
+@pytest.mark.parametrize(
+    ("min_backlog", "now_ms", "has_upload_due", "expected_piece_count"),
+    [
+        (1000, 8900, False, 1),
+        (1000, 9100, False, 3),
+        (10**6, 9100, False, 1),
+        (1000, 10_100, True, 3),
+        (1000, 10_100, False, 1),
+    ],
+)
+async def test_backlog_of_reads_is_throttled_only_near_the_deadline(
+    blob_server, monkeypatch, min_backlog, now_ms, has_upload_due, expected_piece_count
+):
+    monkeypatch.setattr(reads, "MIN_THROTTLED_BACKLOG", min_backlog)
+    blob_server.now_ms, blob_server.has_upload_due = now_ms, has_upload_due
+    blob_server.path.write_bytes(data := bytes(range(200)) * 100)
+    async with blob_server.session.get("/") as response:
+        assert await response.read() == data
+    assert blob_server.piece_count == expected_piece_count
+
+
+async def test_reader_that_stops_is_disconnected(blob_server, monkeypatch):
+    monkeypatch.setattr(reads, "IDLE_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(reads, "MIN_BYTES_PER_S", 10**9)
+    with blob_server.path.open("wb") as file:
+        file.truncate(2**28)
+    async with blob_server.session.get("/") as response:
+        await wait_until(lambda: blob_server.is_done)
+        with pytest.raises(aiohttp.ClientError):
+            await response.read()
