@@ -45,7 +45,7 @@ class Assignment:
         parameters, validator_count = opening.parameters, len(opening.validators)
         size = parameters.committee_size
         leaf_count = compute_leaf_count(validator_count, size, parameters.seats_per_validator)
-        self.spec = spec
+        self.spec, self.reference = spec, opening.reference
         self.leaves = deal_leaves(seed, commitment_count, leaf_count)
         self.committees = deal_committees(seed, validator_count, leaf_count, size)
         self.committee_by_update: dict[int, list[int]] = {}

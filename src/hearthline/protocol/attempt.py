@@ -42,7 +42,7 @@ class Attempt:
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self._registry = registry
         self._parameters = parameters
-        self._spec = assignment.spec
+        self._spec, self._reference = assignment.spec, assignment.reference
         self._rules = assignment.rules
         self._reveals = reveals
         self._duplicates = duplicates
@@ -64,7 +64,9 @@ class Attempt:
         if not (self.agreement.is_complete and self._has_accepted_updates):
             return
         if self._step_search is None:
-            self._step_search = StepSearch(self._registry, self._parameters, self._spec)
+            self._step_search = StepSearch(
+                self._registry, self._parameters, self._spec, self._reference
+            )
         if self.tree.mean is not None:
             self._recompute_lost_mean(self._step_search.timeout_ms)
         self.step_losses = self._step_search.advance(self.tree.mean)

@@ -224,7 +224,9 @@ class Round:
         for indexes, committee in zip(assignment.leaves, assignment.committees, strict=True):
             leaf = [shards[index] for index in indexes]
             self.registry.publish_event(committee, LeafAssigned(tuple(leaf)))
-        self.evaluation_vote = open_evaluation_vote(self.registry, self.opening.parameters)
+        self.evaluation_vote = open_evaluation_vote(
+            self.registry, self.opening.parameters, self.spec, self.opening.reference
+        )
 
     def _seal_reveals(self) -> None:
         self.submissions.is_sealed = True

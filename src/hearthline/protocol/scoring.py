@@ -13,7 +13,7 @@ from msgspec import Meta
 
 LOSS_SCALE = 10**9
 RATIO_SCALE = 10**6
-LOSS_TOLERANCE = 100_000
+LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
 MALFORMED_NORM = -1
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 PROOF_BITS_PER_TOKEN = 8
@@ -208,9 +208,18 @@ def _compute_min_agreement(
     return max(limit, min(chance, configured * 2 // 3))
 
 
+def _compute_rounding_tolerance(reference: Reference, token_count: int) -> int:
+    return 128 * reference.rounding_error // isqrt(token_count) + 32
+
+
+def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
+    """Return the tolerance of a vote on the mean loss of `token_count` tokens."""
+    return max(LOSS_TOLERANCE, _compute_rounding_tolerance(reference, token_count))
+
+
 def _compute_tolerance(reference: Reference, slice_token_count: int) -> Measurement:
     """Return tolerances of at least 16 times the largest difference between honest validators."""
-    rounding = 128 * reference.rounding_error // isqrt(slice_token_count) + 32
+    rounding = _compute_rounding_tolerance(reference, slice_token_count)
     return Measurement(
         norm=0,
         score=reference.score // 50 + rounding,

@@ -6,23 +6,27 @@ import numpy as np
 
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import LOSS_TOLERANCE
-from hearthline.protocol.task_registry import TaskRegistry
+from hearthline.protocol.scoring import Reference, compute_loss_tolerance
+from hearthline.protocol.task_registry import Rows, TaskRegistry
 from hearthline.protocol.tasks import EvaluationTask, Event, StepTask
 from hearthline.protocol.votes import Vote
 
 MAX_STEP_PART_COUNT = 4  # smaller parts have larger rounding errors
 
-_TOLERANCE = np.array([LOSS_TOLERANCE], np.int64)
+
+def _build_tolerance(reference: Reference, token_count: int) -> Rows:
+    return np.array([compute_loss_tolerance(reference, token_count)], np.int64)
 
 
-def open_evaluation_vote(registry: TaskRegistry, parameters: Parameters) -> Vote:
+def open_evaluation_vote(
+    registry: TaskRegistry, parameters: Parameters, spec: ModelSpec, reference: Reference
+) -> Vote:
     """Open the vote on the loss on the fixed evaluation set. No round waits for it."""
     return Vote(
         registry,
         "the loss on the evaluation set",
         lambda task_id: [EvaluationTask(task_id)],
-        tolerance=_TOLERANCE,
+        tolerance=_build_tolerance(reference, spec.batch_token_count),
         seat_count=parameters.jury_size,
         timeout_ms=parameters.task_timeout_ms,
     )
@@ -43,7 +47,9 @@ class StepSearch:
     Each part of the step batch has its own vote for each step.
     """
 
-    def __init__(self, registry: TaskRegistry, parameters: Parameters, spec: ModelSpec) -> None:
+    def __init__(
+        self, registry: TaskRegistry, parameters: Parameters, spec: ModelSpec, reference: Reference
+    ) -> None:
         validator_count = len(registry.keys)
         self._registry = registry
         self._parameters = parameters
@@ -51,6 +57,7 @@ class StepSearch:
         self._part_count = compute_step_part_count(
             parameters, validator_count, spec.batch_sequence_count
         )
+        self._tolerance = _build_tolerance(reference, spec.batch_token_count // self._part_count)
         # In a small pool, one validator sits in several votes and measures them in sequence.
         step_count = 1 + len(parameters.step_candidates)
         seat_count = step_count * min(parameters.jury_size, validator_count)
@@ -89,7 +96,7 @@ class StepSearch:
                 self._registry,
                 f"the loss at step {step} on part {part_index + 1} of {self._part_count}",
                 functools.partial(self._build_events, step, part_index),
-                tolerance=_TOLERANCE,
+                tolerance=self._tolerance,
                 seat_count=self._parameters.jury_size,
                 timeout_ms=self.timeout_ms,
             )

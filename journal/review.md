@@ -1,0 +1,31 @@
+# Review of defaults, tolerances and the test run
+
+A reader who wrote none of the code went through every caveat in the docs, and followed one update
+from commit to reward.
+
+## The tolerance of loss votes
+
+Score tolerances grow with the model's float32 rounding error, which `init` measures. The tolerance
+of step and evaluation votes was a constant 1e-4 nats, tested only on the built-in models, whose
+error per token is 1e-6. That of pythia-14m is 2.5e-4.
+
+Measured on pythia-14m with a perturbed initial adapter, on four parts of 2,048 tokens, between this
+machine's default kernels and SSE4.1 ones: the losses differed by 8.1, 6.6, 8.7 and 15.6 millionths of
+a nat. Votes agree within 12.5, and suspension starts at 50. So a pool of mixed CPUs would have had
+inconclusive votes, and a model with a few times that error would have suspended honest validators.
+The tolerance is now the larger of 1e-4 and the rounding term of the scores: 7e-4 in this case.
+
+## Caveats that became defaults
+
+| Caveat | Now |
+|---|---|
+| Without TLS, the operator token and new held-out data travel in clear text | An `http` URL beyond loopback is refused without `allow_cleartext`. |
+| Without `--data`, the corpus is the Python standard library, so anyone has the held-out text | `--data` is required beyond loopback. |
+
+The first version of the TLS check broke the fault runs on virtual hosts, which rewrite the node
+URLs after `init`.
+
+Left as it is: a validator signs for whatever pool its URL serves. An operator who serves another
+pool's genesis record could collect wrong reports from a validator that uses one key in both pools,
+and replay them there. Pinning the pool ID would not help, since the genesis record is public; the
+coordinators would have to sign their URLs with the pool key.
