@@ -1,4 +1,4 @@
-"""Runs a pool on this machine and kills, pauses, wipes and rolls back its nodes.
+"""Runs a pool on this machine, and kills, pauses, corrupts, wipes and rolls back its nodes.
 
 After `--duration-s` of faults, the pool keeps running until SIGINT or SIGTERM.
 """
@@ -6,16 +6,19 @@ After `--duration-s` of faults, the pool keeps running until SIGINT or SIGTERM.
 import argparse
 import contextlib
 import itertools
+import json
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import time
 import urllib.request
 from pathlib import Path
 
 import psutil
-from nodes import GROSS_MODES, VALIDATOR_COUNT, read_urls, start_node
+from nodes import GROSS_MODES, HEARTHLINE, VALIDATOR_COUNT, read_urls, start_node
+from wire import CORRUPTION_MARKER
 
 RECOVERY_TIMEOUT_S = 180
 
@@ -62,12 +65,15 @@ class FaultDriver:
             (self.pause_nodes, random.sample(honest_validators, 5)),
             (
                 self.crash_nodes,
-                random.sample(coordinators, 1) + random.sample(honest_validators, 1),
+                [random.choice(coordinators), random.choice(honest_validators), "reference-0"],
             ),
             (self.crash_nodes, coordinators + storage_nodes),
             (self.wipe_nodes, [random.choice(coordinators), self._lossy_storage_node]),
             (self.roll_back_nodes, random.sample(coordinators, 1)),
             (self.roll_back_nodes, random.sample(coordinators, 3)),
+            (self.roll_back_nodes, [self._lossy_storage_node]),
+            (self.corrupt_updates, [self._lossy_storage_node]),
+            (self.abandon_round, self._validators),
         ]
         return random.sample(faults, len(faults))
 
@@ -98,6 +104,37 @@ class FaultDriver:
         shutil.rmtree(directory)
         snapshot.rename(directory)
         self._start_nodes(*names)
+
+    def corrupt_updates(self, name):
+        """Overwrite the end of a third of the node's updates, during a reveal window."""
+        self._wait_for_status(lambda status: status["reveal_count"] > 0)
+        for path in (self._pool_directory / "nodes" / name).glob("blobs-v1/update-*/*"):
+            if random.random() < 1 / 3:
+                with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                    file.seek(-len(CORRUPTION_MARKER), 2)
+                    file.write(CORRUPTION_MARKER)
+
+    def abandon_round(self, *names):
+        """Pause the validators `names` until the operator has ended a round and changed the pay."""
+        self._send_signal(signal.SIGSTOP, names)
+        status = self._wait_for_status(lambda status: status["is_overdue"])
+        self._run_pool_command("abandon-round", str(status["round_number"]))
+        self._send_signal(signal.SIGCONT, names)
+        self._run_pool_command("set", f"round_reward={random.randrange(10**8, 10**10)}")
+        self._run_pool_command("resume")
+
+    def _run_pool_command(self, command, *arguments):
+        subprocess.run([*HEARTHLINE, "pool", command, self._pool_directory, *arguments], check=True)
+
+    def _wait_for_status(self, condition):
+        deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            url = random.choice(list(self._coordinator_urls.values())) + "/v1/status"
+            with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=2) as response:
+                if condition(status := json.load(response)):
+                    return status
+            time.sleep(0.3)
+        raise TimeoutError(f"no status met the condition within {RECOVERY_TIMEOUT_S} s")
 
     def _start_nodes(self, *names):
         directory = self._pool_directory
@@ -135,7 +172,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pool_directory", type=Path)
     parser.add_argument("--seed", type=int, required=True)
-    parser.add_argument("--duration-s", type=float, default=360)
+    parser.add_argument("--duration-s", type=float, default=420)
     options = parser.parse_args()
     random.seed(options.seed)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

@@ -19,7 +19,8 @@ GROSS_MODES = {"validator-7": "extreme-scores", "validator-8": "wrong-sum"}
 def create_pool(pool_directory, init_arguments):
     command = [*HEARTHLINE, "init", pool_directory, "--model=tiny"]
     command += [f"--validators={VALIDATOR_COUNT}", "--allow-cleartext"]
-    command += ["--set=commit_window_ms=18000", "--set=reveal_window_ms=8000"]
+    command += ["--set=commit_window_ms=24000", "--set=reveal_window_ms=8000"]
+    command += ["--set=max_workers=640", "--set=max_ticket_bits=8"]
     subprocess.run([*command, *init_arguments], check=True)
     paths = [pool_directory / "nodes" / name / "key" for name in GROSS_MODES]
     keys = [get_public_key(load_key(path)) for path in paths]

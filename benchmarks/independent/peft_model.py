@@ -18,6 +18,7 @@ class PeftModel:
 
     def __init__(self, spec, base_directory):
         self._spec = spec
+        transformers.logging.disable_progress_bar()
         base = transformers.AutoModelForCausalLM.from_pretrained(
             base_directory, dtype=torch.float32
         )
@@ -35,12 +36,34 @@ class PeftModel:
         tensors = {name: torch.tensor(array) for name, array in arrays.items()}
         assert not peft.set_peft_model_state_dict(self._model, tensors).unexpected_keys
 
-    def compute_loss(self, adapter, tokens):
+    def _flatten_tensors(self, tensors):
+        return np.concatenate(
+            [tensors[item["name"]].numpy().ravel() for item in self._spec["layout"]]
+        )
+
+    def _predict_tokens(self, adapter, tokens):
         self._load_adapter(adapter)
         batch = torch.tensor(tokens, dtype=torch.int64)
-        with torch.no_grad():
-            logits = self._model(input_ids=batch).logits[:, :-1].double()
-        return torch.nn.functional.cross_entropy(logits.transpose(1, 2), batch[:, 1:]).item()
+        log_probabilities = self._model(input_ids=batch).logits[:, :-1].log_softmax(2)
+        losses = -log_probabilities.gather(2, batch[:, 1:, None])[..., 0].double().mean(1)
+        return losses, log_probabilities
+
+    @torch.no_grad()
+    def predict_tokens(self, adapter, tokens):
+        """Return the mean loss of each sequence, and the log-probabilities at each position."""
+        return self._predict_tokens(adapter, tokens)
+
+    def compute_loss(self, adapter, tokens):
+        return self.predict_tokens(adapter, tokens)[0].mean().item()
+
+    def compute_gradient(self, adapter, tokens, objective=lambda losses, _: losses.mean()):
+        """Return the flat gradient of `objective`, which takes the results of `predict_tokens`."""
+        self._model.zero_grad()
+        objective(*self._predict_tokens(adapter, tokens)).backward()
+        parameters = self._model.named_parameters()
+        return self._flatten_tensors(
+            {name.replace(".default", ""): p.grad for name, p in parameters}
+        )
 
     def train_update(self, adapter, tokens, shard_seed, key):
         """Return the unrounded update in int16 units, and the proof of `key` for `tokens`."""
@@ -60,5 +83,5 @@ class PeftModel:
             loss.backward()
             optimizer.step()
         tensors = peft.get_peft_model_state_dict(model, save_embedding_layers=False)
-        trained = np.concatenate([tensors[item["name"]].numpy().ravel() for item in spec["layout"]])
+        trained = self._flatten_tensors(tensors)
         return (trained - adapter) * 2.0 ** spec["scale_exponent"], np.concatenate(proofs)

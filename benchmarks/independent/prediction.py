@@ -5,11 +5,9 @@ batches of earlier rounds.
 """
 
 import argparse
-import base64
 from pathlib import Path
 
 import numpy as np
-import safetensors.numpy
 from history import History
 from peft_model import PeftModel
 from wire import decode_model
@@ -19,11 +17,6 @@ ORDER_COUNT = 5
 
 def compute_cosine(left, right):
     return left @ right / np.linalg.norm(left) / np.linalg.norm(right)
-
-
-def load_batch(history, number, purpose):
-    batch = history.select_events(f"/v1/rounds/{number}/batches/{purpose}")[0]["response"]
-    return safetensors.numpy.load(base64.b64decode(batch["tokens"]))["tokens"]
 
 
 def measure_round(history, model, number, disclosed_tokens):
@@ -36,7 +29,7 @@ def measure_round(history, model, number, disclosed_tokens):
     training_tokens = history.read_tensor(history.genesis["data"]["training"]["digest"], "tokens")
     shard = random.choice(training_tokens, spec["shard_sequence_count"])
     factor = body["challenge"]["rules"]["beta"] / 1e6 / 2 ** spec["scale_exponent"]
-    batch = load_batch(history, number, "score")
+    batch = history.read_batch(number, "score")
 
     def train_update(tokens):
         return model.train_update(adapter, tokens, "", "")[0]
@@ -64,4 +57,4 @@ if __name__ == "__main__":
     for round_number, record in recorded.records.items():
         if batches and record["body"]["batches"]:
             measure_round(recorded, peft_model, round_number, np.concatenate(batches))
-        batches += [load_batch(recorded, round_number, name) for name in record["body"]["batches"]]
+        batches += [recorded.read_batch(round_number, name) for name in record["body"]["batches"]]

@@ -1,6 +1,7 @@
 """An HTTP client that appends every request and its response to `history.jsonl`."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import random
@@ -12,6 +13,7 @@ from wire import compute_digest
 NO_RESPONSE = 0
 RETRYABLE_STATUSES = (NO_RESPONSE, 408, 429, 503, 507)
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=4)
+TRUNCATED_UPLOAD_TIMEOUT = aiohttp.ClientTimeout(total=1)
 RETRY_DELAY_S = 0.3
 
 
@@ -24,27 +26,44 @@ class Recorder:
         self._session = session
         self._file = (output_directory / "history.jsonl").open("x", buffering=1)
 
-    async def send_request(self, url, path, method="GET", message=None, data=None, behavior=None):
-        event = {"url": url, "method": method, "path": path, "message": message}
-        event |= {"behavior": behavior, "start_s": time.monotonic()}
+    async def send_request(
+        self, url, path, method="GET", message=None, data=None, query=None, **labels
+    ):
+        """Return the recorded event, which includes `labels`."""
+        event = {"url": url, "method": method, "path": path, "query": query, "message": message}
+        event |= labels | {"start_s": time.monotonic()}
         options = {"json": message}
         if data is not None:
             options = {"data": data, "headers": {"Hearthline-Message": json.dumps(message)}}
-            event["data_digest"] = compute_digest(data)
+        options |= {"params": query, "timeout": REQUEST_TIMEOUT}
         try:
-            request = self._session.request(method, url + path, timeout=REQUEST_TIMEOUT, **options)
-            async with request as response:
+            async with self._session.request(method, url + path, **options) as response:
                 status, body = response.status, await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             status, body = NO_RESPONSE, json.dumps({"code": type(error).__name__})
         event |= {"end_s": time.monotonic(), "status": status}
-        if status == 200 and path.startswith("/v1/blobs/"):
+        if (status, method) == (200, "GET") and path.startswith("/v1/blobs/"):
             event["response"] = compute_digest(body)
             (self.blob_directory / event["response"]).write_bytes(body)
         else:
-            event["response"] = json.loads(body or "{}")
+            try:
+                event["response"] = json.loads(body or "{}")
+            except ValueError:
+                event["response"] = {"invalid_json": repr(body[:200])}
         self._file.write(json.dumps(event) + "\n")
         return event
+
+    async def send_truncated_upload(self, url, message, data, sent_size):
+        """Send `sent_size` bytes of a reveal, then drop the connection."""
+
+        async def generate_body():
+            yield data[:sent_size]
+            await asyncio.Future()
+
+        headers = {"Hearthline-Message": json.dumps(message), "Content-Length": str(len(data))}
+        options = {"data": generate_body(), "headers": headers, "timeout": TRUNCATED_UPLOAD_TIMEOUT}
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            (await self._session.put(f"{url}/v1/reveals", **options)).close()
 
     async def retry_request(self, urls, path, *arguments, retry_statuses=(), **options):
         """Send the request to `urls` in rotation until a response is final."""
@@ -54,9 +73,15 @@ class Recorder:
                 return event
             await asyncio.sleep(RETRY_DELAY_S)
 
-    async def fetch_json(self, urls, path):
-        return (await self.retry_request(urls, path))["response"]
+    async def fetch_json(self, urls, path, **options):
+        return (await self.retry_request(urls, path, **options))["response"]
 
     async def fetch_blob(self, urls, digest):
-        event = await self.retry_request(urls, f"/v1/blobs/{digest}", retry_statuses=[404])
-        return (self.blob_directory / event["response"]).read_bytes()
+        """Return the blob's bytes, and report each corrupt copy to its node."""
+        path = f"/v1/blobs/{digest}"
+        while True:
+            event = await self.retry_request(urls, path, retry_statuses=[404])
+            if event["response"] == digest:
+                return (self.blob_directory / digest).read_bytes()
+            await self.send_request(event["url"], f"{path}/scrub", "POST")
+            await asyncio.sleep(RETRY_DELAY_S)

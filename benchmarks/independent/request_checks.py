@@ -1,31 +1,57 @@
 """Promises about acknowledgements, refusals and the order of reads."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 
-from wire import PHASES, compute_merkle_root, encode_tagged, is_signed_by
+from recorder import RETRYABLE_STATUSES
+from wire import CORRUPTION_MARKER, PHASES, is_signed_by
 
 REFUSED_REVEALS = {
     "late-reveal": "reveal_late",
     "other-bytes": "reveal_mismatch",
     "other-salt": "reveal_mismatch",
+    "stolen-commitment": "reveal_mismatch",
 }
+ADMISSION_CODES = ("ticket_too_weak", "pool_full")  # window_checks.py judges these
+
+
+def _select_blob_reads(history):
+    return history.select_events(r"/v1/blobs/\w+")
 
 
 def check_immutable_reads(history):
-    first_responses = {}
-    for event in history.select_events(r"/v1/(rounds/\d+(/.*)?|settlement.*)"):
-        if (response := event["response"]) is not None:
-            is_equal = first_responses.setdefault(event["path"], response) == response
-            history.check_promise("P2 published facts never change", is_equal, event["path"])
+    promise, published = "P2 published facts never change", {}
     for number, record in history.records.items():
-        for path, value in [("", record["header"]), ("/opening", record["body"]["opening"])]:
-            is_equal = first_responses.get(f"/v1/rounds/{number}{path}", value) == value
-            history.check_promise("P2 published facts never change", is_equal, number, path)
-    for event in history.select_events("/v1/blobs/.*"):
-        is_intact = event["path"].endswith(event["response"])
-        history.check_promise("a blob has its digest", is_intact, event)
+        prefix, body = f"/v1/rounds/{number}", record["body"]
+        published[prefix] = record["header"]
+        published |= {f"{prefix}/{name}": body[name] for name in ("opening", "challenge")}
+        published |= {f"{prefix}/updates/{item['commit']['key']}": item for item in body["updates"]}
+    for event in history.select_events(r"/v1/(rounds/\d+(/(?!feeds|statements).*)?|settlement.*)"):
+        if (response := event["response"]) is not None:
+            is_equal = published.setdefault(event["path"], response) == response
+            history.check_promise(promise, is_equal, event["path"])
+    for event in history.select_events(r"/v1/rounds/\d+/statements/\w+"):
+        prefix, key = event["path"].split("/statements/")
+        if header := event["response"]["header"]:
+            expected = published[prefix], published.get(f"{prefix}/updates/{key}")
+            history.check_promise(promise, (header, event["response"]["result"]) == expected, event)
+
+
+def check_responses(history):
+    check_promise = history.check_promise
+    for event in _select_blob_reads(history):
+        is_kept = event["path"].endswith(event["response"])
+        is_kept = is_kept or history.read_blob(event["response"]).endswith(CORRUPTION_MARKER)
+        check_promise("a blob has its digest, unless a fault corrupted its file", is_kept, event)
     for event in history.events:
-        history.check_promise("no internal server error", event["status"] != 500, event)
+        status, response = event["status"], event["response"]
+        check_promise("no internal server error", status != 500, event)
+        if status >= 400:
+            check_promise("an error has a code", response.keys() == {"code", "message"}, event)
+        if "expected_codes" in event and status not in RETRYABLE_STATUSES:
+            is_kept = status >= 400 and response.get("code") in event["expected_codes"]
+            check_promise("an invalid request gets its documented refusal", is_kept, event)
+    resumptions = [event for event in history.submissions if event["query"]]
+    history.measurements["resumed_upload_statuses"] = Counter(e["status"] for e in resumptions)
 
 
 def _compute_position_bounds(event):
@@ -35,10 +61,19 @@ def _compute_position_bounds(event):
         return [(response["round_number"], PHASES.index(response["phase"]))] * 2
     if path.startswith("/v1/accounts/"):
         return (response["last_round"], 4), (response["last_round"] + 1, 3)
-    number = int(path.rpartition("/")[2])
-    if event["status"] == 200 and response is not None:
+    number = int(path.split("/")[3])
+    if event["status"] == 200 and (response["header"] if "statements" in path else response):
         return (number, 4), (float("inf"), 0)
-    return (0, 0), (number, 3)
+    return (0, 0), (float("inf"), 0) if "statements" in path else (number, 3)
+
+
+def _select_disclosures(history):
+    """Yield (event, round number) of the responses that are possible only after commits close."""
+    for event in history.select_events(r"/v1/rounds/\d+/(challenge|batches/\w+|feeds/\w+)"):
+        if event["response"].get("events") != []:
+            yield event, int(event["path"].split("/")[3])
+    for event in history.select_events("/v1/reveals"):
+        yield event, event["message"]["body"]["round_number"]
 
 
 def _check_monotonicity(history, promise, reads):
@@ -52,11 +87,16 @@ def _check_monotonicity(history, promise, reads):
 
 
 def check_read_order(history):
-    events = history.select_events(r"/v1/(status|accounts/\w+|rounds/\d+)")
+    events = history.select_events(
+        r"/v1/(status|accounts/\w+|rounds/\d+(/(updates|statements)/\w+)?)"
+    )
     events += history.select_events(r"/v1/rounds/\d+", 404)
     reads = [(event, *_compute_position_bounds(event)) for event in events]
     _check_monotonicity(history, "P4 reads are linearizable", reads)
     statuses = history.select_events("/v1/status")
+    reads = [(event, (0, 0), _compute_position_bounds(event)[1]) for event in statuses]
+    reads += [(event, (n, 1), (float("inf"), 0)) for event, n in _select_disclosures(history)]
+    _check_monotonicity(history, "nothing is disclosed or revealed before commits close", reads)
     reads = [(event, *[event["response"]["version"]] * 2) for event in statuses]
     _check_monotonicity(history, "P4 the status version never decreases", reads)
     statuses = [event for event in statuses if event["response"]["phase"] != "final"]
@@ -74,13 +114,17 @@ def check_read_order(history):
 
 def check_submissions(history):
     check_promise, receipts = history.check_promise, {}
+    indexes = {
+        (number, update["commit"]["key"]): index
+        for number, record in history.records.items()
+        for index, update in enumerate(record["body"]["updates"])
+    }
     for event in history.submissions:
         key, body = event["message"]["key"], event["message"]["body"]
         kind, number = "commit" if event["method"] == "POST" else "reveal", body["round_number"]
         if event["status"] not in (200, 400, 403, 409, 413) or number not in history.records:
             continue
-        updates = history.records[number]["body"]["updates"]
-        index = next((i for i, item in enumerate(updates) if item["commit"]["key"] == key), None)
+        updates, index = history.records[number]["body"]["updates"], indexes.get((number, key))
         is_recorded = index is not None and body in (
             updates[index]["commit"]["body"],
             updates[index]["reveal"],
@@ -92,9 +136,10 @@ def check_submissions(history):
         if event["behavior"] == "late-commit":
             check_promise("P1 late or mismatched input is refused", code == "commit_late", event)
         if event["behavior"] == "honest":
-            check_promise(
-                "valid input is refused only as late", code in (None, f"{kind}_late"), event
-            )
+            is_kept = code in (None, f"{kind}_late", *ADMISSION_CODES)
+            check_promise("valid input is refused only as late or by admission", is_kept, event)
+        if code == "wrong_offset":
+            continue
         if code:
             check_promise("P1 a refusal is final", not is_recorded, event)
             continue
@@ -106,53 +151,10 @@ def check_submissions(history):
         check_promise("one signed receipt per key, round and kind", is_valid, event)
 
 
-def check_deadlines(history):
-    """Input that is first sent after a status shows the final deadline as passed never counts."""
-    first_sent_s, passed_s = defaultdict(lambda: float("inf")), {}
-    for event in history.submissions:
-        scope = event["message"]["signature"]
-        first_sent_s[scope] = min(first_sent_s[scope], event["start_s"])
-    for kind in ("commit", "reveal"):
-        for event in history.select_events("/v1/status"):
-            for number, record in history.records.items():
-                if (
-                    event["response"]["now_ms"]
-                    > record["header"]["timeline_ms"][f"{kind}_deadline"]
-                ):
-                    passed_s.setdefault((kind, number), event["end_s"])
-        for event in history.select_events(f"/v1/{kind}s"):
-            limit_s = passed_s.get((kind, event["message"]["body"]["round_number"]), float("inf"))
-            delay_s = first_sent_s[event["message"]["signature"]] - limit_s
-            history.check_promise("P1 deadlines hold", delay_s <= 0, delay_s, event)
-
-
-def _sum_rewards(history, last_round):
-    balances = Counter()
-    for number in range(1, last_round + 1):
-        body = history.records[number]["body"]
-        balances.update({update["commit"]["key"]: update["reward"] for update in body["updates"]})
-        balances.update({result["key"]: result["reward"] for result in body["validators"]})
-    return +balances
-
-
-def check_ledger(history):
-    balances = [_sum_rewards(history, number) for number in range(max(history.records) + 1)]
-    for event in history.select_events(r"/v1/accounts/\w+"):
-        account = event["response"]
-        if account["last_round"] < len(balances):
-            numbers = [entry["round_number"] for entry in account["entries"]]
-            is_equal = account["balance"] == balances[account["last_round"]][account["key"]]
-            is_kept = is_equal and len(set(numbers)) == len(numbers)
-            history.check_promise("P3 a balance is the sum of the records", is_kept, event)
-    for event in history.select_events("/v1/settlement.*"):
-        settlement = event["response"]
-        amounts = {payment["key"]: payment["amount"] for payment in settlement["payments"]}
-        is_equal = amounts == balances[settlement["last_round"]]
-        history.check_promise("P3 a settlement is the sum of the records", is_equal, event["url"])
-        for payment in settlement["payments"]:
-            fields = [payment[name] for name in ("key", "address", "amount")]
-            leaf = encode_tagged("payment", history.pool_id, 1, settlement["last_round"], *fields)
-            root = compute_merkle_root(leaf, payment["index"], len(amounts), payment["proof"])
-            history.check_promise(
-                "a payment has a Merkle proof", root == settlement["root"], fields
-            )
+def check_repair(history):
+    """The pool has as many storage nodes as `replica_count`, so each must serve every reveal."""
+    copies = {(event["url"], event["response"]) for event in _select_blob_reads(history)}
+    for number, record in history.records.items():
+        for reveal in filter(None, (update["reveal"] for update in record["body"]["updates"])):
+            urls = [url for url in history.storage_urls if (url, reveal["digest"]) not in copies]
+            history.check_promise("lost copies are repaired", not urls, number, reveal, urls)

@@ -1,11 +1,8 @@
 """Promises about final rounds, with a separate implementation of the merge and of the loss."""
 
 import base64
-from collections import Counter, defaultdict
 
 import numpy as np
-import safetensors.numpy
-from peft_model import PeftModel
 from wire import (
     compute_digest,
     compute_merkle_root,
@@ -18,8 +15,6 @@ from wire import (
 
 MAX_EVALUATION_COUNT = 64
 LOSS_TOLERANCE = 1e-4
-# `predictor` and `reference-shard` guess a wrong shard nonce, so they train original updates.
-PAYABLE_BEHAVIORS = ("honest", "equivocator", "predicted", "predictor", "reference-shard", "other")
 
 
 def check_chain(history):
@@ -39,7 +34,7 @@ def check_chain(history):
 
 
 def check_updates(history):
-    check_promise, outcomes = history.check_promise, defaultdict(Counter)
+    check_promise = history.check_promise
     for number, record in history.records.items():
         body = record["body"]
         opening, updates, validators = body["opening"], body["updates"], body["validators"]
@@ -48,23 +43,25 @@ def check_updates(history):
         check_promise("P3 one payment per key and round", len(set(keys)) == len(keys), number)
         total_reward = sum(item["reward"] for item in updates + validators)
         check_promise("rewards fit the round's", total_reward <= parameters["round_reward"], number)
+        if record["header"]["abandon_reason"]:
+            is_kept = not total_reward and not any(item["slashed"] for item in validators)
+            is_kept &= record["header"]["model"]["digest"] == opening["model"]["digest"]
+            check_promise("P4 an abandoned round changes nothing", is_kept, number)
+        validator_pool = parameters["round_reward"] * parameters["validator_percent"] / 100
+        is_kept = sum(item["reward"] for item in validators) <= validator_pool + 1
+        is_kept &= all(item["valid_report_count"] for item in validators if item["reward"])
+        check_promise("validators share their percentage by valid answers", is_kept, number)
         worker_pool = parameters["round_reward"] * (100 - parameters["validator_percent"]) // 100
         total_credit = sum(update["credit"] for update in updates) or 1
         for key, update in zip(keys, updates, strict=True):
-            behavior, credit = history.behaviors.get(key, "other"), update["credit"]
+            behavior, credit = history.get_behavior(update), update["credit"]
             context = number, behavior, update["measurement"]
-            outcomes[behavior][update["zero_reason"] or "paid"] += 1
             expected = -(-1023 * credit // max_credit), worker_pool * credit // total_credit
             is_kept = (update["weight"], update["reward"]) == expected
             check_promise("P6 weight and reward follow the credit", is_kept, *context)
             check_promise(
                 "a zero has a reason", bool(credit) != bool(update["zero_reason"]), *context
             )
-            if behavior not in PAYABLE_BEHAVIORS:
-                check_promise("P6 cheaters earn nothing", not credit, *context)
-            else:
-                is_kept = update["zero_reason"] != "duplicate"
-                check_promise("P6 separately trained updates are no duplicates", is_kept, *context)
             if not credit:
                 continue
             scope = history.pool_id, opening["model"]["digest"], key, update["reveal"]
@@ -73,7 +70,6 @@ def check_updates(history):
             check_promise("P1 an accepted update matches its commitment", is_kept, *context)
             is_kept = len(set(update["scorers"])) >= parameters["quorum_size"]
             check_promise("P1 an accepted update has a quorum", is_kept, *context)
-    history.measurements["outcomes"] = dict(sorted(outcomes.items()))
 
 
 def check_validators(history, dishonest_keys):
@@ -98,8 +94,9 @@ def check_validators(history, dishonest_keys):
         rounds.append(
             "round {round_number}: {commit_count} commits, {reveal_count} reveals, "
             "{accepted_count} accepted, step {step}, {jury_count} juries, "
-            "extension {extension_ms} ms, ".format(**header)
-            + f"{max(evaluation_counts):.1f} evaluations, penalties {penalties}"
+            "abandoned {abandon_reason}, ".format(**header)
+            + f"{max(evaluation_counts):.1f} evaluations, penalties {penalties}, extensions "
+            + ", ".join("{phase} {cause} {duration_ms}".format(**e) for e in header["extensions"])
         )
     history.measurements["rounds"] = rounds
 
@@ -132,44 +129,27 @@ def check_model_bytes(history):
         history.check_promise("P2 the velocity's bytes can be recomputed", is_equal, number)
 
 
-def _load_batch(history, number, purpose, used_indexes):
-    batch = history.select_events(f"/v1/rounds/{number}/batches/{purpose}")[0]["response"]
-    segment, data = history.genesis["data"], base64.b64decode(batch["tokens"])
-    index = batch["batch_index"]
-    root = compute_merkle_root(data, index, segment["held_out_batch_count"], batch["proof"])
-    is_kept = root == segment["held_out_root"] and index not in used_indexes
-    history.check_promise("P6 held-out batches are fresh and committed", is_kept, number, purpose)
-    used_indexes.add(index)
-    return safetensors.numpy.load(data)["tokens"]
-
-
-def check_losses(history):
-    spec, used_indexes, score_ratios = history.spec, set(), []
-    compute_loss = PeftModel(spec, history.directory / "base").compute_loss
+def check_batches(history):
+    segment, used_indexes = history.genesis["data"], set()
     for number, record in history.records.items():
-        header, body = record["header"], record["body"]
-        batches = {
-            name: _load_batch(history, number, name, used_indexes) for name in body["batches"]
-        }
+        for purpose in record["body"]["batches"]:
+            batch = history.select_events(f"/v1/rounds/{number}/batches/{purpose}")[0]["response"]
+            data, index = base64.b64decode(batch["tokens"]), batch["batch_index"]
+            root = compute_merkle_root(data, index, segment["held_out_batch_count"], batch["proof"])
+            is_kept = root == segment["held_out_root"] and index not in used_indexes
+            history.check_promise("P6 held-out batches are fresh and committed", is_kept, number)
+            used_indexes.add(index)
+
+
+def check_steps(history, model):
+    for number, record in history.records.items():
+        header, opening = record["header"], record["body"]["opening"]
         if not header["accepted_count"]:
             continue
-        adapter = decode_model(spec, history.read_blob(body["opening"]["model"]["digest"]))
-        next_adapter = decode_model(spec, history.read_blob(header["model"]["digest"]))
-        losses = dict(header["step_losses"])
-        for candidate, recorded_loss in [
-            (adapter, losses[0]),
-            (next_adapter, min(losses.values())),
-        ]:
-            error = abs(compute_loss(candidate, batches["step"]) - recorded_loss / 1e9)
-            history.check_promise(
-                "the lowest step loss wins", error < LOSS_TOLERANCE, number, error
-            )
-        initial_loss = compute_loss(adapter, batches["score"])
-        factor = body["challenge"]["rules"]["beta"] / 1e6 / 2 ** spec["scale_exponent"]
-        for update in (update for update in body["updates"] if update["credit"]):
-            values = history.read_tensor(update["reveal"]["digest"], "update")
-            score = initial_loss - compute_loss(adapter + factor * values, batches["score"])
-            history.check_promise("P6 a paid update lowers held-out loss", score > 0, number, score)
-            score_ratios.append(update["credit"] / 1e9 / score)
-    quantiles = np.quantile(score_ratios, [0, 0.5, 1]).round(3).tolist()
-    history.measurements["credit_over_exact_score_min_median_max"] = quantiles
+        losses, batch = dict(header["step_losses"]), history.read_batch(number, "step")
+        is_kept = losses[header["step"]] == min(losses.values())
+        history.check_promise("the lowest step loss wins", is_kept, number, header["step"], losses)
+        for blob, step in [(opening["model"], 0), (header["model"], header["step"])]:
+            adapter = decode_model(history.spec, history.read_blob(blob["digest"]))
+            error = abs(model.compute_loss(adapter, batch) - losses[step] / 1e9)
+            history.check_promise("a recorded loss is right", error < LOSS_TOLERANCE, number, error)

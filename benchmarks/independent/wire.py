@@ -1,5 +1,6 @@
 """The wire formats, implemented from docs/http-api.md without importing hearthline."""
 
+import base64
 import json
 
 import numpy as np
@@ -9,6 +10,7 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 
 PHASES = ("commit", "reveal", "score", "merge", "final")
+CORRUPTION_MARKER = b"corrupt!"  # local_faults.py writes it over the end of a blob
 
 
 def encode_json(value):
@@ -75,6 +77,10 @@ def encode_tensors(kind, tensors):
 def decode_model(spec, data):
     tensors = safetensors.numpy.load(data)
     return np.concatenate([tensors[tensor["name"]].ravel() for tensor in spec["layout"]])
+
+
+def decode_batch(batch):
+    return safetensors.numpy.load(base64.b64decode(batch["tokens"]))["tokens"]
 
 
 def split_vector(spec, vector):
