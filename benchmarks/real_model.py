@@ -20,6 +20,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from hearthline.client.assets import AssetCache
 from hearthline.model.network import Network
+from hearthline.operations.administration import set_paused
 from hearthline.operations.connection import connect_operator
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.scoring import LOSS_SCALE
@@ -42,11 +43,14 @@ def write_corpus(directory: Path) -> None:
 
 
 async def wait_for_rounds(pool: PoolDirectory, round_count: int) -> None:
-    """Print final rounds until `round_count` of them have had reveals."""
+    """Print final rounds until `round_count` of them have had reveals, and pause the pool."""
     async with connect_operator(pool, timeout_s=120) as connection:
         round_number = 0
         while round_count:
             round_number += 1
+            if round_number > 1:  # resuming opens the round if it is not open yet
+                await set_paused(connection, False)
+                await set_paused(connection, round_count == 1)
             header = await connection.coordinator.get_header(round_number, wait=True)
             body = (await connection.coordinator.get_record(round_number)).body
             round_count -= header.reveal_count > 0

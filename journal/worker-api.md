@@ -35,6 +35,19 @@ the tensors mean. A bare state dict is not accepted, because rsLoRA's tensors lo
 
 ## The uplink
 
-The first idea was to shorten training on a slow uplink. That buys nothing: reveals are refused
-until commits close, and the proof, the only part that shrinks, is 8 kB of the stand-in's 2 MB
-update. The worker uploads as early as it may, and a zero names the rate that was needed.
+The first idea was to shorten training on a slow uplink. That buys almost nothing: reveals are
+refused until commits close, and the proof, the only part that shrinks, is 8 kB of the stand-in's
+2 MB update. So the first version did not measure, and named the required rate after a zero. A user
+on a slow line thus trained for a whole round, took a slot, and only then learned why.
+
+| Way to measure | Verdict |
+|---|---|
+| Time the download of the model | Home lines are asymmetric. |
+| Time the previous reveal | Costs the first round, and a worker that skips rounds never learns that its line has recovered. |
+| Let the storage node time the body | A buffering proxy in front of it would hide the line. |
+| **Time probes that the node discards** | Chosen. |
+
+Probes grow fourfold from 16 KiB until one takes 2 s or proves the required rate, so a fast line
+sends 2 to 8 seconds' worth of that rate, once. A wrong "too slow" costs pay and a wrong "sufficient"
+only electricity, so every doubt resolves to training: a low rate needs two measurements, the higher
+one counts, it gets a tolerance of 25%, and a failed measurement counts as sufficient.

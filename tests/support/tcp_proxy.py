@@ -10,6 +10,7 @@ class TcpProxy:
 
     def __init__(self, port, target_port):
         self.bytes_per_s = None
+        self.throttles_downloads = True
         self.cut_after_size = None  # the next connection that sends this many bytes is closed
         self.received_size = 0  # from clients
         self.is_forwarding = asyncio.Event()
@@ -45,7 +46,7 @@ class TcpProxy:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while chunk := await reader.read(16_384):
                 await self.is_forwarding.wait()
-                if self.bytes_per_s:
+                if self.bytes_per_s and (is_from_client or self.throttles_downloads):
                     start_s = max(self._busy_until_s[is_from_client], time.monotonic())
                     self._busy_until_s[is_from_client] = start_s + len(chunk) / self.bytes_per_s
                     await asyncio.sleep(self._busy_until_s[is_from_client] - time.monotonic())

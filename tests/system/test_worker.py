@@ -139,6 +139,19 @@ async def test_worker_with_a_slow_uplink_abandons_the_upload(live_pool, storage_
     assert outcome.zero_reason == "not_revealed"
 
 
+async def test_worker_trains_only_while_its_uplink_suffices(live_pool, storage_proxy):
+    storage_proxy.throttles_downloads = False
+    storage_proxy.bytes_per_s = 8000  # the 5 s window then holds half of an update
+    await start_worker(live_pool, "throttled")
+    await wait_for_log(live_pool, "throttled", "is too slow, so this worker does not train")
+    number = (await live_pool.open_round()).round_number
+    await wait_for_log(live_pool, "throttled", f"round {number}: skipped, because the uplink")
+    assert "trained" not in live_pool.get_log_path("throttled").read_text()
+    storage_proxy.bytes_per_s = 2_000_000
+    await live_pool.open_round()
+    assert_paid(await wait_for_outcome(live_pool, "throttled"))
+
+
 async def test_example_is_paid(live_pool, tmp_path):
     directory = live_pool.create_key_directory("example")
     process = await asyncio.create_subprocess_exec(

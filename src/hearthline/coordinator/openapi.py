@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import Refusal
@@ -55,6 +56,15 @@ _STORAGE_OPERATIONS = (
         "Get the offset at which an interrupted upload resumes on this node.",
         UploadState,
         {"round_number": Count, "worker": PublicKey},
+    ),
+    _Operation(
+        "PUT",
+        PROBE_PATH,
+        "probe_uplink",
+        f"Time an upload. The node discards the body of at most {MAX_PROBE_SIZE} bytes.",
+        None,
+        {},
+        bytes,
     ),
     _Operation(
         "PUT", "/v1/sums", "upload_sum", "Answer a sum task.", BlobRef, {}, bytes, Signed[SumClaim]

@@ -24,7 +24,7 @@ class ProgressReporter:
     def report_share(self, share: float, elapsed_s: float) -> None:
         """Note that `share` of the step, between 0 and 1, has taken `elapsed_s`."""
         is_warm = share >= _WARMUP_SHARE or (share > 0 and elapsed_s >= _WARMUP_S)
-        if elapsed_s < self._next_report_s or not is_warm:
+        if elapsed_s < self._next_report_s or not is_warm or share >= 1:
             return
         self._next_report_s = elapsed_s + max(_MIN_INTERVAL_S, elapsed_s / 10)
         remaining = format_duration(elapsed_s * (1 - share) / share)

@@ -16,6 +16,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.client.uplink import PROBE_PATH
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
@@ -28,6 +29,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatSender
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.models import ModelBuilder
+from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import ReplicaRequest, Replicator
@@ -95,6 +97,7 @@ class StorageServer:
             [
                 web.put("/v1/reveals", self._put_reveal),
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
+                web.put(PROBE_PATH, ProbeReceiver().discard_probe),
                 web.put("/v1/sums", self._put_sum),
                 web.get("/v1/blobs/{digest}", self._get_blob),
                 web.put("/v1/blobs/{digest}", self._restore_blob),

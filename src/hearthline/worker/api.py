@@ -21,12 +21,14 @@ from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.ledger import Account
 from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.protocol.sampling import compute_shard
+from hearthline.protocol.scoring import ZeroReason
 from hearthline.protocol.tensors import encode_update
 from hearthline.worker.connection import RETRY_DELAY_S, PoolConnection, connect_pool, retry_request
 from hearthline.worker.delivery import Delivery
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
 from hearthline.worker.submission import derive_shard_nonce, sign_submission
+from hearthline.worker.uplink import UplinkPlanner
 
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
@@ -48,6 +50,7 @@ class Worker:
         directory: WorkerDirectory,
         assets: AssetCache,
         base_directory: Path,
+        uplink: UplinkPlanner,
     ) -> None:
         self.key = get_public_key(directory.signing_key)
         self.pool_id = connection.pool_id
@@ -57,6 +60,7 @@ class Worker:
         self._coordinator = connection.coordinator
         self._directory = directory
         self._assets = assets
+        self._uplink = uplink
         self._last_round_number = 0
         self._save_duration_s = 0.0
 
@@ -72,7 +76,7 @@ class Worker:
         return await retry_request(lambda: self._coordinator.get_account(self.key))
 
     async def wait_for_round(self) -> TrainingRound:
-        """Return the next round that leaves time to train. No round is returned twice."""
+        """Return the next round that leaves time to train and to upload, and none twice."""
         await self.resume_submission()
         while True:
             number = (await self._wait_for_commit_phase()).round_number
@@ -84,9 +88,12 @@ class Worker:
                 await self._connection.get_status()
                 continue
             self._last_round_number = number
-            if time.monotonic() < training_round.stop_time_s:
+            if training_round is None:
+                _logger.warning("round %d: skipped, because the uplink is too slow", number)
+            elif time.monotonic() >= training_round.stop_time_s:
+                _logger.info("round %d: skipped, because its commit deadline is too close", number)
+            else:
                 return training_round
-            _logger.info("round %d: skipped, because its commit deadline is too close", number)
 
     async def submit_update(
         self, training_round: TrainingRound, values: NDArray[np.int16], proof: NDArray[np.uint8]
@@ -145,6 +152,8 @@ class Worker:
         delivery = Delivery(self._connection, self._directory.signing_key, pending)
         outcome = await delivery.run_until_final()
         self._directory.record_outcome(outcome)
+        if outcome.zero_reason == ZeroReason.NOT_REVEALED:
+            self._uplink.forget_rate()
         return outcome
 
     async def _wait_for_commit_phase(self) -> Status:
@@ -159,15 +168,18 @@ class Worker:
             status = await self._connection.get_status(status.version)
         return status
 
-    async def _fetch_round(self, round_number: int) -> TrainingRound:
+    async def _fetch_round(self, round_number: int) -> TrainingRound | None:
         opening = await self._coordinator.get_worker_opening(round_number)
+        sequence_count = await self._uplink.plan_sequence_count(opening.parameters.reveal_window_ms)
+        if not sequence_count:
+            return None
         training_set = await self._assets.fetch_training_set(opening.data)
         adapter = await self._assets.fetch_adapter(opening.model)
         indexes = compute_shard(
             opening.shard_seed,
             self.key,
             self._derive_shard_nonce(opening),
-            self.spec.shard_sequence_count,
+            sequence_count,
             training_set.sequence_count,
         )
         status = await self._connection.get_status()
@@ -201,7 +213,11 @@ async def join_pool(
             spec = connection.genesis.model
             size_mb = sum(blob.size for blob in spec.base_files.values()) / 1e6
             _logger.info("joined pool %s", connection.pool_id)
+            uplink = UplinkPlanner(connection.storage, spec)
+            await connection.get_status()  # names the storage nodes that are down
+            parameters = await retry_request(connection.coordinator.get_parameters)
+            await uplink.plan_sequence_count(parameters.reveal_window_ms)
             _logger.info("fetching and verifying the base model %s (%.1f MB)", spec.name, size_mb)
             assets = AssetCache(connection.storage, connection.genesis, cache_directory)
             base_directory = await retry_request(assets.fetch_base_directory)
-            yield Worker(connection, state, assets, base_directory)
+            yield Worker(connection, state, assets, base_directory, uplink)

@@ -1,0 +1,57 @@
+"""Measures the upload rate to a pool's storage nodes."""
+
+import asyncio
+import contextlib
+import io
+import os
+import time
+
+import aiohttp
+
+from hearthline.client.storage_transport import StorageTransport
+from hearthline.protocol.errors import RefusedError
+
+PROBE_PATH = "/v1/uplink-probes"
+MAX_PROBE_SIZE = 2**22
+
+_PROBE_SIZES = [2**exponent for exponent in range(14, 23, 2)]
+_MIN_DURATION_S = 2.0  # latency, slow start and bursts distort a shorter transfer
+_CONNECT_TIMEOUT_S = 2.0
+_PROBE_TIMEOUT_S = 10.0
+_MAX_ATTEMPT_COUNT = 3
+_CONFIRMATION_COUNT = 2  # one low rate may be the storage node's fault
+
+
+async def measure_uplink(storage: StorageTransport, sufficient_rate: float) -> float | None:
+    """Return the upload rate in bytes per second, or None if too few storage nodes answer.
+
+    Measuring ends once the rate reaches `sufficient_rate`, so such a result is a lower bound.
+    """
+    names = storage.health.sort_nodes(storage.placement.rank_nodes(os.urandom(32).hex()))
+    rates: list[float] = []
+    for name in (names * _MAX_ATTEMPT_COUNT)[:_MAX_ATTEMPT_COUNT]:
+        with contextlib.suppress(aiohttp.ClientError, OSError, RefusedError):
+            rates.append(await _measure_node(storage, name, sufficient_rate))
+            if rates[-1] >= sufficient_rate or len(rates) == _CONFIRMATION_COUNT:
+                return max(rates)
+    return None
+
+
+async def _measure_node(storage: StorageTransport, name: str, sufficient_rate: float) -> float:
+    async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+        await _send_probe(storage, name, 0)
+    for size in _PROBE_SIZES:
+        start_s = time.monotonic()
+        with contextlib.suppress(TimeoutError):  # the rate is then an upper bound
+            async with asyncio.timeout(_PROBE_TIMEOUT_S):
+                await _send_probe(storage, name, size)
+        duration_s = time.monotonic() - start_s
+        if duration_s >= _MIN_DURATION_S or size >= sufficient_rate * _MIN_DURATION_S:
+            return size / duration_s
+    # The link is too fast for the largest probe to show a limit.
+    return max(sufficient_rate, size / duration_s)
+
+
+async def _send_probe(storage: StorageTransport, name: str, size: int) -> None:
+    body = io.BytesIO(os.urandom(size))  # incompressible, like an update
+    await storage.send_request(name, "PUT", PROBE_PATH, type(None), data=body)
