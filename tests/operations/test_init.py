@@ -1,7 +1,9 @@
 import shutil
 
 import pytest
+import transformers
 from huggingface_hub import constants
+from safetensors.numpy import load_file, save_file
 
 from hearthline.model.presets import get_default_options, get_preset_directory
 from hearthline.model.standard_library import list_pool_files
@@ -107,6 +109,40 @@ def test_truncated_weights_are_named(tmp_path, model_directory):
     path = model_directory / "model.safetensors"
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(HearthlineError, match=r"model\.safetensors is not a safetensors file"):
+        invoke_command("init", tmp_path / "pool", "--model", model_directory, *DATA_OPTIONS)
+
+
+def remove_one_weight(directory):
+    tensors = load_file(directory / "model.safetensors")
+    del tensors["model.layers.0.mlp.up_proj.weight"]
+    save_file(tensors, directory / "model.safetensors")
+
+
+def replace_with_encoder(directory):
+    sizes = {"hidden_size": 24, "intermediate_size": 8, "num_hidden_layers": 1}
+    config = transformers.BertConfig(vocab_size=512, initializer_range=0.2, **sizes)
+    transformers.BertForMaskedLM(config).save_pretrained(directory)
+
+
+def shrink_embeddings(directory):
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory)
+    model.resize_token_embeddings(100)
+    model.save_pretrained(directory)
+
+
+@pytest.mark.parametrize(
+    ("change_model", "message"),
+    [
+        (remove_one_weight, r"lack 1 of its weights, such as model\.layers\.0\.mlp\.up_proj"),
+        (replace_with_encoder, r"\(bert\) is not causal"),
+        (shrink_embeddings, "only 100 embeddings"),
+    ],
+)
+def test_model_that_loads_but_is_unusable_is_refused(
+    tmp_path, model_directory, change_model, message
+):
+    change_model(model_directory)
+    with pytest.raises(HearthlineError, match=message):
         invoke_command("init", tmp_path / "pool", "--model", model_directory, *DATA_OPTIONS)
 
 

@@ -19,6 +19,7 @@ from hearthline.model.adapter import (
     quantize_update,
 )
 from hearthline.model.challenges import record_passes
+from hearthline.model.compatibility import check_model
 from hearthline.model.effects import EffectEstimator
 from hearthline.model.layers import find_target_layers, get_weight_matrix
 from hearthline.model.network import (
@@ -69,14 +70,8 @@ class Calibration(NamedTuple):
 
 
 def _build_spec(
-    base_directory: Path, options: ModelOptions, name: str, base_files: dict[str, BlobRef]
+    model: Any, options: ModelOptions, name: str, base_files: dict[str, BlobRef]
 ) -> ModelSpec:
-    model = load_base_model(base_directory)
-    max_length = getattr(model.config, "max_position_embeddings", options.sequence_length)
-    if options.sequence_length > max_length:
-        raise HearthlineError(
-            f"sequence_length {options.sequence_length} exceeds the model's limit of {max_length}"
-        )
     layers = find_target_layers(model, options.target_modules)
     layout = []
     for path, layer in layers.items():
@@ -229,7 +224,10 @@ def calibrate_model(
     `report_progress` receives the completed share of the work and the seconds spent on it.
     """
     rng = np.random.default_rng(seed)
-    spec = _build_spec(base_directory, options, name, base_files)
+    model = load_base_model(base_directory)
+    check_model(model, training_tokens)
+    spec = _build_spec(model, options, name, base_files)
+    del model  # the network loads its own copy
     network, adapter = Network(spec, base_directory), _build_initial_adapter(spec, rng)
     row_count = options.batch_sequence_count + _TRIAL_COUNT * options.shard_sequence_count
     rows = rng.choice(len(training_tokens), row_count, replace=row_count > len(training_tokens))

@@ -47,18 +47,25 @@ def load_base_model(base_directory: Path) -> Any:
     """Load a frozen causal language model in float32 with eager attention."""
     disable_progress_bar()  # type: ignore[no-untyped-call]
     try:
-        model: Any = AutoModelForCausalLM.from_pretrained(
+        loaded: Any = AutoModelForCausalLM.from_pretrained(
             base_directory,
             dtype=torch.float32,
             attn_implementation="eager",
             local_files_only=True,
             use_safetensors=True,
             trust_remote_code=False,
+            output_loading_info=True,
         )
-    except (OSError, ValueError, SafetensorError) as error:
+    except (OSError, ValueError, RuntimeError, ImportError, SafetensorError) as error:
         raise HearthlineError(
             f"cannot load a causal language model from {base_directory}: {error}"
         ) from error
+    model, missing_names = loaded[0], sorted(loaded[1]["missing_keys"])
+    if missing_names:  # transformers gives them random values, which differ between validators
+        raise HearthlineError(
+            f"the model's files lack {len(missing_names)} of its weights, such as "
+            f"{missing_names[0]}; use a complete causal language model"
+        )
     return model.eval().requires_grad_(False)
 
 
