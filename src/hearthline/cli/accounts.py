@@ -1,6 +1,7 @@
 """Commands about one key: rewards, payout-address, statement and leave."""
 
-from typing import TYPE_CHECKING, Annotated
+from collections.abc import Awaitable, Callable, Mapping
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
@@ -18,8 +19,11 @@ from hearthline.cli.options import (
 from hearthline.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
+    from hearthline.client.coordinator import CoordinatorClient
     from hearthline.protocol.ledger import Account
-    from hearthline.protocol.records import Stake
+    from hearthline.protocol.records import Stake, UpdateResult, ValidatorResult
+
+ResultT = TypeVar("ResultT")
 
 RoundsOption = Annotated[
     int, typer.Option("--rounds", min=1, max=1000, help="How many of the latest rounds to cover.")
@@ -44,28 +48,9 @@ def _print_account(account: "Account") -> None:
     )
 
 
-def show_rewards(
-    url: UrlArgument,
-    key: KeyOption = None,
-    directory: DirectoryOption = None,
-    round_count: RoundsOption = 10,
-    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
-    as_json: JsonOption = False,
-) -> None:
-    """Show a worker's balance and explain each zero."""
-    from hearthline.client.accounts import fetch_statement
+def _print_worker_rounds(rounds: "Mapping[int, UpdateResult | None]") -> None:
     from hearthline.protocol.scoring import LOSS_SCALE, explain_zero
 
-    public_key = resolve_public_key(key, directory, "worker")
-    statement = query_pool(
-        url,
-        timeout_s,
-        lambda client: fetch_statement(client, public_key, round_count, client.get_update_result),
-    )
-    if as_json:
-        print_json(statement)
-        return
-    _print_account(statement.account)
     rows = [
         (
             number,
@@ -76,37 +61,15 @@ def show_rewards(
         )
         if result
         else (number, None, None, 0, "no commitment")
-        for number, result in statement.rounds.items()
+        for number, result in rounds.items()
     ]
     print_table(["Round", "Sequences", "Score (nats)", "Reward", "Outcome"], rows)
-    reasons = {result.zero_reason for result in statement.rounds.values() if result}
+    reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
 
 
-def show_statement(
-    url: UrlArgument,
-    key: KeyOption = None,
-    directory: DirectoryOption = None,
-    round_count: RoundsOption = 10,
-    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
-    as_json: JsonOption = False,
-) -> None:
-    """Show a validator's pay, misses and disputes."""
-    from hearthline.client.accounts import fetch_statement
-
-    public_key = resolve_public_key(key, directory, "validator")
-    statement = query_pool(
-        url,
-        timeout_s,
-        lambda client: fetch_statement(
-            client, public_key, round_count, client.get_validator_result
-        ),
-    )
-    if as_json:
-        print_json(statement)
-        return
-    _print_account(statement.account)
+def _print_validator_rounds(rounds: "Mapping[int, ValidatorResult | None]") -> None:
     rows = [
         (
             number,
@@ -119,9 +82,57 @@ def show_statement(
         )
         if result
         else (number, None, None, None, 0, 0, "not drawn")
-        for number, result in statement.rounds.items()
+        for number, result in rounds.items()
     ]
     print_table(["Round", "Reports", "Missed", "Disputes", "Reward", "Slashed", "Note"], rows)
+
+
+def _build_statement_command(
+    role: str,
+    description: str,
+    select_query: "Callable[[CoordinatorClient], Callable[[int, str], Awaitable[ResultT]]]",
+    print_rounds: Callable[[Mapping[int, ResultT | None]], None],
+) -> Callable[..., None]:
+    """Return the command that prints the account of a key of `role`, and its latest rounds."""
+
+    def show_account(
+        url: UrlArgument,
+        key: KeyOption = None,
+        directory: DirectoryOption = None,
+        round_count: RoundsOption = 10,
+        timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+        as_json: JsonOption = False,
+    ) -> None:
+        from hearthline.client.accounts import fetch_statement
+
+        public_key = resolve_public_key(key, directory, role)
+        statement = query_pool(
+            url,
+            timeout_s,
+            lambda client: fetch_statement(client, public_key, round_count, select_query(client)),
+        )
+        if as_json:
+            print_json(statement)
+            return
+        _print_account(statement.account)
+        print_rounds(statement.rounds)
+
+    show_account.__doc__ = description
+    return show_account
+
+
+show_rewards = _build_statement_command(
+    "worker",
+    "Show a worker's balance and explain each zero.",
+    lambda client: client.get_update_result,
+    _print_worker_rounds,
+)
+show_statement = _build_statement_command(
+    "validator",
+    "Show a validator's pay, misses and disputes.",
+    lambda client: client.get_validator_result,
+    _print_validator_rounds,
+)
 
 
 def set_payout_address(

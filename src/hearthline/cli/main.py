@@ -8,6 +8,7 @@ from hearthline.cli import (
     accounts,
     bench,
     demo,
+    export,
     init,
     nodes,
     payouts,
@@ -58,7 +59,7 @@ app.command("statement")(accounts.show_statement)
 app.command("leave")(accounts.leave_pool)
 app.command("status")(status.show_status)
 app.command("verify")(verify.verify_pool)
-app.command("export")(verify.export_round)
+app.command("export")(export.export_round)
 app.command("init")(init.initialize_pool)
 app.command("up")(up.start_pool)
 app.command("coordinator")(nodes.start_coordinator)

@@ -1,5 +1,6 @@
 """Statements, payout addresses and retirement of one key."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
@@ -14,6 +15,8 @@ from hearthline.protocol.messages import LeaveRequest, PayoutAddress
 from hearthline.protocol.records import Phase
 
 ResultT = TypeVar("ResultT")
+
+_CONCURRENT_REQUEST_COUNT = 16
 
 
 class Statement(msgspec.Struct, Generic[ResultT], frozen=True):
@@ -42,9 +45,11 @@ async def fetch_statement(
     """Return the account of `key`, with `get_result` of the last `round_count` final rounds."""
     account = await client.get_account(key)
     numbers = range(max(1, account.last_round - round_count + 1), account.last_round + 1)
-    return Statement(
-        account, {number: await fetch_optional(get_result(number, key)) for number in numbers}
-    )
+    results: list[ResultT | None] = []
+    for start in range(0, len(numbers), _CONCURRENT_REQUEST_COUNT):
+        batch = numbers[start : start + _CONCURRENT_REQUEST_COUNT]
+        results += await asyncio.gather(*(fetch_optional(get_result(n, key)) for n in batch))
+    return Statement(account, dict(zip(numbers, results, strict=True)))
 
 
 async def change_payout_address(

@@ -14,7 +14,7 @@ from hearthline.protocol.errors import RefusedError
 PROBE_PATH = "/v1/uplink-probes"
 MAX_PROBE_SIZE = 2**22
 
-_PROBE_SIZES = [2**exponent for exponent in range(14, 23, 2)]
+_PROBE_SIZES = [1 << exponent for exponent in range(14, 23, 2)]
 _MIN_DURATION_S = 2.0  # latency, slow start and bursts distort a shorter transfer
 _CONNECT_TIMEOUT_S = 2.0
 _PROBE_TIMEOUT_S = 10.0
