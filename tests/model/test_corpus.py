@@ -120,3 +120,15 @@ def test_chat_messages_need_a_template(tmp_path, tokenizer):
     render_chat = CorpusTokenizer(get_preset_directory("tiny"), template).render_chat
     documents = list(read_documents(path, options, render_chat))
     assert documents == [Document("user: {{ 1 }}", is_chat=True)]
+
+
+def test_progress_rises_to_the_end_of_the_last_file(tmp_path, tokenizer):
+    paths, shares = [tmp_path / "first.txt", tmp_path / "second.txt"], []
+    for index, path in enumerate(paths):
+        path.write_text("\n".join(TEXTS[index::2]))
+    builder = SegmentBuilder(
+        tmp_path, b"secret", tokenizer, (4, 16), (), lambda share, _: shares.append(share)
+    )
+    builder.build_segment(paths, CorpusOptions(text_unit="line"))
+    assert shares == sorted(shares)
+    assert shares[0] < 0.1 and 0.9 < shares[-1] <= 1

@@ -26,6 +26,8 @@ VALID_FILES = {
 }
 INVALID_FILES = {
     "field.jsonl": (b'\n{"body": "x"}', r"line 2: no field 'text'.*\['body'\] with --field"),
+    "array.jsonl": (b'[\n{"text": "x"}\n]', "line 1: .*rename a file with one array to .json"),
+    "role.jsonl": (b'{"text": [{"role": " ", "content": "x"}]}', "item 0 .* 'role' and 'content'"),
     "type.jsonl": (b'{"text": 3}', "line 1: field 'text' is 3"),
     "syntax.jsonl": (b'{"text": "x"}\n{"text', "line 2: .*one JSON object"),
     "scalar.jsonl": (b'"x"', "line 1: expected an object"),
@@ -92,3 +94,17 @@ def test_directory_search_is_sorted_and_skips_hidden_entries(tmp_path):
     assert list_data_files([tmp_path]) == [tmp_path / "a/c.txt", tmp_path / "b.txt"]
     with pytest.raises(HearthlineError, match="missing does not exist"):
         list_data_files([tmp_path / "missing"])
+
+
+def test_chat_roles_ignore_case_and_an_omitted_message_is_refused(tmp_path):
+    def render_user_messages(messages):
+        return "".join(message["content"] for message in messages if message["role"] == "user")
+
+    def read_chat(role):
+        path = tmp_path / "chat.jsonl"
+        path.write_text(json.dumps({"text": [{"role": role, "content": "question"}]}))
+        return [item.text for item in read_documents(path, CorpusOptions(), render_user_messages)]
+
+    assert read_chat(" User") == ["question"]
+    with pytest.raises(HearthlineError, match=r"line 1: .* omits item 0 .* role is 'human'"):
+        read_chat("human")

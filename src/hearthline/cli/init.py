@@ -1,6 +1,5 @@
 """`hearthline init`: create a pool directory."""
 
-import functools
 import shlex
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -9,7 +8,7 @@ import typer
 
 from hearthline.cli import data_options
 from hearthline.cli.options import JsonOption, parse_digest
-from hearthline.cli.output import print_fields, print_json
+from hearthline.cli.output import print_fields, print_json, print_note
 
 if TYPE_CHECKING:
     from hearthline.pool.config import PoolConfig
@@ -131,7 +130,7 @@ def initialize_pool(
             else None
         ),
         chat_template=data_options.read_chat_template(chat_template),
-        report_progress=functools.partial(typer.echo, err=True),
+        report_progress=print_note,
     )
     _print_summary(pool, as_json)
 

@@ -37,6 +37,11 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.encode(value, enc_hook=str).decode())
 
 
+def print_note(text: str) -> None:
+    """Print the progress line `text` to standard error."""
+    typer.echo(text, err=True)
+
+
 def print_result(result: object, text: str, as_json: bool) -> None:
     """Print `result` as JSON, or its description `text`."""
     if as_json:

@@ -9,7 +9,7 @@ from hearthline.cli import data_options
 from hearthline.cli.accounts import describe_stake
 from hearthline.cli.connections import run_as_operator
 from hearthline.cli.options import JsonOption, PoolArgument, parse_digest
-from hearthline.cli.output import print_fields, print_json, print_result
+from hearthline.cli.output import print_fields, print_json, print_note, print_result
 
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
@@ -62,7 +62,7 @@ def add_pool_data(
     options = CorpusOptions(
         fields=tuple(fields or ["text"]), text_unit=text_unit, held_out_percent=held_out_percent
     )
-    arguments = (paths or [], options, data_options.read_chat_template(chat_template))
+    arguments = (paths or [], options, data_options.read_chat_template(chat_template), print_note)
     result = run_as_operator(
         pool_path, lambda connection, pool: add_data(connection, pool, *arguments)
     )

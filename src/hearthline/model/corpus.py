@@ -3,9 +3,11 @@
 Tokens are spooled to disk, so memory grows with the number of documents and not their length.
 """
 
+import itertools
 import tempfile
+import time
 import unicodedata
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -14,7 +16,12 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from hearthline.model.corpus_files import CorpusOptions, Document, read_documents
+from hearthline.model.corpus_files import (
+    CorpusOptions,
+    Document,
+    estimate_text_length,
+    read_documents,
+)
 from hearthline.model.corpus_tokenizer import CorpusTokenizer
 from hearthline.pool.directory import HELD_OUT_DIRECTORY, PUBLIC_DIRECTORY
 from hearthline.pool.files import create_temporary_file, move_to_store
@@ -78,7 +85,8 @@ def _map_tokens(file: IO[bytes]) -> NDArray[np.int32]:
 class SegmentBuilder:
     """Writes segments into the pool directory `pool_path`. Equal input gives equal files.
 
-    `batch_shape` is (sequences per held-out batch, sequence length).
+    `batch_shape` is (sequences per held-out batch, sequence length). `report_progress` receives the
+    share of the input that has been read, and the seconds spent on it.
     """
 
     def __init__(
@@ -88,7 +96,9 @@ class SegmentBuilder:
         tokenizer: CorpusTokenizer,
         batch_shape: tuple[int, int],
         known_fingerprints: Iterable[int] = (),
+        report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
     ) -> None:
+        self._report_progress = report_progress
         self._pool_path = pool_path
         self._secret = secret
         self._tokenizer = tokenizer
@@ -122,15 +132,26 @@ class SegmentBuilder:
         self, files: Sequence[Path], options: CorpusOptions
     ) -> Iterator[Document]:
         key = bytes.fromhex(derive_seed(self._secret, "document-fingerprint"))
-        for path in files:
+        for document in self._read_all_documents(files, options):
+            fingerprint = compute_fingerprint(key, document.text)
+            if fingerprint in self._known_fingerprints:
+                self._duplicate_count += 1
+                continue
+            self._known_fingerprints.add(fingerprint)
+            self._new_fingerprints.append(fingerprint)
+            yield document
+
+    def _read_all_documents(
+        self, files: Sequence[Path], options: CorpusOptions
+    ) -> Iterator[Document]:
+        ends = list(itertools.accumulate(map(estimate_text_length, files)))
+        position, start_s = 0, time.monotonic()
+        for path, end in zip(files, ends, strict=True):
             for document in read_documents(path, options, self._tokenizer.render_chat):
-                fingerprint = compute_fingerprint(key, document.text)
-                if fingerprint in self._known_fingerprints:
-                    self._duplicate_count += 1
-                    continue
-                self._known_fingerprints.add(fingerprint)
-                self._new_fingerprints.append(fingerprint)
+                position = min(end, position + len(document.text))
+                self._report_progress(position / max(1, ends[-1]), time.monotonic() - start_s)
                 yield document
+            position = end
 
     def _spool_documents(self, documents: Iterable[Document]) -> _Spool:
         with tempfile.TemporaryFile(dir=self._pool_path) as file:

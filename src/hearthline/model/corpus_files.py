@@ -18,6 +18,8 @@ MAX_UNSPLIT_LENGTH = 2**15
 
 _MIN_SECTION_LENGTH = 2**11
 _MEAN_BOUNDARY_DISTANCE = 2**13
+_STANDARD_ROLES = ("system", "user", "assistant", "tool")
+_COMPRESSION_RATIO = 3  # typical of text
 _UNSUPPORTED_SUFFIXES = (".csv", ".tsv", ".xlsx", ".arrow", ".pdf", ".zip", ".tar", ".zst")
 
 TextUnit = Literal["file", "paragraph", "line"]
@@ -59,6 +61,12 @@ def list_data_files(paths: Sequence[Path]) -> list[Path]:
             raise HearthlineError(f"data directory {path} contains no files")
         files += found or [path]
     return files
+
+
+def estimate_text_length(path: Path) -> int:
+    """Return roughly how many characters the documents in the file at `path` have."""
+    is_compressed = path.suffix.lower() in (".gz", ".parquet")
+    return path.stat().st_size * (_COMPRESSION_RATIO if is_compressed else 1)
 
 
 def read_documents(
@@ -163,8 +171,9 @@ def _read_json_lines(path: Path, fields: Sequence[str]) -> Iterator[tuple[str, A
         try:
             yield f"line {line_number}", msgspec.json.decode(line)
         except (msgspec.DecodeError, RecursionError) as error:
+            fix = "; rename a file with one array to .json" if line.lstrip()[0] == "[" else ""
             raise HearthlineError(
-                f"{path}, line {line_number}: {error}; each line must be one JSON object"
+                f"{path}, line {line_number}: {error}; each line must be one JSON object{fix}"
             ) from error
 
 
@@ -227,8 +236,7 @@ def _convert_record(
     values = [record[_find_field(list(record), field)] for field in fields]
     is_chat = len(values) == 1 and isinstance(values[0], list)
     if is_chat:
-        _check_messages(fields[0], values[0])
-        values = [values[0] and render_chat(values[0])]
+        values = [values[0] and _render_messages(fields[0], values[0], render_chat)]
     else:
         for field, value in zip(fields, values, strict=True):
             if not isinstance(value, str | None):
@@ -245,12 +253,29 @@ def _convert_record(
     return _split_sections(iter(lambda: file.readline(MAX_UNSPLIT_LENGTH), ""))
 
 
+def _render_messages(field: str, messages: list[Any], render_chat: ChatRenderer) -> str:
+    """Render `messages`. Many templates silently omit a message whose role they do not know."""
+    _check_messages(field, messages)
+    messages = [message | {"role": message["role"].strip().lower()} for message in messages]
+    text = render_chat(messages)
+    for index, message in enumerate(messages):
+        role, content = message["role"], message.get("content") or ""
+        if role not in _STANDARD_ROLES and content.strip() not in text:
+            raise ValueError(
+                f"the chat template omits item {index} of field {field!r}, whose role is "
+                f"{role!r:.40}; use one of {', '.join(_STANDARD_ROLES)}"
+            )
+    return text
+
+
 def _check_messages(field: str, messages: list[Any]) -> None:
     for index, message in enumerate(messages):
         if not (
             isinstance(message, dict)
             and isinstance(message.get("role"), str)
-            and (isinstance(message.get("content"), str) or message.get("tool_calls"))
+            and message["role"].strip()
+            and isinstance(message.get("content"), str | None)
+            and (message.get("content") is not None or message.get("tool_calls"))
         ):
             raise ValueError(
                 f"item {index} of field {field!r} is {message!r:.60}; a chat message needs "

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,7 @@ from hearthline.model.corpus_files import CorpusOptions, list_data_files
 from hearthline.model.corpus_tokenizer import CorpusTokenizer
 from hearthline.operations.administration import Forecast, fetch_forecast
 from hearthline.operations.connection import Connection
+from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDirectory
 from hearthline.pool.files import check_stored_file, lock_file
 from hearthline.pool.segments import SegmentRecord, read_segment_records, write_segment_record
@@ -35,6 +36,7 @@ async def add_data(
     paths: Sequence[Path],
     options: CorpusOptions,
     chat_template: str | None = None,
+    report_progress: Callable[[str], None] = lambda message: None,
 ) -> DataAddition:
     """Publish the documents in `paths` that are new to the pool. Repeating a call adds nothing.
 
@@ -48,7 +50,7 @@ async def add_data(
         segments = [record.segment for record in records if record.segment not in logged]
         try:
             built = await asyncio.to_thread(
-                _build_segment, pool, records, files, options, chat_template
+                _build_segment, pool, records, files, options, chat_template, report_progress
             )
             segments.append(built.segment)
             document_count, duplicate_count = len(built.fingerprints), built.duplicate_count
@@ -67,6 +69,7 @@ def _build_segment(
     files: Sequence[Path],
     options: CorpusOptions,
     chat_template: str | None,
+    report_progress: Callable[[str], None],
 ) -> BuiltSegment:
     spec, template_path = pool.genesis.model, pool.path / CHAT_TEMPLATE_FILE
     if chat_template is None and template_path.exists():
@@ -74,7 +77,8 @@ def _build_segment(
     tokenizer = CorpusTokenizer(link_base_directory(spec, pool.public_directory), chat_template)
     known = itertools.chain.from_iterable(record.list_fingerprints() for record in records)
     batch_shape = (spec.batch_sequence_count, spec.sequence_length)
-    builder = SegmentBuilder(pool.path, pool.secret, tokenizer, batch_shape, known)
+    report_share = ProgressReporter("Tokenizing", report_progress).report_share
+    builder = SegmentBuilder(pool.path, pool.secret, tokenizer, batch_shape, known, report_share)
     built = builder.build_segment(files, options)
     record = SegmentRecord(built.segment, built.fingerprints.tobytes(), len(records))
     write_segment_record(pool.path, record)

@@ -150,7 +150,8 @@ class _GenesisBuilder:
         """Write the first data segment."""
         tokenizer = CorpusTokenizer(self._base_directory, chat_template)
         batch_shape = (self._options.batch_sequence_count, self._options.sequence_length)
-        builder = SegmentBuilder(self._path, self._secret, tokenizer, batch_shape)
+        report_share = ProgressReporter("Tokenizing", self._report_progress).report_share
+        builder = SegmentBuilder(self._path, self._secret, tokenizer, batch_shape, (), report_share)
         built = builder.build_segment(files, options, evaluation_batch_count=1)
         record = SegmentRecord(built.segment, built.fingerprints.tobytes(), segment_index=0)
         write_segment_record(self._path, record)
