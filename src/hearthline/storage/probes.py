@@ -24,6 +24,6 @@ class ProbeReceiver:
             code = ErrorCode.MALFORMED if size is None else ErrorCode.TOO_LARGE
             raise RefusedError(code, f"Content-Length is {size}, expected 0 to {MAX_PROBE_SIZE}")
         with self._limit.acquire_slot():
-            async for _ in read_chunks(request.content, size):
+            async for _ in read_chunks(request, size):
                 pass
         return service.encode_response(None)
