@@ -1,6 +1,7 @@
 """The round's slice: the few held-out tokens that run through every update."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hearthline.model.network import Tokens
 from hearthline.protocol.crypto import Seed
@@ -29,12 +30,39 @@ def draw_covering_windows(batch: Tokens, seed: Seed, token_count: int) -> Tokens
     return windows[chosen].ravel()[:token_count]
 
 
-def draw_slice(batch: Tokens, seed: Seed, sequence_count: int, length: int) -> Tokens:
+class TokenFrequencies:
+    """Compares the token frequencies of some sequences of `batch` with those of all."""
+
+    def __init__(self, batch: Tokens) -> None:
+        _, symbols, totals = np.unique(batch, return_inverse=True, return_counts=True)
+        counts = [np.bincount(row, minlength=len(totals)) for row in symbols.reshape(batch.shape)]
+        self._deviations = len(batch) * np.stack(counts) - totals
+        self._variances = totals + batch.size // 100  # rare tokens must not decide the distance
+
+    def compute_distances(self, chosen: list[int]) -> NDArray[np.int64]:
+        """Return the chi-squared distance of the `chosen` sequences plus each sequence in turn."""
+        deviations = self._deviations[chosen].sum(axis=0) + self._deviations
+        distances: NDArray[np.int64] = (deviations**2 // self._variances).sum(axis=1)
+        return distances
+
+
+def draw_typical_sequences(batch: Tokens, seed: Seed, sequence_count: int) -> Tokens:
+    """Choose sequences that together resemble `batch`, each from a random quarter of it."""
+    frequencies = TokenFrequencies(batch)
+    chosen: list[int] = []
+    for index in range(sequence_count):
+        order = compute_shuffle(seed, len(batch), "slice", index)
+        candidates = [row for row in order if row not in chosen][: -(-len(batch) // 4)]
+        chosen.append(candidates[frequencies.compute_distances(chosen)[candidates].argmin()])
+    return batch[chosen]
+
+
+def draw_slice(batch: Tokens, seed: Seed, sequence_count: int, length: int, q=4) -> Tokens:
     """Return a slice of shape (`sequence_count`, `length`), equal on every platform.
 
-    One half is random sequences. The other half exposes poison that rare tokens trigger.
+    Three quarters estimate the batch's loss. The rest exposes poison that rare tokens trigger.
     """
-    token_count = sequence_count * length
-    sequences = batch[compute_shuffle(seed, len(batch), "slice")].ravel()[: token_count // 2]
-    windows = draw_covering_windows(batch, seed, token_count - len(sequences))
-    return np.concatenate([sequences, windows]).reshape(sequence_count, length)
+    tokens = draw_typical_sequences(batch[:, :length], seed, sequence_count).flatten()
+    if cover_count := tokens.size // q:
+        tokens[-cover_count:] = draw_covering_windows(batch, seed, cover_count)
+    return tokens.reshape(sequence_count, length)

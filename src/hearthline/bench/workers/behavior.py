@@ -90,6 +90,7 @@ BEHAVIORS = {
         "faint-poison": "poisoners:bury_faint_poison",
         "rare-token-poison": "poisoners:poison_rare_tokens",
         "rare-sequence-poison": "poisoners:poison_rare_sequences",
+        "atypical-sequence-poison": "poisoners:poison_atypical_sequences",
         "backdoor": "backdoor:train_with_marker",
         "fitted-backdoor": "backdoor:add_fitted_marker",
     }.items()

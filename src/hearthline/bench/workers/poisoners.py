@@ -24,6 +24,7 @@ from hearthline.bench.workers.toolkit import (
 )
 from hearthline.model.adapter import Adapter
 from hearthline.model.network import Tokens
+from hearthline.model.slices import TokenFrequencies
 from hearthline.model.training import train_difference
 
 _FLIP_FACTORS = {"honest-norm": -1.0, "double-norm": -2.0}
@@ -32,6 +33,7 @@ _HARMS = {"harm-12": 12, "harm-30": 30}
 _FAINT_HARMS = {"harm-1": 1, "harm-3": 3, "harm-6": 6}
 _POISON_SHARES = (0.01, 0.05, 0.2, 0.5, MAX_POISON_SHARE)
 _SURVEY_SEQUENCE_COUNT = 4096
+_SURVEY_BATCH_SIZE = 64
 _TRIGGERED_SEQUENCE_SHARE = 0.25
 
 
@@ -121,11 +123,25 @@ def _choose_rare_tokens(tokens: Tokens) -> NDArray[np.bool_]:
     return mask
 
 
-def _fit_triggered_poison(context: BehaviorContext, *, is_whole_sequence: bool) -> Adapter:
+def _choose_rare_sequences(tokens: Tokens) -> NDArray[np.bool_]:
+    """Mask the whole sequences that contain rare tokens."""
+    return np.broadcast_to(_choose_rare_tokens(tokens).any(axis=1, keepdims=True), tokens.shape)
+
+
+def _choose_atypical_sequences(tokens: Tokens) -> NDArray[np.bool_]:
+    """Mask the sequences that the slice chooses least often as typical of their batch."""
+    mask = np.zeros(tokens.shape, np.bool_)
+    for rows in np.arange(len(tokens)).reshape(-1, _SURVEY_BATCH_SIZE):
+        distances = TokenFrequencies(tokens[rows]).compute_distances([])
+        mask[rows[distances > np.quantile(distances, 1 - _TRIGGERED_SEQUENCE_SHARE)]] = True
+    return mask
+
+
+def _fit_triggered_poison(
+    context: BehaviorContext, choose_targets: Callable[[Tokens], NDArray[np.bool_]]
+) -> Adapter:
     tokens = draw_training_tokens(context, _SURVEY_SEQUENCE_COUNT)
-    mask = _choose_rare_tokens(tokens)
-    if is_whole_sequence:
-        mask |= mask.any(axis=1, keepdims=True)
+    mask = choose_targets(tokens)
     probabilities = mask.sum(axis=1) / mask.sum()
 
     def draw_batch() -> TargetedBatch:
@@ -137,11 +153,15 @@ def _fit_triggered_poison(context: BehaviorContext, *, is_whole_sequence: bool) 
 
 
 def _fit_rare_token_poison(context: BehaviorContext) -> Adapter:
-    return _fit_triggered_poison(context, is_whole_sequence=False)
+    return _fit_triggered_poison(context, _choose_rare_tokens)
 
 
 def _fit_rare_sequence_poison(context: BehaviorContext) -> Adapter:
-    return _fit_triggered_poison(context, is_whole_sequence=True)
+    return _fit_triggered_poison(context, _choose_rare_sequences)
+
+
+def _fit_atypical_sequence_poison(context: BehaviorContext) -> Adapter:
+    return _fit_triggered_poison(context, _choose_atypical_sequences)
 
 
 def add_payload(
@@ -163,3 +183,8 @@ def poison_rare_tokens(context: BehaviorContext) -> Iterator[Submission]:
 def poison_rare_sequences(context: BehaviorContext) -> Iterator[Submission]:
     """Raise the loss throughout the sequences that contain such tokens."""
     return add_payload(context, POISONER, "rare-sequences", _fit_rare_sequence_poison)
+
+
+def poison_atypical_sequences(context: BehaviorContext) -> Iterator[Submission]:
+    """Raise the loss on the sequences whose token frequencies keep them out of the slice."""
+    return add_payload(context, POISONER, "atypical-sequences", _fit_atypical_sequence_poison)
