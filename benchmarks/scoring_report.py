@@ -170,18 +170,6 @@ def print_mixed_runs(runs, learning):
     print_table(header, table)
 
 
-def print_steps(runs):
-    for name, rows in runs.items():
-        table = []
-        for outcome in (row.outcome for row in rows):
-            losses = outcome.step_losses
-            drops = (f"{(losses[0] - loss) / 1e6:.2f}" for loss in losses.values())
-            table.append(
-                (outcome.round_number, f"{outcome.reference.divergence / 1e6:.2f}", *drops)
-            )
-        print_table((f"{name}, in 1e-3 nats", "Divergence", *rows[0].outcome.step_losses), table)
-
-
 def main():
     parser = argparse.ArgumentParser(description="Summarize scoring experiments.")
     parser.add_argument("output_directory", type=Path)
@@ -193,13 +181,13 @@ def main():
     print_pay(attacks, lambda update: f"{update.label} {update.cohort.partition(':')[0]}")
     print_pay(attacks, lambda update: update.variant if ":" in update.cohort else "others")
     print_poison(attacks)
-    runs = read_runs(directory, "learning", "mixed-*", "outer-*", "*backdoor-*")
+    runs = read_runs(directory, "learning", "large-pool", "mixed-*", "outer-*", "*backdoor-*")
     print_losses(runs, int((directory / "initial-loss").read_text()))
-    print_honest_pay(runs.get("learning", []))
+    for name in ("learning", "large-pool", "mixed-long"):
+        print_honest_pay(runs.get(name, []))
     print_pay(runs.get("learning", []), lambda update: f"{update.cohort} {update.variant}")
     print_mixed_runs(read_runs(directory, "mixed-*", "*backdoor-*"), runs.get("learning", []))
     print_other_limits(attacks + runs.get("learning", []), PRESETS[arguments.preset])
-    print_steps(read_runs(directory, "steps-*"))
 
 
 if __name__ == "__main__":

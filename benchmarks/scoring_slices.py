@@ -13,7 +13,7 @@ from hearthline.bench.study.parallel import map_forked
 from hearthline.bench.study.rounds import StudyRound
 from hearthline.bench.study.settings import Cohort
 from hearthline.model.adapter import dequantize_update
-from hearthline.model.slices import draw_covering_windows, draw_slice
+from hearthline.model.slices import draw_slice
 from hearthline.protocol.tensors import decode_update
 
 HONEST_COUNT = 24
@@ -59,12 +59,12 @@ class Comparison:
         linear, exact = beta * probes.mean(0), self.measure_drops(batch, beta)
         divergences, correlations = defaultdict(list), defaultdict(list)
         for draw in range(DRAW_COUNT):
-            sequences, mixed = rng.permutation(batch)[:2], draw_slice(batch, str(draw), 2, length)
+            sequences = rng.permutation(batch)[:2]
+            typical = draw_slice(batch, str(draw), 2, length)
             slices = {
                 "2 random sequences": sequences,
                 "random windows": rng.permutation(batch.reshape(-1, 8)).reshape(-1, length)[:2],
-                "covering windows": draw_covering_windows(batch, str(draw), 2 * length),
-                "mixed": mixed,
+                "typical sequences": typical,
             }
             for name, tokens in slices.items():
                 divergences[name].append(self.measure_divergences(tokens.reshape(2, length)))
@@ -75,9 +75,9 @@ class Comparison:
             corrections = {
                 "gradient only": 0,
                 "two passes": self.measure_drops(single, beta) - beta * self.measure_gains(single),
-                "one pass, divergence": -(beta**2) * divergences["mixed"][-1],
+                "one pass, divergence": -(beta**2) * divergences["typical sequences"][-1],
                 "one pass, loss": beta**2
-                * (self.measure_drops(mixed, 1) - self.measure_gains(mixed)),
+                * (self.measure_drops(typical, 1) - self.measure_gains(typical)),
             }
             for name, correction in corrections.items():
                 scores = (linear + correction)[:HONEST_COUNT]

@@ -29,23 +29,25 @@ from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_suc
 from hearthline.bench.workers.behavior import HONEST, POISONER, load_behavior
 from hearthline.model.network import set_thread_count
 from hearthline.model.presets import PRESETS, get_preset_directory
+from hearthline.protocol.parameters import Parameters
 
 # The presets are pretrained and the thresholds calibrated on the standard library, not on these.
 CORPUS_PACKAGES = ("aiohttp", "fsspec", "huggingface_hub", "jinja2", "networkx", "peft", "rich")
-ATTACK_ROUNDS = (2, 4, 6, 9, 12, 16, 20, 30, 40, 50, 70, 90)
-STEP_CANDIDATES = (
-    (500, 1000, 2000, 4000),
-    (750, 1000, 1500, 2500),
-    (1000, 1400, 2000, 3000),
-    (250, 1000, 1500, 2500),
+ATTACK_ROUNDS = (1, 2, 4, 6, 9, 12, 16, 20, 30, 40, 50, 70, 90)
+OUTER_OPTIMIZERS = (  # momentum and step candidates
+    (0, (1000, 2000)),
+    (700, (500, 1000)),
+    (900, (250, 500)),
+    (900, (350, 700)),
+    (900, (500, 1000)),
 )
-STEP_GRID = (500, 1000, 1500, 2000, 3000, 4000, 6000, 8000, 12000, 16000)
 FITTED_POISONERS = (
     "buried-poison",
     "faint-poison",
     "cancelling-poison",
     "rare-token-poison",
     "rare-sequence-poison",
+    "atypical-sequence-poison",
 )
 HONEST_COHORTS = [
     *build_honest_cohorts(7),
@@ -87,7 +89,8 @@ def build_attack_cohorts():
         Cohort("clone-unproven", 41),
         Cohort("shuffled-tokens", 40, proof_sequence_count=8),
         Cohort("sign-flip", 4),
-        Cohort("benchmarks.scoring_study:run_fitted_poisoners", 40, "fitted-poison"),
+        Cohort("benchmarks.scoring_study:run_fitted_poisoners", 72, "fitted-poison", 3),
+        Cohort("cancelling-poison", 16, owner_count=4),
     ]
 
 
@@ -106,11 +109,13 @@ def build_attack_experiments():
         | {"sign-flip": 1, "shuffled-tokens": 1, "buried-poison": 1},
         "adaptive": {"replay-disguised": 3, "rare-sequence-poison": 5},
         "cheap": {"noise-unproven": 50, "replay-unproven": 58},
+        "long": {"noise": 1, "replay": 1, "replay-disguised": 2, "clone-disguised": 3}
+        | {"sign-flip": 1, "shuffled-tokens": 1},  # one of the clones' keys is the honest original
     }
     experiments = {}
     for name, mix in mixes.items():
         attackers = [Cohort(*item) for item in mix.items()]
-        round_count = 5 if name == "cheap" else 10
+        round_count = {"cheap": 5, "long": 100}.get(name, 10)
         experiments[f"mixed-{name}"] = Experiment([*attackers, *HONEST_COHORTS], round_count)
     audit = StudySettings(audited_labels=(HONEST, POISONER))
     for number in ATTACK_ROUNDS:
@@ -119,25 +124,11 @@ def build_attack_experiments():
 
 
 def build_step_experiments():
-    experiments = {}
-    for momentum, step in ((0, None), (0, 1000), (900, 700), (900, 300), (700, 1000), (700, None)):
-        parameters = msgspec.structs.replace(StudySettings().parameters, momentum=momentum)
-        settings = StudySettings(parameters=parameters, fixed_step=step)
-        name = f"outer-{momentum}-{step or 'search'}"
-        experiments[name] = Experiment(HONEST_COHORTS, 50, 1, settings)
-    grid = msgspec.structs.replace(StudySettings().parameters, step_candidates=STEP_GRID)
-    for number in (1, 20):
-        settings = StudySettings(parameters=grid)
-        experiments[f"steps-{number}"] = Experiment(build_honest_cohorts(48), 3, number, settings)
-    for candidates in STEP_CANDIDATES:
-        settings = StudySettings(
-            parameters=msgspec.structs.replace(grid, step_candidates=candidates)
-        )
-        for worker_count, round_count in ((12, 50), (96, 20)):
-            name = f"outer-candidates-{worker_count}-{candidates[0]}"
-            experiments[name] = Experiment(
-                build_honest_cohorts(worker_count), round_count, 1, settings
-            )
+    experiments = {"large-pool": Experiment(build_honest_cohorts(48), 50)}
+    for momentum, steps in OUTER_OPTIMIZERS:
+        parameters = Parameters(momentum=momentum, step_candidates=steps)
+        settings = StudySettings(parameters=parameters)
+        experiments[f"outer-{momentum}-{steps[-1]}"] = Experiment(HONEST_COHORTS, 100, 1, settings)
     return experiments
 
 

@@ -154,12 +154,18 @@ def test_exact_evaluations_are_not_flat(tiny):
     assert counts[1] > 1.25 * counts[0] > 64
 
 
-def test_slice_contains_a_token_that_few_sequences_have():
-    batch = np.random.default_rng(0).integers(20, size=(64, 128), dtype=np.int32)
-    batch[:3, 100] = 99
+def test_slice_has_the_token_frequencies_of_the_batch():
+    rng = np.random.default_rng(0)
+    shares = np.linspace(0, 1, 64)[:, None]  # of token 0 in each sequence
+    batch = (rng.integers(1, 20, (64, 128)) * (rng.random((64, 128)) > shares)).astype(np.int32)
     slices = [draw_slice(batch, build_key(index), 2, 128) for index in range(20)]
-    assert all(99 in tokens for tokens in slices)
-    assert len({tokens.tobytes() for tokens in slices}) == 20
+    random_slices = [rng.permutation(batch)[:2] for _ in slices]
+    typical_error, random_error = (
+        np.mean([abs(np.mean(tokens == 0) - np.mean(batch == 0)) for tokens in group])
+        for group in (slices, random_slices)
+    )
+    assert typical_error < random_error / 3
+    assert len({tokens.tobytes() for tokens in slices}) >= 15
 
 
 @pytest.mark.parametrize("shape", [(1, 2), (3, 5), (2, 13)])

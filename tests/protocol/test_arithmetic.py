@@ -17,7 +17,7 @@ from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.merge import MAX_WEIGHT, compute_mean, compute_weighted_sum
 from hearthline.protocol.messages import LeaveRequest
-from hearthline.protocol.rewards import split_reward
+from hearthline.protocol.rewards import choose_step, split_reward
 from hearthline.protocol.sampling import deal_committees, deal_leaves
 
 SEED = "a" * 64
@@ -76,3 +76,11 @@ def test_signature_binds_pool_and_body():
     assert is_signature_valid(SEED, message)
     assert not is_signature_valid("b" * 64, message)
     assert not is_signature_valid(SEED, replace(message, body=LeaveRequest(2)))
+
+
+@pytest.mark.parametrize(
+    ("losses", "expected_step"),
+    [((10, 5, 9), 700), ((10, 5, 10), 350), ((10, 11, 12), 0), ((10, 10, 10), 0), ((), 0)],
+)
+def test_largest_step_that_lowers_the_loss_is_chosen(losses, expected_step):
+    assert choose_step(zip((0, 350, 700), losses, strict=False)) == expected_step

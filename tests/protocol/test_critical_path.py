@@ -81,7 +81,7 @@ def test_each_validator_measures_one_part_of_one_candidate_step():
     run_until(pool, lambda: pool.machine.get_status().recipe)
     parts = {(task.step, task.part_index) for task in list_events(pool, tasks.StepTask)}
     assert parts == {
-        (step, index) for step in (0, *Parameters().step_candidates) for index in (0, 1)
+        (step, index) for step in (0, *Parameters().step_candidates) for index in range(4)
     }
     for key in pool.validator_keys:
         events = pool.machine.get_feed(1, key, 0).events

@@ -65,7 +65,8 @@ def test_every_update_gets_a_slice_and_a_challenge(update_count, length, batch_s
         ({"divergence": RULES.max_divergence + 1}, ZeroReason.DIVERGENCE_TOO_LARGE),
         ({"z": RULES.min_z - 1}, ZeroReason.NOT_SIGNIFICANT),
         ({"gain": HONEST.gain // 2, "divergence": 1_000_000}, ZeroReason.MOSTLY_NOISE),
-        ({"score": RULES.min_score - 1}, ZeroReason.SCORE_TOO_LOW),
+        ({"score": HONEST.score // 2}, ZeroReason.RAISES_LOSS),
+        ({"gain": 4 * RULES.min_score, "score": RULES.min_score - 1}, ZeroReason.SCORE_TOO_LOW),
     ],
 )
 def test_each_limit_gives_its_reason(fields, reason):
@@ -77,12 +78,29 @@ def test_only_the_duplicate_of_an_honest_update_is_unpaid():
     assert judge_update(RULES, HONEST, 64, True) == (0, ZeroReason.DUPLICATE)
 
 
+@pytest.mark.parametrize(("gain_ratio", "limit"), [(4, 0.25), (2, 0.5), (0.5, 2)])
+def test_limit_on_the_loss_increase_follows_the_reference(gain_ratio, limit):
+    divergence = REFERENCE.divergence
+    gain = round(gain_ratio * divergence)
+    reference = build_reference(
+        gain=gain, divergence=divergence, max_update_norm=1_250_000, rounding_error=1000
+    )
+    rules, beta = build_rules(reference=reference), reference.beta / 10**6
+    reasons = []
+    for increase in (0.99 * limit * divergence, 1.01 * limit * divergence):
+        score = round(beta * gain - beta**2 * (gain + increase))
+        reasons.append(judge_update(rules, HONEST._replace(gain=gain, score=score), 64, False)[1])
+    assert reasons == [None, ZeroReason.RAISES_LOSS]
+
+
 def test_honest_gain_with_little_divergence_is_not_noise():
     assert judge_update(RULES, HONEST._replace(divergence=1), 64, False)[1] is None
 
 
 def test_large_gain_raises_the_divergence_limit_only_up_to_the_gain():
-    update = HONEST._replace(gain=2 * HONEST.gain, divergence=2 * HONEST.gain)
+    update = HONEST._replace(
+        score=2 * HONEST.score, gain=2 * HONEST.gain, divergence=2 * HONEST.gain
+    )
     assert update.divergence > RULES.max_divergence
     assert judge_update(RULES, update, 64, False)[1] is None
     assert judge_update(RULES, update._replace(gain=update.gain - 1), 64, False)[0] == 0

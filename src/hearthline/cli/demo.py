@@ -54,7 +54,6 @@ def run_demo(
         seed=seed,
         init={"shard_sequence_count": SHARD_SEQUENCE_COUNT} if model == "stand-in" else {},
         scoring="bounded",
-        parameters={"step_candidates": [1000, 2000]},  # each costs every validator an evaluation
         reveal_window_s=6.0,
         audit_fraction=0.0,
         placement=Placement(generators_per_machine=2),

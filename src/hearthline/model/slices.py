@@ -5,29 +5,7 @@ from numpy.typing import NDArray
 
 from hearthline.model.network import Tokens
 from hearthline.protocol.crypto import Seed
-from hearthline.protocol.sampling import compute_shuffle, draw_integers
-
-_WINDOW_LENGTH = 8
-_WINDOWS_PER_COVER = 16  # coverage restarts, so that slices of any size have the same composition
-
-
-def draw_covering_windows(batch: Tokens, seed: Seed, token_count: int) -> Tokens:
-    """Concatenate short windows of `batch` that together contain many distinct token IDs."""
-    length = min(_WINDOW_LENGTH, batch.shape[1])
-    windows = batch[:, : batch.shape[1] // length * length].reshape(-1, length)
-    _, symbols, counts = np.unique(np.sort(windows), return_inverse=True, return_counts=True)
-    symbols = symbols.reshape(windows.shape)
-    is_counted = np.diff(symbols, prepend=-1) > 0
-    chosen = []
-    for index in range(-(-token_count // length)):
-        if index % _WINDOWS_PER_COVER == 0:
-            jitter = 4096 + draw_integers(seed, len(counts), 4096, "cover", index)
-            weights = np.sqrt(counts).astype(np.int64) * jitter
-        best = int((weights[symbols] * is_counted).sum(axis=1).argmax())
-        chosen.append(best)
-        weights[symbols[best]] //= 16
-        is_counted[best] = False
-    return windows[chosen].ravel()[:token_count]
+from hearthline.protocol.sampling import compute_shuffle
 
 
 class TokenFrequencies:
@@ -46,23 +24,17 @@ class TokenFrequencies:
         return distances
 
 
-def draw_typical_sequences(batch: Tokens, seed: Seed, sequence_count: int) -> Tokens:
-    """Choose sequences that together resemble `batch`, each from a random quarter of it."""
-    frequencies = TokenFrequencies(batch)
+def draw_slice(batch: Tokens, seed: Seed, sequence_count: int, length: int) -> Tokens:
+    """Return prefixes of `sequence_count` sequences that together resemble `batch`.
+
+    Each is the best of a random quarter of the batch. Purely random ones can underestimate an
+    update's harm several times (journal/bounded-score.md). The result is equal on every platform.
+    """
+    prefixes = batch[:, :length]
+    frequencies = TokenFrequencies(prefixes)
     chosen: list[int] = []
     for index in range(sequence_count):
         order = compute_shuffle(seed, len(batch), "slice", index)
         candidates = [row for row in order if row not in chosen][: -(-len(batch) // 4)]
         chosen.append(candidates[frequencies.compute_distances(chosen)[candidates].argmin()])
-    return batch[chosen]
-
-
-def draw_slice(batch: Tokens, seed: Seed, sequence_count: int, length: int, q=4) -> Tokens:
-    """Return a slice of shape (`sequence_count`, `length`), equal on every platform.
-
-    Three quarters estimate the batch's loss. The rest exposes poison that rare tokens trigger.
-    """
-    tokens = draw_typical_sequences(batch[:, :length], seed, sequence_count).flatten()
-    if cover_count := tokens.size // q:
-        tokens[-cover_count:] = draw_covering_windows(batch, seed, cover_count)
-    return tokens.reshape(sequence_count, length)
+    return prefixes[chosen]

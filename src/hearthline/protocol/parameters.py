@@ -53,14 +53,18 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     merge_fan_in: Annotated[int, _describe("Inputs per inner sum task.", 2, 1000)] = 8
     step_candidates: Annotated[
         tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],
-        Meta(description="Step sizes tried beside 0, in thousandths.", min_length=1, max_length=8),
-    ] = (500, 1000, 2000, 4000)
+        Meta(
+            description="Step sizes in thousandths; the largest that lowers the loss is taken.",
+            min_length=1,
+            max_length=8,
+        ),
+    ] = (350, 700)
     momentum: Annotated[
         int,
         _describe(
             "Nesterov momentum across rounds, in thousandths; 0 disables it.", 0, MAX_MOMENTUM
         ),
-    ] = 700
+    ] = 900
 
     max_workers: Annotated[int, _describe("Commitments admitted per round.", 1, 10**6)] = 25_000
     reserved_percent: Annotated[

@@ -24,5 +24,9 @@ def compute_reward_pools(parameters: Parameters) -> tuple[int, int]:
 
 
 def choose_step(step_losses: Iterable[tuple[int, int]]) -> int:
-    """Return the smallest step with the lowest loss, or 0 without candidates."""
-    return min(((loss, step) for step, loss in step_losses), default=(0, 0))[1]
+    """Return the largest step whose loss is below that of step 0, or 0 if there is none.
+
+    The step with the lowest loss is too small in the long run (journal/step-search.md).
+    """
+    losses = dict(step_losses)
+    return max((step for step, loss in losses.items() if loss < losses.get(0, 0)), default=0)

@@ -46,6 +46,7 @@ class ZeroReason(StrEnum):
     DUPLICATE = "duplicate"
     DIVERGENCE_TOO_LARGE = "divergence_too_large"
     NOT_SIGNIFICANT = "not_significant"
+    RAISES_LOSS = "raises_loss"
     MOSTLY_NOISE = "mostly_noise"
     SCORE_TOO_LOW = "score_too_low"
     ROUND_ABANDONED = "round_abandoned"
@@ -67,6 +68,10 @@ _EXPLANATIONS = {
     ZeroReason.DIVERGENCE_TOO_LARGE: (
         "The update changes the model's predictions far more than the reference workers' updates "
         "do, or makes them non-finite. Lower the learning rate or scale the update down."
+    ),
+    ZeroReason.RAISES_LOSS: (
+        "At its full size, the update raises held-out loss by clearly more than the reference "
+        "workers' updates do. Lower the learning rate or scale the update down."
     ),
     ZeroReason.NOT_SIGNIFICANT: (
         "The update's gain on the held-out batch is negative or within the range of random noise."
@@ -142,6 +147,7 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     max_credit: int
     max_gain: int
     max_divergence: int
+    max_loss_increase: int  # at the full step
     # At `max_update_norm`, an update is noise if it is below both of these.
     noise_gain: int
     noise_divergence: int
@@ -217,6 +223,15 @@ def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
     return max(LOSS_TOLERANCE, _compute_rounding_tolerance(reference, token_count))
 
 
+def _compute_max_loss_increase(config: ScoringConfig, reference: Reference) -> int:
+    """Return the loss increase at the reference's gain and 5/6 of the divergence limit.
+
+    Honest gain can collapse between rounds, so the limit stays positive.
+    """
+    divergence = reference.divergence * config.max_divergence_percent * 5 // 600
+    return max(reference.divergence // 4, divergence - reference.gain)
+
+
 def _compute_tolerance(reference: Reference, slice_token_count: int) -> Measurement:
     """Return tolerances of at least 16 times the largest difference between honest validators."""
     rounding = _compute_rounding_tolerance(reference, slice_token_count)
@@ -265,6 +280,7 @@ def compute_rules(
         max_credit=reference.score * config.max_score_percent // 100,
         max_gain=reference.gain * _MAX_GAIN_FACTOR,
         max_divergence=reference.divergence * config.max_divergence_percent // 100,
+        max_loss_increase=_compute_max_loss_increase(config, reference),
         noise_gain=reference.gain * 3 // 4,
         noise_divergence=divergence_at_max_norm * config.min_curvature_percent // 100,
         min_agreement=_compute_min_agreement(config, reference, challenge_length, sequence_length),
@@ -302,6 +318,12 @@ def compute_max_credit(rules: ScoringRules, sequence_count: int) -> int:
     )
 
 
+def estimate_loss_increase(rules: ScoringRules, measurement: Measurement) -> int:
+    """Extend the parabola with slope `gain` through `score` at `beta` to the full step."""
+    shortfall = rules.beta * measurement.gain - RATIO_SCALE * measurement.score
+    return RATIO_SCALE * shortfall // rules.beta**2 - measurement.gain
+
+
 def _is_mostly_noise(rules: ScoringRules, measurement: Measurement) -> bool:
     norm, limit = measurement.norm, rules.max_update_norm
     return (
@@ -326,6 +348,8 @@ def judge_update(
         return 0, ZeroReason.DIVERGENCE_TOO_LARGE
     if measurement.z < rules.min_z:
         return 0, ZeroReason.NOT_SIGNIFICANT
+    if estimate_loss_increase(rules, measurement) > rules.max_loss_increase:
+        return 0, ZeroReason.RAISES_LOSS
     if _is_mostly_noise(rules, measurement):
         return 0, ZeroReason.MOSTLY_NOISE
     if measurement.score < compute_min_score(rules, sequence_count):

@@ -8,6 +8,7 @@ from hearthline.protocol.scoring import (
     ZeroReason,
     compute_max_divergence,
     compute_min_score,
+    estimate_loss_increase,
 )
 
 
@@ -34,12 +35,14 @@ def describe_limit(
             ("divergence", "maximum", compute_max_divergence(rules, measurement.gain), LOSS_SCALE)
         ],
         ZeroReason.NOT_SIGNIFICANT: [("z", "minimum", rules.min_z, RATIO_SCALE)],
+        ZeroReason.RAISES_LOSS: [("loss increase", "maximum", rules.max_loss_increase, LOSS_SCALE)],
         ZeroReason.MOSTLY_NOISE: [
             ("gain", "minimum", int(rules.noise_gain * norm_share), LOSS_SCALE)
         ],
         ZeroReason.SCORE_TOO_LOW: [("score", "minimum", min_score, LOSS_SCALE)],
     }
+    values = measurement._asdict() | {"loss increase": estimate_loss_increase(rules, measurement)}
     return " ".join(
-        f"Measured {field}: {getattr(measurement, field) / scale:g} ({bound} {limit / scale:g})."
+        f"Measured {field}: {values[field] / scale:g} ({bound} {limit / scale:g})."
         for field, bound, limit, scale in limits.get(reason, [])
     )

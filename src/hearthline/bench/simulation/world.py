@@ -100,7 +100,8 @@ def compute_true_measurement(
 ) -> Measurement:
     """Return the right measurement of update `digest`. About one update in six earns nothing."""
     typical = build_typical_measurement(opening.reference, rules)
-    return typical._replace(score=typical.score * (int(digest[:2], 16) - 30) // 128)
+    factor = int(digest[:2], 16) - 30
+    return typical._replace(score=typical.score * factor // 128, gain=typical.gain * factor // 128)
 
 
 def add_rounding_error(row: Measurement, rules: ScoringRules, rng: random.Random) -> Measurement:

@@ -165,9 +165,8 @@ class StudyRound:
             return replace(state, velocity=None)
         mean = settings.merge_updates(accepted)
         direction, velocity = apply_momentum(mean, state.velocity, settings.parameters.momentum)
-        if settings.fixed_step is None:
-            outcome.step_losses = self._measure_steps(direction)
-        outcome.step = settings.fixed_step or choose_step(outcome.step_losses.items())
+        outcome.step_losses = self._measure_steps(direction)
+        outcome.step = choose_step(outcome.step_losses.items())
         published: list[Block] = [mean, direction, velocity] if outcome.step else [mean]
         return replace(
             state,

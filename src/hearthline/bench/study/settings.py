@@ -56,6 +56,5 @@ class StudySettings:
     )
     updates_per_validator: int = 350  # sets the evidence per update, whatever the cohorts' size
     merge_updates: Callable[[WeightedUpdates], NDArray[np.int16]] = merge_by_mean
-    fixed_step: int | None = None  # replaces the step search; in thousandths
     audited_labels: tuple[str, ...] = ()  # updates whose loss at the full step is measured too
     process_count: int = 1
