@@ -30,11 +30,6 @@ def get_loopback_size():
     return psutil.net_io_counters(pernic=True)["lo"].bytes_sent
 
 
-async def discard_chunks(chunks):
-    async for _ in chunks:
-        pass
-
-
 class Burst:
     """One round in which every worker has a client of its own, and readers fetch every reveal."""
 
@@ -63,8 +58,7 @@ class Burst:
         async with semaphore:
             while True:
                 with contextlib.suppress(RefusedError):
-                    names = client.list_likely_holders(blob)
-                    return await client.read_blob(blob, names, discard_chunks)
+                    return await self._cluster.read_blob(blob, client)
                 await asyncio.sleep(0.25)
 
     async def pause_nodes(self, scheduled_s):

@@ -94,11 +94,7 @@ async def run_cluster(path, storage_count=3, value_count=100_000, config=None):
         processes.start_servers()
         async with create_session() as session:
             cluster = StorageCluster(pool, processes, session)
-            deposit = entries.RegisterValidator(
-                get_public_key(VALIDATOR_KEY), PARAMETERS.minimum_stake, "deposit"
-            )
-            await cluster.wait_until_healthy(*cluster.names)
-            await cluster.coordinator.append_entries([entries.SetPaused(True), deposit])
+            await cluster.prepare_pool()
             yield cluster
         for name in processes.names:
             assert '"exception"' not in (log := processes.get_log_path(name).read_text()), log
@@ -133,6 +129,13 @@ class StorageCluster:
         )
         self.client = self.create_client()
         self._rng = np.random.default_rng(1)
+
+    async def prepare_pool(self):
+        """Wait for the nodes, register the validator, and pause the pool."""
+        key = get_public_key(VALIDATOR_KEY)
+        deposit = entries.RegisterValidator(key, PARAMETERS.minimum_stake, "deposit")
+        await self.wait_until_healthy(*self.names)
+        await self.coordinator.append_entries([entries.SetPaused(True), deposit])
 
     def create_client(self, *names, **options):
         """Return a client that knows only the nodes `names`, by default all."""
@@ -248,6 +251,16 @@ class StorageCluster:
         return await asyncio.gather(
             *(client.upload_reveal(item.reveal, item.data) for item in submissions)
         )
+
+    async def read_blob(self, blob, client=None):
+        """Download and verify `blob` without keeping it."""
+
+        async def discard_chunks(chunks):
+            async for _ in chunks:
+                pass
+
+        client = client or self.client
+        await client.read_blob(blob, client.list_likely_holders(blob), discard_chunks)
 
     async def put_message(self, name, path, message, data):
         """Send one upload request, without failover."""
