@@ -73,6 +73,13 @@ async def test_blob_whose_fsync_failed_is_not_counted_as_a_copy(tmp_path, monkey
     assert not await store.retain_blob(blob.digest, ROUND_1)
 
 
+async def test_file_is_complete_after_short_writes_and_early_writeback(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "writev", lambda file, chunks: os.write(file, chunks[0][:1000]))
+    store, data = open_store(tmp_path), os.urandom(9 * 2**20)
+    assert store.get_path((await add_bytes(store, data, ROUND_1)).digest).read_bytes() == data
+    assert store.get_path((await add_bytes(store, b"", ROUND_1)).digest).read_bytes() == b""
+
+
 async def test_disk_below_its_reserve_is_full(tmp_path):
     disk = open_store(tmp_path, reserved_size=2**62).disk
     with pytest.raises(RefusedError, match=r"storage_full.* are needed"):

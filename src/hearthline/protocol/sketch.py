@@ -4,6 +4,8 @@ Both consume the vector in blocks of `BLOCK_LENGTH` values, and their keys have 
 memory does not depend on the length of the vector.
 """
 
+import operator
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -23,6 +25,7 @@ _BUCKET_COUNT = 2**13
 _SIGN_OFFSET_COUNT = 2**14
 _ROW_LENGTH = 2**12
 _DIGIT_BITS = 16
+_CACHED_INTEGER_COUNT = 1024
 _LIMB_BITS = 25  # _ROW_LENGTH products of a digit and a limb sum exactly in float64
 
 Block = NDArray[np.signedinteger[Any]]
@@ -33,6 +36,7 @@ class SketchKey:
 
     def __init__(self, secret: bytes) -> None:
         self._seed = derive_seed(secret, "sketch")
+        self.draw_integer = lru_cache(_CACHED_INTEGER_COUNT)(self._draw_integer)
         self.value_signs = self._draw_signs(_SIGN_OFFSET_COUNT + BLOCK_LENGTH, "values")
         self.rotation_signs = [self._draw_signs(_BUCKET_COUNT, label) for label in ("a", "b")]
         self.output_indexes = np.array(
@@ -46,7 +50,7 @@ class SketchKey:
     def _draw_signs(self, count: int, label: str) -> NDArray[np.float32]:
         return (2 * draw_integers(self._seed, count, 2, "signs", label) - 1).astype(np.float32)
 
-    def draw_integer(self, purpose: str, index: int) -> int:
+    def _draw_integer(self, purpose: str, index: int) -> int:
         """Return a secret 256-bit integer for `purpose` and `index`."""
         return int.from_bytes(expand_seed(self._seed, 32, purpose, index), "little")
 
@@ -73,8 +77,8 @@ class SketchBuilder:
         """Add the next `BLOCK_LENGTH` values; only the last block may be shorter."""
         integer = self._key.draw_integer("sketch", self._block_index)
         integer, sign_offset = divmod(integer, _SIGN_OFFSET_COUNT)
-        values = block.astype(np.float32)
-        values *= self._key.value_signs[sign_offset : sign_offset + len(block)]
+        signs = self._key.value_signs[sign_offset : sign_offset + len(block)]
+        values = np.multiply(block, signs, dtype=np.float32, casting="unsafe")
         for start in range(0, len(values), _BUCKET_COUNT):
             integer, shift = divmod(integer, _BUCKET_COUNT)
             segment = values[start : start + _BUCKET_COUNT]
@@ -120,6 +124,9 @@ class ChecksumBuilder:
 
     def _project_digits(self, digits: Block) -> int:
         rows = digits.astype(np.float64).reshape(-1, _ROW_LENGTH)
-        lows, highs = ((rows @ limb).tolist() for limb in self._key.checksum_limbs)
-        terms = zip(self._key.row_factors, lows, highs, strict=False)
-        return sum(factor * (int(low) + (int(high) << _LIMB_BITS)) for factor, low, high in terms)
+        products = np.vecdot(rows, self._key.checksum_limbs[:, None])
+        low, high = (
+            sum(map(operator.mul, self._key.row_factors, limb_products))
+            for limb_products in products.astype(np.int64).tolist()
+        )
+        return int(low + (high << _LIMB_BITS))

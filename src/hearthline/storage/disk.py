@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import itertools
 import logging
+import os
 import shutil
+import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,7 +24,8 @@ ResultT = TypeVar("ResultT")
 WRITE_BUFFER_SIZE = 512 * 1024
 PROBE_TIMEOUT_S = 5.0
 
-_MAX_BUFFERED_CHUNKS = 512
+_MAX_BUFFERED_CHUNKS = 512  # at most IOV_MAX
+_WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to write them
 # Uploads wait for a write slot, which bounds the bytes hashed per iteration of the event loop. A
 # saturated node therefore still sends heartbeats and answers small requests promptly.
 _WRITE_SLOT_COUNT = 8
@@ -63,9 +67,9 @@ class Disk:
             raise _convert_error(OSError(errno.ENOSPC, message))
 
     def create_partial_file(self, size: int) -> "PartialFile":
-        """Return a new file for `size` bytes."""
+        """Return a new file for `size` bytes, or with `size` 0, one that will not be fsynced."""
         self.check_writable(size)
-        return PartialFile(self, self._partial_directory / str(next(self._file_numbers)))
+        return PartialFile(self, self._partial_directory / str(next(self._file_numbers)), size)
 
     async def run_operation(
         self, operation: Callable[[], ResultT], *, is_slow: bool = False
@@ -77,10 +81,10 @@ class Disk:
         except OSError as error:
             raise _convert_error(error) from error
 
-    def delete_file(self, path: Path) -> None:
-        """Delete `path` in the background. After `close`, the next start deletes it."""
+    def start_operation(self, operation: Callable[[], None]) -> None:
+        """Run `operation` in the background, unless the disk is closed."""
         with contextlib.suppress(RuntimeError):
-            self._write_executor.submit(path.unlink, missing_ok=True)
+            self._write_executor.submit(operation)
 
     async def monitor_health(self) -> None:
         """Keep `error` and `free_size` current, until cancelled."""
@@ -113,10 +117,13 @@ class Disk:
 class PartialFile:
     """An append-only temporary file with its digest. At most two buffers are in memory."""
 
-    def __init__(self, disk: Disk, path: Path) -> None:
+    def __init__(self, disk: Disk, path: Path, expected_size: int) -> None:
         self.path = path
         self.size = 0
         self._disk = disk
+        self._has_early_writeback = expected_size > 2 * _WRITEBACK_SIZE
+        self._descriptor: int | None = None  # kept open: each system call hands over the GIL
+        self._writeback_offset = 0
         self._hasher = blake3()
         self._chunks: list[bytes] = []
         self._buffered_size = 0
@@ -161,13 +168,34 @@ class PartialFile:
         """Delete the file once its pending write has finished."""
 
         def delete_file(write: asyncio.Task[None]) -> None:
-            if not write.cancelled():
+            if not write.cancelled():  # else its thread may still use the descriptor
                 write.exception()  # retrieved, so that asyncio does not log it
-            self._disk.delete_file(self.path)
+                self._disk.start_operation(self._delete_file)
 
-        self._disk.partial_files.discard(self)
-        if self._write is not None:
-            self._write.add_done_callback(delete_file)
+        if self in self._disk.partial_files:
+            self._disk.partial_files.remove(self)
+            if self._write is not None:
+                self._write.add_done_callback(delete_file)
+
+    def _delete_file(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self.path.unlink(missing_ok=True)
+
+    def _write_chunks(self, chunks: list[bytes], end_offset: int) -> None:
+        if self._descriptor is None:
+            self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+        size = os.writev(self._descriptor, chunks[:_MAX_BUFFERED_CHUNKS]) if chunks else 0
+        if size < sum(map(len, chunks)):
+            remainder = memoryview(b"".join(chunks))[size:]
+            while remainder:
+                remainder = remainder[os.write(self._descriptor, remainder) :]
+        # Otherwise the disk is idle until the fsync, and the link is idle during it. This advice
+        # starts the writeback of dirty pages, and leaves them in the cache.
+        size = end_offset - self._writeback_offset
+        if sys.platform == "linux" and self._has_early_writeback and size >= _WRITEBACK_SIZE:
+            os.posix_fadvise(self._descriptor, self._writeback_offset, size, os.POSIX_FADV_DONTNEED)
+            self._writeback_offset = end_offset
 
     async def _wait_for_write(self) -> None:
         while self._write is not None and not self._write.done():
@@ -176,16 +204,15 @@ class PartialFile:
             self._write.result()
 
     async def _start_write(self) -> None:
-        def write_chunks() -> None:
-            if self in self._disk.partial_files:
-                with self.path.open("ab") as file:
-                    file.writelines(chunks)
-
         async with self._write_lock:  # an interrupted request may overlap with its successor
             await self._wait_for_write()
             await self._disk.write_slots.acquire()
             chunks, self._chunks, self._buffered_size = self._chunks, [], 0
-            self._write = asyncio.create_task(self._disk.run_operation(write_chunks))
+            if self not in self._disk.partial_files:
+                self._disk.write_slots.release()
+                return
+            operation = functools.partial(self._write_chunks, chunks, self.size)
+            self._write = asyncio.create_task(self._disk.run_operation(operation))
             self._write.add_done_callback(lambda _: self._disk.write_slots.release())
 
 

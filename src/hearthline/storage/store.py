@@ -4,7 +4,9 @@ The directory tree is the only durable state. The index in memory is rebuilt fro
 """
 
 import asyncio
+import contextlib
 import errno
+import os
 import re
 import shutil
 from collections import defaultdict
@@ -215,6 +217,8 @@ def _is_intact(path: Path) -> bool:
 
 def _link_file(source: Path, target: Path) -> None:
     """Link `source` to `target`. An intact `target` stays, since it may be the fsynced copy."""
+    with contextlib.suppress(FileExistsError, FileNotFoundError):
+        return os.link(source, target)
     target.parent.mkdir(parents=True, exist_ok=True)
     if target.exists() and not _is_intact(target):
         target.unlink()
