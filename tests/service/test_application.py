@@ -2,11 +2,14 @@ import asyncio
 import gzip
 import json
 import logging
+import sys
 
 import pytest
+from aiohttp import web
 
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service import (
+    connections,
     create_application,
     encode_response,
     read_message,
@@ -114,3 +117,24 @@ async def test_connection_without_a_complete_first_request_is_closed(monkeypatch
         writer.write(data)
         assert await asyncio.wait_for(reader.read(), 15) == b""
         writer.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_USER_TIMEOUT")
+async def test_client_that_stops_reading_is_disconnected_quietly(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(connections, "SEND_TIMEOUT_MS", 200)
+    with (tmp_path / "large").open("wb") as file:
+        file.truncate(2**28)
+    connection_task = asyncio.get_running_loop().create_future()
+
+    async def send_file(request):
+        connection_task.set_result(request.task)
+        return web.FileResponse(tmp_path / "large")
+
+    application = create_application("test")
+    application.router.add_get("/large", send_file)
+    async with serve_application(application, "127.0.0.1:0") as port:
+        _, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(b"GET /large HTTP/1.1\r\nHost: test\r\n\r\n")
+        assert (await asyncio.wait([await connection_task], timeout=60))[0]
+        writer.close()
+    assert not caplog.records

@@ -12,9 +12,9 @@ from hearthline.client.hedging import (
     Attempt,
     NodeHealth,
 )
-from hearthline.client.sessions import build_authorization_headers, create_session
+from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.protocol.crypto import Digest, Signed
-from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Status
@@ -94,9 +94,8 @@ class StorageTransport:
         async with self._session.request(
             method, url + path, headers=self._headers | (headers or {}), **options
         ) as response:
-            if response.status != 200:
-                refusal = _decode_body(await response.read(), Refusal, response.status)
-                raise RefusedError.from_refusal(refusal)
+            if not response.ok:
+                await read_response(response)
             yield response
 
     async def put_chunks(
@@ -131,6 +130,6 @@ def split_buffer(data: memoryview) -> Iterable[memoryview]:
 def _decode_body(body: bytes, result_type: type[ResultT], http_status: int) -> ResultT:
     try:
         return msgspec.json.decode(body, type=result_type)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeError) as error:
         message = f"unexpected response with HTTP status {http_status}: {error}"
         raise RefusedError(ErrorCode.UNAVAILABLE, message) from error

@@ -25,11 +25,13 @@ _LISTEN_BACKLOG = 8192
 _MAX_OPEN_FILES = 2**16
 _KEEPALIVE_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.25
+_READ_BUFFER_SIZE = 2**16  # aiohttp buffers twice this, and one read, of a body that waits
 
-# aiohttp answers malformed HTTP with 400 and logs a traceback, so anyone could fill the log.
+# aiohttp logs a traceback for malformed HTTP and for a send timeout, so anyone could fill the log.
+_CLIENT_ERRORS = (HttpProcessingError, TimeoutError)
 _logger = logging.getLogger(__name__)
 _logger.addFilter(
-    lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+    lambda record: not (record.exc_info and isinstance(record.exc_info[1], _CLIENT_ERRORS))
 )
 
 
@@ -117,6 +119,7 @@ async def serve_application(
         logger=_logger,
         access_log=None,
         auto_decompress=False,
+        read_bufsize=_READ_BUFFER_SIZE,
         keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
         shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )

@@ -4,12 +4,14 @@ import asyncio
 import os
 import resource
 import socket
+import sys
 from contextlib import closing
 from typing import Any
 from weakref import WeakSet
 
 HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
 ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
+SEND_TIMEOUT_MS = 60_000  # aiohttp itself waits forever for a client that has stopped reading
 
 _open_connections: WeakSet[socket.socket] = WeakSet()  # of all listeners in this process
 
@@ -40,6 +42,8 @@ class _Listener(socket.socket):
             accepted.close()
             raise ConnectionAbortedError  # asyncio accepts again in its next iteration
         connection = _Connection(self.family, self.type, self.proto, accepted.detach())
+        if sys.platform == "linux":
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
         _open_connections.add(connection)
         return connection, address
 

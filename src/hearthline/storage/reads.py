@@ -10,7 +10,6 @@ from aiohttp import web
 
 from hearthline.protocol.records import Phase
 from hearthline.storage.arrivals import UnloggedArrivals
-from hearthline.storage.bodies import IDLE_TIMEOUT_S, MIN_BYTES_PER_S
 from hearthline.storage.context import NodeContext
 
 MIN_THROTTLED_BACKLOG = 2**25  # bytes of all open reads; a link clears fewer in about 0.25 s
@@ -49,7 +48,7 @@ class BlobSender:
                 while offset < size:
                     record_progress()
                     offset += await self._send_piece(request, response, file, offset, size)
-            except (OSError, EOFError):  # including the timeout of a reader that has stopped
+            except (OSError, EOFError):
                 if request.transport is not None:
                     request.transport.abort()
             finally:
@@ -71,14 +70,12 @@ class BlobSender:
             await asyncio.sleep(_THROTTLED_INTERVAL_S if offset else 0)
         if request.transport is None or request.transport.is_closing():
             raise ConnectionResetError("the reader closed the connection")
-        async with asyncio.timeout(IDLE_TIMEOUT_S + size / MIN_BYTES_PER_S):
-            if request.secure:  # with TLS, `sendfile` would read 16 KiB per call to a thread
-                data = await asyncio.to_thread(os.pread, file.fileno(), size, offset)
-                await response.write(data)
-                size = len(data)
-            else:
-                loop = asyncio.get_running_loop()
-                size = await loop.sendfile(request.transport, file, offset, size)
+        if request.secure:  # with TLS, `sendfile` would read 16 KiB per call to a thread
+            data = await asyncio.to_thread(os.pread, file.fileno(), size, offset)
+            await response.write(data)
+            size = len(data)
+        else:
+            size = await asyncio.get_running_loop().sendfile(request.transport, file, offset, size)
         if not size:
             raise EOFError(f"the file ended at offset {offset}, expected {file_size} bytes")
         return size
