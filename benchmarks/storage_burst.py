@@ -64,8 +64,10 @@ class Burst:
     async def pause_nodes(self, scheduled_s):
         await asyncio.sleep(scheduled_s - time.monotonic())
         names = ["storage-0"] * ("storage" in self._options.pause)
-        if "writer" in self._options.pause:
-            names.append((await self._cluster.coordinator.send_request("/healthz", dict))["writer"])
+        writer = (await self._cluster.coordinator.send_request("/healthz", dict))["writer"]
+        followers = [c.name for c in self._cluster.pool.config.coordinators if c.name != writer]
+        names += [writer] * ("writer" in self._options.pause)
+        names += followers[: "follower" in self._options.pause]
         for name in names:
             self._cluster.processes.pause(name)
 
@@ -125,7 +127,11 @@ def main():
     parser.add_argument("--coordinators", type=int, default=1)
     parser.add_argument("--storage-cores", type=int, help="cores that all storage nodes share")
     parser.add_argument(
-        "--pause", nargs="*", default=[], choices=["storage", "writer"], help="stopped at the peak"
+        "--pause",
+        nargs="*",
+        default=[],
+        choices=["storage", "writer", "follower"],
+        help="stopped at the peak",
     )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0, help="of the first run's schedule")

@@ -14,7 +14,7 @@ import aiohttp
 import msgspec
 
 from hearthline.client.batching import RequestBatcher
-from hearthline.client.failover import MAX_SILENCE_S, Failover
+from hearthline.client.failover import BUSY_DELAY_S, MAX_SILENCE_S, Failover
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
@@ -61,6 +61,7 @@ HEARTBEAT_INTERVAL_S = MAX_SILENCE_S - 1.5  # the margin is for a busy coordinat
 MAX_REPORTS_PER_REQUEST = 16
 
 _HEDGE_DELAY_S = 0.5
+_OPERATOR_BUSY_DELAY_S = 0.5  # storage nodes are few, and each gets an answer every 0.4 s
 _BULK_HEDGE_DELAY_S = 5.0
 _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedge delays
 _WAIT_MARGIN = 1.25  # longer polls mean more workers, whose answers take longer to send
@@ -107,7 +108,10 @@ class CoordinatorClient:
         session: aiohttp.ClientSession | None = None,
         timeout_s: float | None = None,
     ) -> None:
-        self._failover = Failover([urls] if isinstance(urls, str) else urls, timeout_s)
+        busy_delay_s = _OPERATOR_BUSY_DELAY_S if operator_token else BUSY_DELAY_S
+        self._failover = Failover(
+            [urls] if isinstance(urls, str) else urls, timeout_s, busy_delay_s
+        )
         self._credentials = build_authorization_headers(operator_token)
         self._session = session
         self._owns_session = session is None

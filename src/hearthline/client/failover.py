@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 _MIN_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 0.5
-_BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests are not hedged
+BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests are not hedged
 _MAX_BUSY_DELAY_S = 3.0
 _MAX_EXTRA_DELAY_S = 4.0
 MAX_SILENCE_S = 4.0  # of a request that expects heartbeats, before the next node is tried
@@ -25,8 +25,11 @@ _LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers se
 class Failover:
     """Orders node URLs by recent success and runs a request until one node answers it."""
 
-    def __init__(self, urls: Iterable[str], timeout_s: float | None) -> None:
+    def __init__(
+        self, urls: Iterable[str], timeout_s: float | None, busy_delay_s: float = BUSY_DELAY_S
+    ) -> None:
         self.urls: list[str] = []
+        self._busy_delay_s = busy_delay_s
         self._timeout_s = timeout_s
         self._last_failure = "no response"
         self._answer_times: dict[str, float] = {}  # of each node's last answer to any request
@@ -95,7 +98,7 @@ class Failover:
         while True:
             if len(attempts) == 1:
                 answer_time = self._answer_times.get(next(iter(attempts.values())), -math.inf)
-                busy_until = min(answer_time + _BUSY_DELAY_S, latest_hedge_time)
+                busy_until = min(answer_time + self._busy_delay_s, latest_hedge_time)
                 next_attempt_time = max(next_attempt_time, busy_until)
             for running_url in attempts.values():
                 heartbeat_time = self._heartbeat_times.get(running_url, -math.inf)
