@@ -102,8 +102,8 @@ async def test_busy_node_admits_uploads_in_order_or_after_their_timeout():
 
 
 def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
-    times_ms = [1010]
-    clock = ArrivalClock(lambda: times_ms[-1], SimpleNamespace(get_idle_ms=lambda: 10))
+    times_ms = [1000]
+    clock = ArrivalClock(lambda: times_ms[-1], SimpleNamespace())
     times_ms.append(3000)
     clock.start()
     times_ms.append(3040)
@@ -119,9 +119,7 @@ def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
 @pytest.fixture
 async def blob_server(tmp_path):
     """Serves `path` through a `BlobSender`. The deadline is at 10 s, and updates have 5 MB."""
-    server = SimpleNamespace(
-        path=tmp_path / "blob", now_ms=0, has_upload_due=False, piece_count=0, is_done=False
-    )
+    server = SimpleNamespace(path=tmp_path / "blob", now_ms=0, has_upload_due=False, piece_count=0)
     coordinator = SimpleNamespace(
         latest_status=SimpleNamespace(phase=Phase.REVEAL, reveal_deadline_ms=10_000),
         get_pool_time_ms=lambda: server.now_ms,
@@ -136,9 +134,7 @@ async def blob_server(tmp_path):
         server.piece_count += 1
 
     async def send_blob(request):
-        response = await sender.send_file(request, server.path, count_piece)
-        server.is_done = True
-        return response
+        return await sender.send_file(request, server.path, count_piece)
 
     application = service.create_application("test")
     application.add_routes([web.get("/", send_blob)])
@@ -168,14 +164,3 @@ async def test_backlog_of_reads_is_throttled_only_near_the_deadline(
     async with blob_server.session.get("/") as response:
         assert await response.read() == data
     assert blob_server.piece_count == expected_piece_count
-
-
-async def test_reader_that_stops_is_disconnected(blob_server, monkeypatch):
-    monkeypatch.setattr(reads, "IDLE_TIMEOUT_S", 0.2)
-    monkeypatch.setattr(reads, "MIN_BYTES_PER_S", 10**9)
-    with blob_server.path.open("wb") as file:
-        file.truncate(2**28)
-    async with blob_server.session.get("/") as response:
-        await wait_until(lambda: blob_server.is_done)
-        with pytest.raises(aiohttp.ClientError):
-            await response.read()

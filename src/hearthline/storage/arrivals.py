@@ -36,7 +36,8 @@ class RequestSocket:
         reader, unread_size = self._request.content, 0
         if reader.is_eof():
             return True
-        if self._socket is not None and self._socket.fileno() >= 0:
+        # With TLS, the number of unread bytes says nothing certain about the body.
+        if not self._request.secure and self._socket is not None and self._socket.fileno() >= 0:
             result = fcntl.ioctl(self._socket.fileno(), termios.FIONREAD, bytes(4))
             (unread_size,) = struct.unpack("i", result)
         return reader.total_bytes + unread_size >= (self._request.content_length or sys.maxsize)
@@ -53,7 +54,7 @@ class ArrivalClock:
         self._get_pool_time_ms = get_pool_time_ms
         self._connection = connection
         self._delay_ms = 0
-        self._stopped_ms: int | None = self._get_last_data_ms()
+        self._stopped_ms: int | None = get_pool_time_ms()
 
     @property
     def is_running(self) -> bool:
@@ -81,11 +82,9 @@ class ArrivalClock:
         """Return whether the whole body has arrived, and if so, fix the time of its last byte."""
         if not self.has_arrived and self._connection.has_whole_body():
             self.has_arrived = True
-            self._stopped_ms = min(self.read_ms(), self._get_last_data_ms())
+            last_byte_ms = max(0, self._get_pool_time_ms() - self._connection.get_idle_ms())
+            self._stopped_ms = min(self.read_ms(), last_byte_ms)
         return self.has_arrived
-
-    def _get_last_data_ms(self) -> int:
-        return max(0, self._get_pool_time_ms() - self._connection.get_idle_ms())
 
 
 class UnloggedArrivals:

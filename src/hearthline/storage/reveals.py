@@ -102,7 +102,9 @@ class RevealReceiver:
                 return outcome.receipt
             # A repeated request must not replace an earlier arrival.
             while key not in self._finishing and self._arrivals.has_earlier_arrival(clock):
+                clock.start()  # the sender causes this wait
                 await asyncio.sleep(_REPEATED_REQUEST_POLL_S)
+                clock.stop()
             if key not in self._finishing:
                 upload = await self._receive_upload(request, message, offset, clock)
                 task = self._start_finishing(upload, clock)
