@@ -5,6 +5,8 @@ import sys
 import pytest
 
 from hearthline.bench.simulation import world
+from hearthline.bench.simulation.pool import SimulatedPool, start_hostile_round
+from hearthline.bench.simulation.timing import STORM_TIMING
 from hearthline.operations.plan import Deployment, compute_plan
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
 from hearthline.protocol.crypto import hash_tagged
@@ -64,3 +66,31 @@ def test_planned_evaluations_match_a_simulated_round():
     )
     counted = max(map(pool.get_evaluation_count, pool.validator_keys))
     assert compute_plan(deployment).evaluations_per_validator == pytest.approx(counted, rel=0.05)
+
+
+@pytest.mark.parametrize(("validator_count", "hostile_share"), [(40, 0.15), (120, 0), (120, 0.15)])
+def test_planned_time_matches_a_simulated_round(validator_count, hostile_share):
+    parameters = Parameters(
+        commit_window_ms=1000, evaluation_time_ms=1600, validator_bytes_per_s=250_000_000
+    )
+    pool = SimulatedPool(validator_count, parameters, timing=STORM_TIMING)
+    start_hostile_round(
+        pool,
+        "mixed",
+        worker_count=1500,
+        colluding_share=hostile_share,
+        paused_share=hostile_share / 3,
+        has_workers=False,
+    )
+    timeline_ms = pool.run_until_final().header.timeline_ms
+    deployment = Deployment(
+        worker_count=1500,
+        validator_count=validator_count,
+        storage_count=validator_count,
+        update_size=world.UPDATE_SIZE,
+        hostile_share=hostile_share,
+        silent_share=hostile_share / 3,
+        parameters=parameters,
+    )
+    simulated_s = (timeline_ms["final"] - timeline_ms["reveal_deadline"]) / 1000
+    assert 0.9 < compute_plan(deployment).deadline_to_final_s / simulated_s < 1.35

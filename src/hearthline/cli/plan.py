@@ -71,6 +71,6 @@ def plan_deployment(
                 f"{plan.stored_bytes_per_storage_node / 1e9:,.2f} GB per node and round, "
                 f"{plan.stored_bytes_per_day / 1e12:,.2f} TB per day in all"
             ),
-            "Reveal deadline to final": f"about {plan.deadline_to_final_s:.1f} s",
+            "Reveal deadline to a client": f"about {plan.deadline_to_final_s:.1f} s",
         }
     )

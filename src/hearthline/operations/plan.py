@@ -5,14 +5,24 @@ import math
 import msgspec
 
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
+from hearthline.protocol.agreement import SPARE_PART_COUNT
 from hearthline.protocol.assignment import compute_updates_per_validator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.sampling import compute_leaf_count
 from hearthline.protocol.scoring import ScoringRules, build_reference, compute_rules
+from hearthline.protocol.step_search import compute_step_part_count
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
-LOG_HOP_S = 0.1  # from an answer, through the log, to the next task's validator
+
+# Fitted to a pool with 5 coordinators on 4-core machines (journal/storm.md).
+DRAIN_S = 0.5  # from the reveal deadline to the seal
+LOG_HOP_S = 0.2  # from an answer, through the log, to the next task's validator
+REQUEST_S = 0.07  # of a download or upload, beside its transfer
+RELAY_HOP_COUNT = 3  # transfers from the holder of the mean to a validator
+REPORT_S = 0.24e-3  # of the coordinators' time
+MEASUREMENT_S = 6e-6  # of the coordinators' time, for each row of a report
+STATEMENT_S = 1e-4  # by which each waiting worker delays a client's result and model
 
 
 class Deployment(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,7 +54,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     peak_bytes_per_s_per_storage_node: int
     stored_bytes_per_storage_node: int
     stored_bytes_per_day: int
-    deadline_to_final_s: float
+    deadline_to_final_s: float  # until a client holds the model and its reward
 
 
 def compute_plan(deployment: Deployment) -> Plan:
@@ -58,7 +68,8 @@ def compute_plan(deployment: Deployment) -> Plan:
     leaf_count = compute_leaf_count(count, seat_count, parameters.seats_per_validator)
     leaf_risk = compute_leaf_risk(parameters, count, colluder_count, silent_count)
     vote_risk = compute_vote_risk(parameters, count, colluder_count)
-    step_count = len(parameters.step_candidates) + 1
+    part_count = compute_step_part_count(parameters, count, deployment.batch_sequence_count)
+    step_vote_count = (len(parameters.step_candidates) + 1) * part_count
 
     update_count = compute_updates_per_validator(deployment.worker_count, count, seat_count)
     rules = _compute_token_budgets(deployment, update_count)
@@ -66,7 +77,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     token_count = rules.shared_token_count + (update_count + colluder_count * jury_share) * (
         rules.tokens_per_update + rules.challenge_tokens_per_update
     )
-    step_evaluation_count = math.ceil(step_count * jury_share)
+    step_evaluation_count = math.ceil(step_vote_count * jury_share) / part_count
 
     round_size = deployment.worker_count * deployment.update_size
     stored_size = round_size * min(parameters.replica_count, deployment.storage_count)
@@ -83,17 +94,15 @@ def compute_plan(deployment: Deployment) -> Plan:
         download_size / parameters.validator_bytes_per_s,
         served_size / deployment.storage_bytes_per_s,
     )
-    final_s = (
-        _estimate_backlog_s(bottleneck_s, burst_s)
-        + _estimate_settlement_s(deployment, leaf_count)
-        + step_evaluation_count * evaluation_s
+    final_s = _estimate_final_s(
+        deployment, rules, leaf_count, part_count, _estimate_backlog_s(bottleneck_s, burst_s)
     )
     round_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000 + final_s
     return Plan(
         leaf_count=leaf_count,
         wrong_score_probability_per_task=min(1, leaf_risk + vote_risk),
         wrong_score_probability_per_round=1
-        - (1 - leaf_risk) ** leaf_count * (1 - vote_risk) ** (colluder_count + step_count),
+        - (1 - leaf_risk) ** leaf_count * (1 - vote_risk) ** (colluder_count + step_vote_count),
         updates_per_validator=update_count,
         evaluations_per_validator=token_count / batch_token_count + step_evaluation_count + 1,
         tokens_per_update=rules.tokens_per_update,
@@ -125,18 +134,57 @@ def _estimate_backlog_s(work_s: float, burst_s: float) -> float:
     return max(burst_backlog_s, work_s - 4 * burst_s)
 
 
-def _estimate_settlement_s(deployment: Deployment, leaf_count: int) -> float:
-    """Return the time of the seal, grace, juries, sums and the model's transfer."""
-    parameters = deployment.parameters
-    update_s = deployment.update_size / parameters.validator_bytes_per_s
-    # Sums and models are twice the size of an update.
-    total_s = 6 * LOG_HOP_S + (2 + 1 + 2 + 2) * update_s
-    level_count, node_count = 1, leaf_count
-    while node_count > 1:
-        parent_count = math.ceil(node_count / parameters.merge_fan_in)
-        total_s += LOG_HOP_S + 2 * (math.ceil(node_count / parent_count) + 1) * update_s
-        level_count, node_count = level_count + 1, parent_count
+def _estimate_final_s(
+    deployment: Deployment, rules: ScoringRules, leaf_count: int, part_count: int, backlog_s: float
+) -> float:
+    """Return the length of the chain of dependent steps that follows the reveal deadline."""
+    parameters, count = deployment.parameters, deployment.validator_count
+    seat_count = min(parameters.committee_size, count)
+    writer_s = seat_count * (leaf_count * REPORT_S + deployment.worker_count * MEASUREMENT_S)
+    reported_s = scored_s = LOG_HOP_S + max(backlog_s, writer_s)
     if deployment.hostile_share or deployment.silent_share:
-        waits_ms = 3 * parameters.grace_ms + level_count * parameters.hedge_delay_ms / 2
-        total_s += 2 * (LOG_HOP_S + 3 * update_s) + waits_ms / 1000
-    return total_s
+        # Grace starts a quarter later than nine tenths of the reports.
+        scored_s = 1.25 * reported_s + _estimate_dispute_s(deployment, rules, leaf_count)
+
+    # Sums and models are twice the size of an update. The last leaves are inputs of the root.
+    level_count = math.ceil(math.log(leaf_count, parameters.merge_fan_in))
+    leaf_s = LOG_HOP_S + REQUEST_S + _estimate_transfer_s(deployment, 2)
+    inner_s = leaf_s + 2 * min(leaf_count, parameters.merge_fan_in) * _get_update_s(deployment)
+    merged_s = leaf_s + max(
+        scored_s + min(1, level_count) * inner_s, reported_s + level_count * inner_s
+    )
+
+    # Step 0 starts before the sums, and delays only validators that also have another step.
+    part_s = parameters.evaluation_time_ms / 1000 / part_count
+    seats_per_step = part_count * min(parameters.jury_size, count) / count
+    candidate_seats = len(parameters.step_candidates) * seats_per_step
+    mean_s = RELAY_HOP_COUNT * _estimate_transfer_s(deployment, 1)
+    chosen_s = LOG_HOP_S + max(
+        merged_s + mean_s + math.ceil(candidate_seats) * part_s,
+        scored_s + math.ceil(candidate_seats + seats_per_step) * part_s,
+    )
+    model_s = LOG_HOP_S + 2 * _estimate_transfer_s(deployment, 2)  # to a replica, and to a client
+    return DRAIN_S + chosen_s + model_s + deployment.worker_count * STATEMENT_S
+
+
+def _estimate_dispute_s(deployment: Deployment, rules: ScoringRules, leaf_count: int) -> float:
+    """Return the time of the longest grace period, the spares beside it, and one late jury."""
+    parameters = deployment.parameters
+    batch_token_count = deployment.sequence_length * deployment.batch_sequence_count
+    evaluations = (rules.tokens_per_update + rules.challenge_tokens_per_update) / batch_token_count
+    measure_s = evaluations * parameters.evaluation_time_ms / 1000
+    jury_s = LOG_HOP_S + _estimate_transfer_s(deployment, 1) + measure_s
+    spare_update_count = math.ceil(deployment.worker_count / leaf_count / SPARE_PART_COUNT)
+    spare_s = jury_s + (spare_update_count - 1) * max(measure_s, _get_update_s(deployment))
+    grace_s = parameters.grace_ms / 1000
+    silent_count = parameters.committee_size - parameters.quorum_size
+    return max(silent_count * grace_s, spare_s + grace_s) + bool(deployment.hostile_share) * jury_s
+
+
+def _get_update_s(deployment: Deployment) -> float:
+    return deployment.update_size / deployment.parameters.validator_bytes_per_s
+
+
+def _estimate_transfer_s(deployment: Deployment, update_count: int) -> float:
+    """Return the time of one request that moves as many bytes as `update_count` updates."""
+    return REQUEST_S + update_count * _get_update_s(deployment)
