@@ -2,11 +2,17 @@
 
 import asyncio
 
-from hearthline.client.coordinator import MAX_REPORTS_PER_REQUEST
-from hearthline.client.reports import MAX_ROWS_PER_REQUEST, ReportSender
+import msgspec
+
+from hearthline.client.coordinator import (
+    MAX_BATCHED_ROW_COUNT,
+    MAX_REPORTS_PER_REQUEST,
+    CoordinatorClient,
+)
+from hearthline.coordinator.submission_api import MAX_REPORT_SIZE
 from hearthline.protocol.crypto import get_public_key, sign_message
-from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Report
+from hearthline.protocol.scoring import Measurement
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import derive_key
 
@@ -28,17 +34,20 @@ async def test_valid_report_is_logged_once_beside_a_refused_one(cluster):
     assert await get_refusal_code(request) == "malformed"
 
 
-async def test_sender_combines_reports_within_the_limits_and_survives_refusals():
-    requests = asyncio.Queue()
+async def test_concurrent_reports_share_requests_within_the_body_limit():
+    requests, limit = [], MAX_REPORTS_PER_REQUEST
 
-    class RefusingCoordinator:
+    class RecordingClient(CoordinatorClient):
         async def submit_reports(self, messages):
-            requests.put_nowait([message.body.task_id for message in messages])
-            raise RefusedError(ErrorCode.NOT_ASSIGNED, "no seat")
+            assert len(msgspec.json.encode(messages)) <= MAX_REPORT_SIZE
+            requests.append([message.body.task_id for message in messages])
 
-    sender, limit = ReportSender(RefusingCoordinator()), MAX_REPORTS_PER_REQUEST
-    for task_id in range(limit + 2):
-        rows = ((0,),) * (1 if task_id else MAX_ROWS_PER_REQUEST)
-        sender.send_report(sign_message(derive_key("v"), "0" * 64, Report(1, task_id, rows, 0)))
-    expected = [[0], list(range(1, limit + 1)), [limit + 1]]
-    assert [await requests.get() for _ in expected] == expected
+    row = (-(2**53),) * len(Measurement._fields)
+    reports = [
+        Report(1, task_id, (row,) * (MAX_BATCHED_ROW_COUNT + (task_id == 0)), 0)
+        for task_id in range(limit + 2)
+    ]
+    async with RecordingClient("http://127.0.0.1") as client:
+        messages = [sign_message(derive_key("validator"), "0" * 64, item) for item in reports]
+        await asyncio.gather(*map(client.submit_report, messages))
+    assert requests == [[0], list(range(1, limit + 1)), [limit + 1]]

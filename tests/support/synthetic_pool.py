@@ -11,7 +11,6 @@ import numpy as np
 from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.reports import ReportSender
 from hearthline.client.sessions import create_session
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import build_local_config, write_config
@@ -123,7 +122,7 @@ def measure_update(update_index):
     )
 
 
-async def answer_task(client, reports, pool_id, key, number, task):
+async def answer_task(client, pool_id, key, number, task):
     with contextlib.suppress(RefusedError):
         if isinstance(task, tasks.SumTask):
             blob = BlobRef(hash_tagged("sum", number, task.task_id), 1)
@@ -139,18 +138,18 @@ async def answer_task(client, reports, pool_id, key, number, task):
             step = task.step if isinstance(task, tasks.StepTask) else 0
             rows = ((3 * 10**9 + 10**9 // number - 10**4 * step,),)
         report = Report(number, task.task_id, rows, 10 * SPEC.batch_token_count)
-        reports.send_report(sign_message(key, pool_id, report))
+        await client.submit_report(sign_message(key, pool_id, report))
 
 
 async def run_scripted_validator(client, pool_id, key, number):
     """Answer the tasks of round `number`. All checksums are 0, so every sum is correct."""
-    cursor, reports = 0, ReportSender(client)
+    cursor = 0
     async with asyncio.TaskGroup() as group:
         while not (feed := await client.get_feed(number, get_public_key(key), cursor)).is_finished:
             cursor += len(feed.events)
             for event in feed.events:
                 if isinstance(event, tasks.Task):
-                    group.create_task(answer_task(client, reports, pool_id, key, number, event))
+                    group.create_task(answer_task(client, pool_id, key, number, event))
 
 
 async def wait_for_status(client, predicate):

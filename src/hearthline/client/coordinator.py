@@ -59,6 +59,7 @@ STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
 HEARTBEAT_INTERVAL_S = MAX_SILENCE_S - 1.5  # the margin is for a busy coordinator
 MAX_REPORTS_PER_REQUEST = 16
+MAX_BATCHED_ROW_COUNT = 200  # per report, which keeps a full batch under the body limit
 
 _HEDGE_DELAY_S = 0.5
 _OPERATOR_BUSY_DELAY_S = 0.5  # storage nodes are few, and each gets an answer every 0.4 s
@@ -66,6 +67,7 @@ _BULK_HEDGE_DELAY_S = 5.0
 _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedge delays
 _WAIT_MARGIN = 1.25  # longer polls mean more workers, whose answers take longer to send
 _CONNECT_TIMEOUT_S = 5.0
+_MAX_CONCURRENT_REPORT_REQUESTS = 2
 _MAX_CONCURRENT_CHECKS = 2
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
 
@@ -123,6 +125,9 @@ class CoordinatorClient:
             partial(self.send_request, "/internal/v1/reveal-checks", list[Outcome]),
             _MAX_CONCURRENT_CHECKS,
             MAX_ENTRIES_PER_REQUEST,
+        )
+        self._reports = RequestBatcher[Signed[Report], None](
+            self._send_report_batch, _MAX_CONCURRENT_REPORT_REQUESTS, MAX_REPORTS_PER_REQUEST
         )
 
     async def __aenter__(self) -> Self:
@@ -291,6 +296,17 @@ class CoordinatorClient:
     async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
         """Log a commit. An identical retry returns the same receipt."""
         return await self.send_request("/v1/commits", Signed[Receipt], message)
+
+    async def submit_report(self, message: Signed[Report]) -> None:
+        """Log a report. It shares its request, and any refusal, with concurrent small reports."""
+        if len(message.body.rows) > MAX_BATCHED_ROW_COUNT:
+            await self.submit_reports([message])
+        else:
+            await self._reports.submit_item(message)
+
+    async def _send_report_batch(self, messages: list[Signed[Report]]) -> list[None]:
+        await self.submit_reports(messages)
+        return [None] * len(messages)
 
     async def submit_reports(self, messages: list[Signed[Report]]) -> None:
         """Log a validator's reports. One for a closed or already answered task is ignored."""

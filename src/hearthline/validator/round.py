@@ -2,13 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.client.reports import ReportSender
 from hearthline.model.scorer import RoundScorer
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol import tasks
@@ -54,7 +53,6 @@ class ValidatorRound:
         self._initial_token_count = context.network.token_count
         self._downloads = Downloads(context.storage, context.directory)
         self._measurer = Measurer(context, self._downloads, opening.seed_digest)
-        self._reports = ReportSender(context.coordinator)
         self._group = asyncio.TaskGroup()
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
         self._updates: dict[int, tasks.UpdateRevealed] = {}
@@ -168,7 +166,8 @@ class ValidatorRound:
         context = self.context
         token_count = context.network.token_count - self._initial_token_count
         report = Report(self.opening.round_number, task_id, tuple(rows), token_count)
-        self._reports.send_report(sign_message(context.signing_key, context.pool.pool_id, report))
+        message = sign_message(context.signing_key, context.pool.pool_id, report)
+        await _log_refusal(task_id, context.coordinator.submit_report(message))
 
     async def submit_sum(self, task: tasks.SumTask, values: SumValues) -> None:
         """Sign and upload `values` as the answer to `task`."""
@@ -177,11 +176,7 @@ class ValidatorRound:
             self.opening.round_number, task.task_id, compute_digest(data), len(data), task.divisor
         )
         message = sign_message(context.signing_key, context.pool.pool_id, claim)
-        try:
-            await context.storage.upload_sum(message, data)
-        except RefusedError as error:
-            if error.code not in (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED):
-                _logger.warning("the sum of task %d was refused: %s", task.task_id, error)
+        await _log_refusal(task.task_id, context.storage.upload_sum(message, data))
 
     async def _fetch_batch(self, purpose: BatchPurpose) -> NDArray[np.int32]:
         batch = await self.context.coordinator.get_batch(self.opening.round_number, purpose)
@@ -212,3 +207,11 @@ class ValidatorRound:
 
 class _RoundFinishedError(Exception):
     """Cancels every task of the round's task group."""
+
+
+async def _log_refusal(task_id: int, submission: Awaitable[object]) -> None:
+    try:
+        await submission
+    except RefusedError as error:
+        if error.code not in (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED):
+            _logger.warning("the answer to task %d was refused: %s", task_id, error)
