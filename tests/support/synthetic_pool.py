@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
-import hashlib
 
 import aiohttp
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
+from hearthline.bench.simulation import world
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.local.pool import LocalPool
@@ -20,29 +21,15 @@ from hearthline.pool.held_out import write_held_out_file
 from hearthline.protocol import entries, tasks
 from hearthline.protocol.crypto import get_public_key, hash_tagged, sign_message
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec, TensorSpec
-from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
+from hearthline.protocol.genesis import BlobRef, DataSegment
+from hearthline.protocol.messages import Report
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring import Measurement, build_reference
-from hearthline.protocol.tensors import build_update_header
+from hearthline.protocol.scoring import Measurement
 
 SECRET = bytes(range(32))
 HOUR_MS = 3_600_000
-SPEC = ModelSpec(
-    name="synthetic",
-    base_files={},
-    rank=1,
-    alpha=1,
-    target_modules=(),
-    layout=(TensorSpec("weight", (1024,)),),
-    scale_exponent=16,
-    sequence_length=128,
-    batch_sequence_count=64,
-    shard_sequence_count=8,
-    training_batch_size=4,
-    learning_rate=0.001,
-)
+SPEC = world.SPEC
 # The reveal window ends when the test drains the storage nodes, not after a real-time delay.
 TEST_PARAMETERS = Parameters(
     reveal_window_ms=1, drain_timeout_ms=HOUR_MS, storage_timeout_ms=HOUR_MS, max_ticket_bits=0
@@ -64,18 +51,10 @@ def create_segment(directory, seed):
 
 def create_synthetic_pool(path, coordinator_count=1, storage_count=1, parameters=TEST_PARAMETERS):
     """Create a pool without stakes, so that no round opens before validators are registered."""
-    genesis = Genesis(
+    genesis = replace(
+        world.build_genesis(0, parameters),
         pool_key=get_public_key(derive_signing_key(SECRET)),
-        model=SPEC,
-        initial_model=BlobRef("2" * 64, 1),
         data=create_segment(path / "held-out", seed=0),
-        evaluation_set=BlobRef("3" * 64, 1),
-        self_test=(),
-        reference=build_reference(
-            gain=10**7, divergence=10**6, max_update_norm=10**5, rounding_error=100
-        ),
-        parameters=parameters,
-        stakes={},
     )
     (path / "genesis.json").write_bytes(msgspec.json.encode(genesis))
     write_atomically(path / "secret", SECRET.hex().encode(), 0o600)
@@ -95,19 +74,17 @@ class Submission:
         return self.commit.key
 
     def build_entry(self, arrival_ms=0):
-        sketch = hashlib.shake_128(self.reveal.signature.encode()).digest(128)
-        holders = ("storage-0", "storage-1", "storage-2")
-        return entries.RevealEntry(self.reveal, arrival_ms, holders, 0, sketch)
+        return world.build_reveal_entry(self.reveal, arrival_ms)
+
+
+def sign_entry(key, pool_id, entry):
+    return replace(entry, message=sign_message(key, pool_id, entry.message.body))
 
 
 def build_submission(pool_id, opening, worker_index, content="update"):
-    key, number = derive_key("worker", worker_index), opening.round_number
-    digest = hash_tagged(content, number, worker_index)
-    size = build_update_header(SPEC, SPEC.shard_sequence_count)[1]
-    reveal = Reveal(number, digest, size, digest)
-    commitment = compute_commitment(pool_id, opening.model.digest, get_public_key(key), reveal)
-    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0, 0)
-    return Submission(sign_message(key, pool_id, commit), sign_message(key, pool_id, reveal))
+    key = derive_key("worker", worker_index)
+    bodies = world.build_messages(pool_id, opening, get_public_key(key), content)
+    return Submission(*(sign_message(key, pool_id, body) for body in bodies))
 
 
 def measure_update(update_index):
@@ -115,7 +92,7 @@ def measure_update(update_index):
     return Measurement(
         norm=1000,
         score=5 * 10**6 + 1000 * (update_index % 5000),
-        gain=10**7,
+        gain=4 * 10**7,
         z=0 if update_index % 5 == 4 else 10**7,
         divergence=10**6,
         agreement=10**6,
@@ -125,24 +102,20 @@ def measure_update(update_index):
 async def answer_task(client, pool_id, key, number, task):
     with contextlib.suppress(RefusedError):
         if isinstance(task, tasks.SumTask):
-            blob = BlobRef(hash_tagged("sum", number, task.task_id), 1)
-            claim = SumClaim(number, task.task_id, blob.digest, blob.size, task.divisor)
-            message = sign_message(key, pool_id, claim)
-            if (await client.check_sum(message)).refusal is None:
-                sketch = bytes(128 if task.divisor else 0)
-                await client.append_entries([entries.SumEntry(message, blob, 0, sketch)])
+            entry = sign_entry(key, pool_id, world.build_sum("", number, task))
+            if (await client.check_sum(entry.message)).refusal is None:
+                await client.append_entries([entry])
             return
         if isinstance(task, tasks.ScoreTask):
             rows = tuple(tuple(measure_update(index)) for index in task.update_indexes)
         else:
-            step = task.step if isinstance(task, tasks.StepTask) else 0
-            rows = ((3 * 10**9 + 10**9 // number - 10**4 * step,),)
+            rows = ((world.compute_true_loss(task),),)
         report = Report(number, task.task_id, rows, 10 * SPEC.batch_token_count)
         await client.submit_report(sign_message(key, pool_id, report))
 
 
 async def run_scripted_validator(client, pool_id, key, number):
-    """Answer the tasks of round `number`. All checksums are 0, so every sum is correct."""
+    """Answer the tasks of round `number`."""
     cursor = 0
     async with asyncio.TaskGroup() as group:
         while not (feed := await client.get_feed(number, get_public_key(key), cursor)).is_finished:
@@ -165,8 +138,7 @@ async def store_model(client, number):
         client, lambda item: item.recipe or item.phase is Phase.FINAL or item.round_number > number
     )
     if status.recipe:
-        model = BlobRef(hash_tagged("model", number), 1)
-        await client.append_entries([entries.ModelEntry(number, status.recipe, model)])
+        await client.append_entries([world.build_model(number, status.recipe)])
 
 
 class Cluster:
@@ -214,7 +186,7 @@ class Cluster:
     async def open_round(self, commit_window_ms=HOUR_MS):
         previous = (await self.client.get_status()).round_number
         parameters = await self.client.get_parameters()
-        parameters = msgspec.structs.replace(parameters, commit_window_ms=commit_window_ms)
+        parameters = replace(parameters, commit_window_ms=commit_window_ms)
         await self.client.append_entries(
             [entries.SetParameters(parameters), entries.SetPaused(False)]
         )

@@ -78,20 +78,31 @@ def get_checksum(digest: str) -> int:
     return int(digest, 16) % CHECKSUM_MODULUS
 
 
+def build_messages(
+    pool_id: str, opening: RoundOpening, worker: PublicKey, content: str = "update"
+) -> tuple[Commit, Reveal]:
+    """Return the matching commit and reveal of `worker`, for an update named `content`."""
+    number, digest = opening.round_number, hash_tagged(content, opening.shard_seed, worker)
+    reveal = Reveal(number, digest, UPDATE_SIZE, "0" * 64)
+    commitment = compute_commitment(pool_id, opening.model.digest, worker, reveal)
+    return Commit(number, commitment, SPEC.shard_sequence_count, 0, 0), reveal
+
+
+def build_reveal_entry(message: Signed[Reveal], arrival_ms: int) -> entries.RevealEntry:
+    """Return the entry with which a storage node logs `message`."""
+    digest, holders = message.body.digest, tuple(node.name for node in STORAGE_NODES)
+    sketch = expand_seed(digest, SKETCH_SIZE)
+    return entries.RevealEntry(message, arrival_ms, holders, get_checksum(digest), sketch)
+
+
 def build_submission(
     pool_id: str, opening: RoundOpening, worker: PublicKey, arrival_ms: int = 0
 ) -> tuple[entries.CommitEntry, entries.RevealEntry]:
-    """Return the matching commit and reveal of `worker`."""
-    number, digest = opening.round_number, hash_tagged("update", opening.shard_seed, worker)
-    reveal = Reveal(number, digest, UPDATE_SIZE, "0" * 64)
-    commitment = compute_commitment(pool_id, opening.model.digest, worker, reveal)
-    commit = Commit(number, commitment, SPEC.shard_sequence_count, 0, 0)
-    return entries.CommitEntry(wrap_message(worker, commit)), entries.RevealEntry(
-        wrap_message(worker, reveal),
-        arrival_ms,
-        (STORAGE_NODES[0].name,),
-        get_checksum(digest),
-        expand_seed(digest, SKETCH_SIZE),
+    """Return the entries of the commit and the reveal of `worker`."""
+    commit, reveal = build_messages(pool_id, opening, worker)
+    return (
+        entries.CommitEntry(wrap_message(worker, commit)),
+        build_reveal_entry(wrap_message(worker, reveal), arrival_ms),
     )
 
 
