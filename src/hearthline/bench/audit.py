@@ -7,7 +7,8 @@ from hearthline.bench.events import Recomputation, ValidatorOutcome, Verificatio
 from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, fetch_update
-from hearthline.bench.watcher import PoolWatcher, retry_request, watch_pool
+from hearthline.bench.watcher import PoolWatcher, watch_pool
+from hearthline.client.retries import retry_request
 from hearthline.model.network import Network
 from hearthline.model.scorer import RoundScorer
 from hearthline.operations.verify import RoundVerifier

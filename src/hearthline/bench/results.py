@@ -5,9 +5,9 @@ from numpy.typing import NDArray
 
 from hearthline.bench.events import ResultRead
 from hearthline.bench.history import shorten_digest
-from hearthline.bench.watcher import retry_request
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.retries import retry_request
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.genesis import BlobRef, ModelSpec

@@ -2,20 +2,15 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
-from typing import TypeVar
 
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import Anchor
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
-from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase, RoundHeader, Status
 
-ResultT = TypeVar("ResultT")
-
-_RETRY_DELAY_S = 0.1
 _ANCHOR_PHASES: dict[Anchor, Phase] = {
     "opened": Phase.COMMIT,
     "sealed": Phase.SCORE,
@@ -118,14 +113,3 @@ async def watch_pool(
         follower = tasks.create_task(watcher.follow_status())
         yield watcher
         follower.cancel()
-
-
-async def retry_request(send_request: Callable[[], Awaitable[ResultT]]) -> ResultT:
-    """Repeat `send_request` until it succeeds or gets a refusal that is not retryable."""
-    while True:
-        try:
-            return await send_request()
-        except RefusedError as error:
-            if not error.code.is_retryable:
-                raise
-        await asyncio.sleep(_RETRY_DELAY_S)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from peft import PeftModel, PeftModelForCausalLM
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.retries import RETRY_DELAY_S, retry_request
 from hearthline.model.adapter import build_lora_config
 from hearthline.model.network import load_base_model
 from hearthline.pool.files import lock_directory
@@ -23,7 +24,7 @@ from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.protocol.sampling import compute_shard
 from hearthline.protocol.scoring import ZeroReason
 from hearthline.protocol.tensors import encode_update
-from hearthline.worker.connection import RETRY_DELAY_S, PoolConnection, connect_pool, retry_request
+from hearthline.worker.connection import PoolConnection, connect_pool
 from hearthline.worker.delivery import Delivery
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory

@@ -1,41 +1,22 @@
 """A worker's verified connection to a pool's coordinators and storage nodes."""
 
-import asyncio
-import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from typing import TypeVar
 
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.retries import retry_request
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis, compute_pool_id
 from hearthline.protocol.records import Phase, Status, UpdateResult
 
-ResultT = TypeVar("ResultT")
-
-RETRY_DELAY_S = 1.0
 # A timeout only logs a warning. The second one exceeds the longest long poll.
 _FIRST_REQUEST_TIMEOUT_S = 10.0
 _REQUEST_TIMEOUT_S = 45.0
-
-_logger = logging.getLogger(__name__)
-
-
-async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
-    """Return the result of `send`. While the pool is unavailable, log a warning and retry."""
-    while True:
-        try:
-            return await send()
-        except RefusedError as error:
-            if not error.code.is_retryable:
-                raise
-            _logger.warning("retrying: %s", error)
-            await asyncio.sleep(RETRY_DELAY_S)
 
 
 @dataclass(frozen=True)

@@ -10,12 +10,12 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.client.retries import RETRY_DELAY_S
 from hearthline.model.network import Network, set_thread_count
 from hearthline.model.training import train_update
 from hearthline.protocol.crypto import Digest
 from hearthline.service import serve_application
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
-from hearthline.worker.connection import RETRY_DELAY_S
 from hearthline.worker.monitoring import WorkerMonitor
 from hearthline.worker.round import StepTimer, TrainingRound
 
