@@ -6,11 +6,11 @@ from hearthline.bench.simulation import world
 from hearthline.bench.simulation.audit import find_violations
 from hearthline.protocol import tasks
 from hearthline.protocol.assignment import Assignment
-from hearthline.protocol.entries import ReportEntry
+from hearthline.protocol.entries import HeartbeatEntry, ReportEntry, SumEntry
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 from hearthline.protocol.step_search import compute_step_part_count
-from tests.support.simulation import create_pool
+from tests.support.simulation import apply_entry, create_pool
 
 GRACE_MS = 2000
 WORKERS = world.build_keys("worker", 600)
@@ -71,6 +71,22 @@ def test_last_leaf_to_lock_is_an_input_of_the_root():
     *_, last_leaf, root = sorted(list_events(pool, tasks.SumTask), key=lambda task: task.task_id)
     assert last_leaf.level == 0 and root.divisor
     assert len(root.inputs) <= Parameters().merge_fan_in
+    finish_round(pool)
+
+
+def test_only_the_sums_of_a_restarted_storage_node_are_recomputed_at_the_first_timeout():
+    pool, _ = start_round(8, merge_fan_in=16)
+    pool.is_entry_lost = lambda entry: isinstance(entry, SumEntry) and entry.message.body.divisor
+    run_until(pool, lambda: any(task.divisor for task in list_events(pool, tasks.SumTask)))
+    first_tasks = list_events(pool, tasks.SumTask)
+    root = next(task for task in first_tasks if task.divisor)
+    (name,) = root.inputs[0].holders
+    apply_entry(pool.machine, HeartbeatEntry(name, 0, has_lost_uploads=True))
+
+    assert pool.run_until_final(timeout_ms=2 * Parameters().task_timeout_ms) is None
+    repeated = [task for task in list_events(pool, tasks.SumTask) - first_tasks if not task.level]
+    assert len(repeated) == sum(name in blob.holders for blob in root.inputs) < len(root.inputs)
+    pool.is_entry_lost = lambda entry: False
     finish_round(pool)
 
 

@@ -220,8 +220,8 @@ class StateMachine:
             ):
                 return self.check_message(entry.message) or self._process_round_entry(entry)
             case entries.HeartbeatEntry():
-                if self._round is not None and self._round.phase is Phase.REVEAL:
-                    self._round.windows.process_heartbeat(entry, self.time_ms)
+                if self._round is not None:
+                    self._round.process_heartbeat(entry)
                 health = self.pool.storage_health
                 health.process_heartbeat(entry.node, entry.drained_ms, self.time_ms)
             case entries.ModelEntry():

@@ -30,6 +30,7 @@ class _Node:
     checksum: int = 0
     is_done: bool = False
     blob: BlobRef | None = None  # stays None in a done node without accepted updates
+    is_blob_suspect: bool = False  # its storage node has restarted, perhaps with an empty disk
     task_id: int | None = None  # while the task is open
     task: SumTask | None = None  # as last published
     hedge_delay_ms: int = 0
@@ -91,6 +92,11 @@ class MergeTree:
         """Open the inner tasks that are due, and repeat slow tasks."""
         self._merge_sums()
         self._repeat_slow_tasks(down_storage_nodes)
+
+    def suspect_sums(self, storage_node: str) -> None:
+        """Recompute the sums on `storage_node` as soon as a task that needs them times out."""
+        for node in self._leaves + self._inner_nodes:
+            node.is_blob_suspect |= node.blob is not None and storage_node in node.blob.holders
 
     def recompute_mean(self) -> None:
         """Issue the root task again, since the only copy of the mean may be lost."""
@@ -156,7 +162,8 @@ class MergeTree:
                 if child.blob is None or child.task_id is not None:
                     continue
                 is_down = any(name in down_storage_nodes for name in child.blob.holders)
-                if is_down or node.timeout_count >= LOST_INPUT_TIMEOUT_COUNT:
+                is_overdue = node.timeout_count >= LOST_INPUT_TIMEOUT_COUNT
+                if is_down or is_overdue or child.is_blob_suspect:
                     self._issue_task(child)
 
     def _issue_task(self, node: _Node) -> None:
@@ -223,7 +230,7 @@ class MergeTree:
         if not node.is_done and node is not self._root:
             self._pending_count -= 1
             self._unmerged += [node] if blob else []
-        node.is_done, node.blob = True, blob
+        node.is_done, node.blob, node.is_blob_suspect = True, blob, False
         self._close_subtree(node)
         parent = node.parent  # is set only if this node has been recomputed
         if parent is None or parent.task_id is None:

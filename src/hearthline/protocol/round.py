@@ -7,7 +7,7 @@ from hearthline.protocol.assignment import Assignment
 from hearthline.protocol.attempt import Attempt
 from hearthline.protocol.crypto import Digest, derive_seed, hash_tagged
 from hearthline.protocol.duplicates import DuplicateIndex
-from hearthline.protocol.entries import ModelEntry, RevealEntry
+from hearthline.protocol.entries import HeartbeatEntry, ModelEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Receipt
@@ -143,6 +143,13 @@ class Round:
         self._duplicate_index.add_sketch(receipt.update_index, entry.sketch)
         self._reveal_seconds[max(0, arrival_ms - self.windows.commit_deadline_ms) // 1000] += 1
         return receipt
+
+    def process_heartbeat(self, entry: HeartbeatEntry) -> None:
+        """React to the faults that a storage node reports."""
+        if self.phase is Phase.REVEAL:
+            self.windows.process_heartbeat(entry, self._pool.time_ms)
+        elif self.attempt is not None and entry.has_lost_uploads:
+            self.attempt.tree.suspect_sums(entry.node)
 
     def process_model(self, entry: ModelEntry) -> None:
         """Accept the stored model if it was built from the current recipe."""

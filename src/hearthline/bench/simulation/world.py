@@ -143,7 +143,8 @@ def build_sum(key: PublicKey, round_number: int, task: SumTask, error: int = 0) 
     """Return the entry of the answer to `task`, which is wrong unless `error` is 0."""
     checksums = [get_checksum(blob.digest) for blob in task.inputs]
     checksum = combine_checksums([*zip(checksums, task.weights, strict=True), (error, 1)])
-    blob = BlobRef(f"{checksum:064x}", UPDATE_SIZE * (1 if task.divisor else 2))
+    holders = (STORAGE_NODES[task.task_id % len(STORAGE_NODES)].name,)
+    blob = BlobRef(f"{checksum:064x}", UPDATE_SIZE * (1 if task.divisor else 2), holders)
     claim = SumClaim(round_number, task.task_id, blob.digest, blob.size, task.divisor)
     sketch = expand_seed(blob.digest, SKETCH_SIZE) if task.divisor else b""
     return entries.SumEntry(wrap_message(key, claim), blob, checksum, sketch)
