@@ -1,3 +1,5 @@
+import logging
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -11,8 +13,10 @@ from hearthline.bench.history import (
     read_recorded_events,
     write_output,
 )
+from hearthline.bench.outputs import MAX_WARNINGS_PER_NODE, read_last_warnings
 from hearthline.bench.report import MAX_VIOLATIONS_PER_RULE, build_report
 from hearthline.protocol.errors import HearthlineError
+from hearthline.service.logs import JsonFormatter
 from tests.support.histories import ATTACKER_INDEX, REWARD, build_plan, build_valid_history
 
 
@@ -95,3 +99,18 @@ def test_tail_torn_by_power_loss_is_skipped(tmp_path, tail):
     event = events.Failure("complete")
     (tmp_path / "process.jsonl").write_bytes(msgspec.json.encode(event) + b"\n" + tail)
     assert read_recorded_events(tmp_path) == [event]
+
+
+def test_report_keeps_the_last_warnings_of_each_log(tmp_path):
+    levels = [logging.WARNING] * MAX_WARNINGS_PER_NODE + [logging.ERROR, logging.INFO]
+    records = [
+        logging.LogRecord("storage", level, "", 0, f"line {index}", (), None)
+        for index, level in enumerate(levels)
+    ]
+    lines = [JsonFormatter("storage").format(record).encode() for record in records]
+    (tmp_path / "log").write_bytes(b"\n".join([*lines, b"Traceback \xff", lines[0][:20]]))
+    history = build_valid_history()
+    warnings = read_last_warnings("storage-0", tmp_path / "log")
+    report = build_report(History(history.plan, history.events + warnings))
+    expected = {f"storage-0: line {index + 1}" for index in range(MAX_WARNINGS_PER_NODE)}
+    assert {line.split(" ", 1)[1] for line in report["node_warnings"]} == expected

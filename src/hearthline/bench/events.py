@@ -171,6 +171,14 @@ class Failure(_Event, frozen=True):
     message: str
 
 
+class LoggedWarning(_Event, frozen=True):
+    """One of the last warnings or errors in a node's log."""
+
+    time: str
+    node: str
+    message: str
+
+
 class MachineSample(_Event, frozen=True):
     """A whole machine's load since its previous sample."""
 
@@ -209,6 +217,7 @@ Event = (
     | Recomputation
     | FaultInjected
     | Failure
+    | LoggedWarning
     | MachineSample
     | RoleUsage
 )

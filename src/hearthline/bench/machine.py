@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 from hearthline.bench.chaos.hosts import open_process_group
 from hearthline.bench.control import RunControl
-from hearthline.bench.events import Failure
+from hearthline.bench.events import Event, Failure
 from hearthline.bench.faults import FaultInjector, build_fault_schedule, fetch_leader_name
 from hearthline.bench.history import Recorder
-from hearthline.bench.outputs import read_tail, write_history, write_log_tails
+from hearthline.bench.outputs import read_last_warnings, read_tail, write_history, write_log_tails
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.watcher import PoolWatcher, watch_pool
@@ -294,7 +294,10 @@ class _Machine:
         self._report_progress(Progress(message, self._watcher.status if self._watcher else None))
 
     def _write_output(self) -> None:
-        write_history(self._context, self._output_directory, self._sampler.summarize_roles())
+        events: list[Event] = [*self._sampler.summarize_roles()]
+        for name in self._group.names:
+            events += read_last_warnings(name, self._group.get_log_path(name))
+        write_history(self._context, self._output_directory, events)
         write_log_tails(self._group, self._output_directory)
 
 

@@ -2,11 +2,12 @@
 
 import lzma
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from hearthline.bench.events import Event, ValidatorUsage
+from hearthline.bench.events import Event, LoggedWarning, ValidatorUsage
 from hearthline.bench.history import (
     MachineOutput,
     read_complete_lines,
@@ -19,6 +20,14 @@ from hearthline.pool.files import write_atomically
 
 LOGS_FILE = "logs.txt.xz"
 _MAX_LOG_BYTES = 400_000  # of all processes together, before compression
+MAX_WARNINGS_PER_NODE = 10
+_MAX_MESSAGE_LENGTH = 300
+
+
+class _LogLine(msgspec.Struct):
+    time: str
+    level: str
+    message: str
 
 
 def write_history(
@@ -39,6 +48,17 @@ def write_log_tails(group: ProcessGroup, output_directory: Path) -> None:
         for name in group.names
     )
     write_atomically(output_directory / LOGS_FILE, lzma.compress(logs))
+
+
+def read_last_warnings(name: str, log_path: Path) -> list[LoggedWarning]:
+    """Return the last warnings and errors in the log of the process `name`."""
+    warnings = []
+    for data in read_tail(log_path, _MAX_LOG_BYTES).splitlines():
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):  # a cut line, or other output
+            line = msgspec.json.decode(data, type=_LogLine)
+            if line.level not in ("debug", "info"):
+                warnings.append(LoggedWarning(line.time, name, line.message[:_MAX_MESSAGE_LENGTH]))
+    return warnings[-MAX_WARNINGS_PER_NODE:]
 
 
 def _read_validator_usage(context: MachineContext) -> list[Event]:

@@ -14,6 +14,7 @@ from hearthline.bench.events import (
     CommitAttempt,
     FaultInjected,
     FinalRound,
+    LoggedWarning,
     MachineSample,
     ReadLatency,
     Recomputation,
@@ -43,6 +44,10 @@ def build_report(history: History) -> Report:
         "warnings": [warning for summary in rounds for warning in _find_warnings(summary)],
         "rounds": rounds,
         "machines": _summarize_machines(history),
+        "node_warnings": sorted(
+            f"{event.time} {event.node}: {event.message}"
+            for event in history.select_events(LoggedWarning)
+        ),
         "scenario": msgspec.to_builtins(history.plan.scenario),
     }
 
