@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from hearthline.operations import plan
 from hearthline.protocol.entries import Entry, ReportEntry
 
 
@@ -36,15 +37,15 @@ class Timing:
 # Fitted to the stages of the storm on 206 machines, with `evaluation_time_ms` 1600
 # (journal/storm.md).
 STORM_TIMING = Timing(
-    hop_ms=100,
+    hop_ms=500 * plan.LOG_HOP_S,
     proposal_ms=0.3,
     entry_ms=0.2,
-    row_ms=0.006,
-    drain_ms=500,
+    row_ms=1000 * plan.MEASUREMENT_S,
+    drain_ms=round(1000 * plan.DRAIN_S),
     send_margin_ms=800,
     bytes_per_ms=250_000,
-    request_ms=70,
-    relay_hop_count=3,
+    request_ms=1000 * plan.REQUEST_S,
+    relay_hop_count=plan.RELAY_HOP_COUNT,
     build_ms=80,
     speed_range=(0.55, 1.0),
 )
