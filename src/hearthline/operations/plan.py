@@ -143,8 +143,10 @@ def _estimate_final_s(
     writer_s = seat_count * (leaf_count * REPORT_S + deployment.worker_count * MEASUREMENT_S)
     reported_s = scored_s = LOG_HOP_S + max(backlog_s, writer_s)
     if deployment.hostile_share or deployment.silent_share:
-        # Grace starts a quarter later than nine tenths of the reports.
-        scored_s = 1.25 * reported_s + _estimate_dispute_s(deployment, rules, leaf_count)
+        # Grace starts at 1.25 times the time to nine tenths of the reports, or twice that to half.
+        can_withhold_tenth = deployment.hostile_share + deployment.silent_share > 0.1
+        grace_start_s = max(1.25 * reported_s, 2 * backlog_s * can_withhold_tenth)
+        scored_s = grace_start_s + _estimate_dispute_s(deployment, rules, leaf_count)
 
     # Sums and models are twice the size of an update. The last leaves are inputs of the root.
     level_count = math.ceil(math.log(leaf_count, parameters.merge_fan_in))
