@@ -78,19 +78,31 @@ def test_only_the_duplicate_of_an_honest_update_is_unpaid():
     assert judge_update(RULES, HONEST, 64, True) == (0, ZeroReason.DUPLICATE)
 
 
-@pytest.mark.parametrize(("gain_ratio", "limit"), [(4, 0.25), (2, 0.5), (0.5, 2)])
-def test_limit_on_the_loss_increase_follows_the_reference(gain_ratio, limit):
+@pytest.mark.parametrize(
+    ("reference_ratio", "gain_ratio", "limit"),
+    [(8, 8, -2), (4, 1, -0.25), (2.8, 4, 0.25), (2, 2, 0.5), (2, 0.4, 0.2), (0.5, 0.5, 2)],
+)
+def test_limit_on_the_loss_increase_follows_both_gains(reference_ratio, gain_ratio, limit):
     divergence = REFERENCE.divergence
     gain = round(gain_ratio * divergence)
     reference = build_reference(
-        gain=gain, divergence=divergence, max_update_norm=1_250_000, rounding_error=1000
+        gain=round(reference_ratio * divergence),
+        divergence=divergence,
+        max_update_norm=1_250_000,
+        rounding_error=1000,
     )
     rules, beta = build_rules(reference=reference), reference.beta / 10**6
     reasons = []
-    for increase in (0.99 * limit * divergence, 1.01 * limit * divergence):
+    for increase in ((limit - 0.01) * divergence, (limit + 0.01) * divergence):
         score = round(beta * gain - beta**2 * (gain + increase))
         reasons.append(judge_update(rules, HONEST._replace(gain=gain, score=score), 64, False)[1])
     assert reasons == [None, ZeroReason.RAISES_LOSS]
+
+
+def test_declaring_few_sequences_lowers_min_score_only_for_a_small_update():
+    weak = HONEST._replace(gain=2 * RULES.min_score, score=RULES.min_score // 2)
+    assert judge_update(RULES, weak, 8, False)[1] is ZeroReason.SCORE_TOO_LOW
+    assert judge_update(RULES, weak._replace(norm=HONEST.norm // 3), 8, False)[1] is None
 
 
 def test_honest_gain_with_little_divergence_is_not_noise():

@@ -20,6 +20,7 @@ PROOF_BITS_PER_TOKEN = 8
 NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
 _MAX_DIVERGENCE_RELIEF = 4  # a large gain raises an update's divergence limit up to this factor
 _MAX_GAIN_FACTOR = 4
+_MIN_CURVATURE_RATIO_LIMIT = 750_000  # honest gain can collapse from one round to the next
 _SMALL_POOL_SHARE_COUNT = 176
 
 ScoringMode = Literal["exact", "bounded"]
@@ -70,8 +71,8 @@ _EXPLANATIONS = {
         "do, or makes them non-finite. Lower the learning rate or scale the update down."
     ),
     ZeroReason.RAISES_LOSS: (
-        "At its full size, the update raises held-out loss by clearly more than the reference "
-        "workers' updates do. Lower the learning rate or scale the update down."
+        "At its full size, the update loses far more of its gain than the reference workers' "
+        "updates do, or raises held-out loss. Lower the learning rate or scale it down."
     ),
     ZeroReason.NOT_SIGNIFICANT: (
         "The update's gain on the held-out batch is negative or within the range of random noise."
@@ -148,6 +149,7 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     max_gain: int
     max_divergence: int
     max_loss_increase: int  # at the full step
+    max_curvature_ratio: int  # of an update's second-order loss increase to its gain
     # At `max_update_norm`, an update is noise if it is below both of these.
     noise_gain: int
     noise_divergence: int
@@ -223,15 +225,6 @@ def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
     return max(LOSS_TOLERANCE, _compute_rounding_tolerance(reference, token_count))
 
 
-def _compute_max_loss_increase(config: ScoringConfig, reference: Reference) -> int:
-    """Return the loss increase at the reference's gain and 5/6 of the divergence limit.
-
-    Honest gain can collapse between rounds, so the limit stays positive.
-    """
-    divergence = reference.divergence * config.max_divergence_percent * 5 // 600
-    return max(reference.divergence // 4, divergence - reference.gain)
-
-
 def _compute_tolerance(reference: Reference, slice_token_count: int) -> Measurement:
     """Return tolerances of at least 16 times the largest difference between honest validators."""
     rounding = _compute_rounding_tolerance(reference, slice_token_count)
@@ -265,6 +258,7 @@ def compute_rules(
     challenge_share = max(2, (share - slice_tokens) // GRADIENT_PASS_COST)
     challenge_count = -(-challenge_share // sequence_length)
     challenge_length = challenge_share // challenge_count
+    max_divergence = reference.divergence * config.max_divergence_percent // 100
     divergence_at_max_norm = reference.divergence * NORM_LIMIT_PERCENT**2 // 100**2
     return ScoringRules(
         mode=config.mode,
@@ -279,8 +273,11 @@ def compute_rules(
         min_score=max(1, reference.score * config.min_score_percent // 100),
         max_credit=reference.score * config.max_score_percent // 100,
         max_gain=reference.gain * _MAX_GAIN_FACTOR,
-        max_divergence=reference.divergence * config.max_divergence_percent // 100,
-        max_loss_increase=_compute_max_loss_increase(config, reference),
+        max_divergence=max_divergence,
+        max_loss_increase=max(reference.divergence // 4, max_divergence * 5 // 6 - reference.gain),
+        max_curvature_ratio=max(
+            _MIN_CURVATURE_RATIO_LIMIT, RATIO_SCALE * max_divergence // reference.gain
+        ),
         noise_gain=reference.gain * 3 // 4,
         noise_divergence=divergence_at_max_norm * config.min_curvature_percent // 100,
         min_agreement=_compute_min_agreement(config, reference, challenge_length, sequence_length),
@@ -303,11 +300,23 @@ def compute_max_divergence(rules: ScoringRules, gain: int) -> int:
     )
 
 
-def compute_min_score(rules: ScoringRules, sequence_count: int) -> int:
-    """Return the smallest paid score of an update trained on `sequence_count` sequences."""
-    return max(
-        1, rules.min_score // 8, rules.min_score * sequence_count // rules.shard_sequence_count
-    )
+def compute_max_loss_increase(rules: ScoringRules, gain: int) -> int:
+    """Return the limit on the loss increase at the full step of an update with `gain`.
+
+    It is negative while the reference workers' updates lower the loss by a wide margin.
+    """
+    return min(rules.max_loss_increase, rules.max_curvature_ratio * gain // RATIO_SCALE - gain)
+
+
+def compute_min_score(rules: ScoringRules, sequence_count: int, norm: int) -> int:
+    """Return the smallest paid score of an update with `norm`, trained on `sequence_count` rows.
+
+    Less training lowers the limit only as far as it shrinks the update's squared norm.
+    """
+    minimum, reference_norm = rules.min_score, rules.max_update_norm * 100 // NORM_LIMIT_PERCENT
+    by_count = minimum * sequence_count // rules.shard_sequence_count
+    by_norm = minimum * min(norm, reference_norm) ** 2 // max(1, reference_norm**2)
+    return max(1, minimum // 8, by_count, by_norm)
 
 
 def compute_max_credit(rules: ScoringRules, sequence_count: int) -> int:
@@ -348,11 +357,12 @@ def judge_update(
         return 0, ZeroReason.DIVERGENCE_TOO_LARGE
     if measurement.z < rules.min_z:
         return 0, ZeroReason.NOT_SIGNIFICANT
-    if estimate_loss_increase(rules, measurement) > rules.max_loss_increase:
+    max_increase = compute_max_loss_increase(rules, measurement.gain)
+    if estimate_loss_increase(rules, measurement) > max_increase:
         return 0, ZeroReason.RAISES_LOSS
     if _is_mostly_noise(rules, measurement):
         return 0, ZeroReason.MOSTLY_NOISE
-    if measurement.score < compute_min_score(rules, sequence_count):
+    if measurement.score < compute_min_score(rules, sequence_count, measurement.norm):
         return 0, ZeroReason.SCORE_TOO_LOW
     return min(measurement.score, compute_max_credit(rules, sequence_count)), None
 

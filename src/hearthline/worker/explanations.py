@@ -7,6 +7,7 @@ from hearthline.protocol.scoring import (
     ScoringRules,
     ZeroReason,
     compute_max_divergence,
+    compute_max_loss_increase,
     compute_min_score,
     estimate_loss_increase,
 )
@@ -26,7 +27,8 @@ def describe_limit(
     """Return the values of `measurement` that `reason` refers to, beside their limits."""
     if measurement.norm == 0:
         return "The update is all zeros: training did not change the adapter."
-    min_score = compute_min_score(rules, sequence_count)
+    min_score = compute_min_score(rules, sequence_count, measurement.norm)
+    max_increase = compute_max_loss_increase(rules, measurement.gain)
     norm_share = measurement.norm / rules.max_update_norm
     limits = {
         ZeroReason.NORM_TOO_LARGE: [("norm", "maximum", rules.max_update_norm, 1)],
@@ -35,7 +37,7 @@ def describe_limit(
             ("divergence", "maximum", compute_max_divergence(rules, measurement.gain), LOSS_SCALE)
         ],
         ZeroReason.NOT_SIGNIFICANT: [("z", "minimum", rules.min_z, RATIO_SCALE)],
-        ZeroReason.RAISES_LOSS: [("loss increase", "maximum", rules.max_loss_increase, LOSS_SCALE)],
+        ZeroReason.RAISES_LOSS: [("loss increase", "maximum", max_increase, LOSS_SCALE)],
         ZeroReason.MOSTLY_NOISE: [
             ("gain", "minimum", int(rules.noise_gain * norm_share), LOSS_SCALE)
         ],
