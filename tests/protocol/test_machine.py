@@ -128,6 +128,14 @@ def test_storage_failure_near_the_deadline_leaves_time_for_a_failover(machine, r
     assert machine.get_status().phase is Phase.SCORE
 
 
+def test_status_names_a_write_quorum_that_is_lost_after_the_seal(machine, reveal):
+    apply_entry(machine, reveal)
+    advance_time(machine, REVEAL_DEADLINE_MS + 100)
+    assert "validators" in machine.get_status().waiting_for
+    advance_time(machine, REVEAL_DEADLINE_MS + 4000, live_nodes=world.STORAGE_NODES[2:])
+    assert "write quorum (down: storage-0, storage-1)" in machine.get_status().waiting_for
+
+
 def test_window_stays_open_without_a_storage_write_quorum(machine, reveal):
     advance_time(machine, 100_000, live_nodes=world.STORAGE_NODES[:1])
     status = machine.get_status()

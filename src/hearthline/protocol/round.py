@@ -193,11 +193,13 @@ class Round:
                 f"a new attempt: {len(self.registry.suspended)} of {len(self.opening.validators)} "
                 "validators are suspended, which indicates a bug or mixed versions"
             )
+        if self.phase is Phase.COMMIT:
+            return None
+        if missing_quorum := self.windows.describe_missing_quorum():
+            return missing_quorum
         if self.attempt is not None:
             return self.attempt.describe_progress() or "storage nodes to store the model"
-        if self.phase is Phase.REVEAL:
-            return self.windows.describe_delay(self._pool.time_ms)
-        return None
+        return self.windows.describe_drain(self._pool.time_ms)
 
     def build_tree_view(self) -> TreeView:
         """Return the public progress of the task tree."""

@@ -113,11 +113,15 @@ class Windows:
         drain_ms = now_ms - self.reveal_deadline_ms - self._drain_extension_ms
         return drain_ms > self._parameters.drain_timeout_ms or not self._get_draining_nodes()
 
-    def describe_delay(self, now_ms: int) -> str | None:
-        """Return what the reveal phase is waiting for, other than its deadline."""
+    def describe_missing_quorum(self) -> str | None:
+        """Return which storage nodes a write quorum lacks, if any."""
         if missing_count := self._count_missing_nodes():
             down_nodes = ", ".join(self.get_down_nodes())
             return f"{missing_count} more storage nodes for a write quorum (down: {down_nodes})"
+        return None
+
+    def describe_drain(self, now_ms: int) -> str | None:
+        """Return which storage nodes the seal is waiting for, once the reveal deadline is over."""
         if now_ms > self.reveal_deadline_ms:
             return f"storage nodes to log their reveals: {', '.join(self._get_draining_nodes())}"
         return None
