@@ -7,50 +7,52 @@ from msgspec import Meta
 
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.scoring import ScoringConfig
+from hearthline.protocol.settings import describe_setting
 
 MAX_MOMENTUM = 950  # keeps velocities below 2**20, so that their products fit in int32
-
-
-def _describe(description: str, minimum: int = 1, maximum: int = 2**40) -> Meta:
-    return Meta(description=description, ge=minimum, le=maximum)
 
 
 class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Round timing, committee sizes, admission and pay."""
 
-    commit_window_ms: Annotated[int, _describe("Time to train and commit.")] = 420_000
-    reveal_window_ms: Annotated[int, _describe("Time to upload reveals.")] = 120_000
+    commit_window_ms: Annotated[int, describe_setting("Time to train and commit.")] = 420_000
+    reveal_window_ms: Annotated[int, describe_setting("Time to upload reveals.")] = 120_000
     drain_timeout_ms: Annotated[
-        int, _describe("Longest wait for storage nodes to log reveals that arrived in time.")
+        int, describe_setting("Longest wait for storage nodes to log reveals that arrived in time.")
     ] = 20_000
     outage_threshold_ms: Annotated[
-        int, _describe("A longer gap in the log is a fault, not the silence of other nodes.")
+        int, describe_setting("A longer gap in the log is a fault, not the silence of other nodes.")
     ] = 1_000
     storage_timeout_ms: Annotated[
-        int, _describe("A storage node without a heartbeat for this long is down.")
+        int, describe_setting("A storage node without a heartbeat for this long is down.")
     ] = 3_000
     failover_ms: Annotated[
-        int, _describe("Time that a worker needs to leave a failed node and repeat its message.")
+        int,
+        describe_setting("Time that a worker needs to leave a failed node and repeat its message."),
     ] = 5_000
-    grace_ms: Annotated[int, _describe("Grace period for each silent seat of a leaf.")] = 300
+    grace_ms: Annotated[int, describe_setting("Grace period for each silent seat of a leaf.")] = 300
     task_timeout_ms: Annotated[
-        int, _describe("Time beyond its estimated cost after which a task gets new validators.")
+        int,
+        describe_setting("Time beyond its estimated cost after which a task gets new validators."),
     ] = 3_000
     hedge_delay_ms: Annotated[
-        int, _describe("Least delay beyond its transfer before a sum task gets more seats.", 0)
+        int,
+        describe_setting("Least delay beyond its transfer before a sum task gets more seats.", 0),
     ] = 300
     evaluation_time_ms: Annotated[
-        int, _describe("Time that the slowest supported validator needs for one evaluation.")
+        int, describe_setting("Time that the slowest supported validator needs for one evaluation.")
     ] = 1_000
     validator_bytes_per_s: Annotated[
-        int, _describe("Download rate of the slowest supported validator.")
+        int, describe_setting("Download rate of the slowest supported validator.")
     ] = 100_000_000
 
-    committee_size: Annotated[int, _describe("Seats per leaf and per sum task.", 1, 64)] = 7
-    quorum_size: Annotated[int, _describe("Matching reports that a score needs.", 1, 64)] = 4
-    seats_per_validator: Annotated[int, _describe("Leaf seats per validator.", 1, 64)] = 8
-    jury_size: Annotated[int, _describe("Seats per jury and per step candidate.", 1, 1000)] = 41
-    merge_fan_in: Annotated[int, _describe("Inputs per inner sum task.", 2, 1000)] = 8
+    committee_size: Annotated[int, describe_setting("Seats per leaf and per sum task.", 1, 64)] = 7
+    quorum_size: Annotated[int, describe_setting("Matching reports that a score needs.", 1, 64)] = 4
+    seats_per_validator: Annotated[int, describe_setting("Leaf seats per validator.", 1, 64)] = 8
+    jury_size: Annotated[
+        int, describe_setting("Seats per jury and per step candidate.", 1, 1000)
+    ] = 41
+    merge_fan_in: Annotated[int, describe_setting("Inputs per inner sum task.", 2, 1000)] = 8
     step_candidates: Annotated[
         tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],
         Meta(
@@ -61,31 +63,43 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = (350, 700)
     momentum: Annotated[
         int,
-        _describe(
+        describe_setting(
             "Nesterov momentum across rounds, in thousandths; 0 disables it.", 0, MAX_MOMENTUM
         ),
     ] = 900
 
-    max_workers: Annotated[int, _describe("Commitments admitted per round.", 1, 10**6)] = 25_000
+    max_workers: Annotated[int, describe_setting("Commitments admitted per round.", 1, 10**6)] = (
+        25_000
+    )
     reserved_percent: Annotated[
-        int, _describe("Largest share of slots held for keys paid in the last round.", 0, 100)
+        int,
+        describe_setting("Largest share of slots held for keys paid in the last round.", 0, 100),
     ] = 80
-    max_ticket_bits: Annotated[int, _describe("Hashcash difficulty of the last slot.", 0, 32)] = 18
+    max_ticket_bits: Annotated[
+        int, describe_setting("Hashcash difficulty of the last slot.", 0, 32)
+    ] = 18
     reference_workers: Annotated[
         tuple[PublicKey, ...], Meta(description="The operator's workers that set the thresholds.")
     ] = ()
 
-    round_reward: Annotated[int, _describe("Reward units per round.", 0)] = 1_000_000_000
-    validator_percent: Annotated[int, _describe("Validators' share of the reward.", 0, 100)] = 10
-    minimum_stake: Annotated[int, _describe("Stake that one validator seat needs.")] = 1_000_000_000
+    round_reward: Annotated[int, describe_setting("Reward units per round.", 0)] = 1_000_000_000
+    validator_percent: Annotated[
+        int, describe_setting("Validators' share of the reward.", 0, 100)
+    ] = 10
+    minimum_stake: Annotated[int, describe_setting("Stake that one validator seat needs.")] = (
+        1_000_000_000
+    )
     stake_delay_rounds: Annotated[
-        int, _describe("Rounds before new stake is drawn, and before leaving stake is free.", 0)
+        int,
+        describe_setting("Rounds before new stake is drawn, and before leaving stake is free.", 0),
     ] = 2
-    slash_percent: Annotated[int, _describe("Stake lost for a gross error.", 0, 100)] = 50
+    slash_percent: Annotated[int, describe_setting("Stake lost for a gross error.", 0, 100)] = 50
 
-    replica_count: Annotated[int, _describe("Stored copies of each reveal and model.", 1, 9)] = 3
+    replica_count: Annotated[
+        int, describe_setting("Stored copies of each reveal and model.", 1, 9)
+    ] = 3
     retention_rounds: Annotated[
-        int, _describe("Rounds for which updates are kept; 0 keeps them forever.", 0)
+        int, describe_setting("Rounds for which updates are kept; 0 keeps them forever.", 0)
     ] = 0
 
     scoring: ScoringConfig = msgspec.field(default_factory=ScoringConfig)

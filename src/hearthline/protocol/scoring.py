@@ -11,6 +11,8 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 from msgspec import Meta
 
+from hearthline.protocol.settings import describe_setting
+
 LOSS_SCALE = 10**9
 RATIO_SCALE = 10**6
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
@@ -85,10 +87,6 @@ _EXPLANATIONS = {
 }
 
 
-def _describe(description: str, minimum: int = 1, maximum: int = 10**6) -> Meta:
-    return Meta(description=description, ge=minimum, le=maximum)
-
-
 class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The operator's scoring settings."""
 
@@ -97,26 +95,31 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         Meta(description='"bounded": flat work per validator. "exact": linear in the updates.'),
     ] = "bounded"
     evaluation_budget: Annotated[
-        int, _describe("Evaluations per validator and round for its leaf seats.", 8)
+        int, describe_setting("Evaluations per validator and round for its leaf seats.", 8, 10**6)
     ] = 40
     full_budget_update_count: Annotated[
-        int, _describe("Updates per validator from which the whole budget is spent.")
+        int,
+        describe_setting("Updates per validator from which the whole budget is spent.", 1, 10**6),
     ] = 48
-    min_z: Annotated[int, _describe("Smallest z of a paid update.", 0, 1000)] = 5
+    min_z: Annotated[int, describe_setting("Smallest z of a paid update.", 0, 1000)] = 5
     min_score_percent: Annotated[
-        int, _describe("Smallest paid score, relative to the reference.", 0, 100)
+        int, describe_setting("Smallest paid score, relative to the reference.", 0, 100)
     ] = 10
     max_score_percent: Annotated[
-        int, _describe("Cap on a score, relative to the reference.", 100, 10_000)
+        int, describe_setting("Cap on a score, relative to the reference.", 100, 10_000)
     ] = 300
     max_divergence_percent: Annotated[
-        int, _describe("Largest paid divergence, relative to the reference.", 100, 10_000)
+        int, describe_setting("Largest paid divergence, relative to the reference.", 100, 10_000)
     ] = 300
     min_curvature_percent: Annotated[
-        int, _describe("Divergence per squared norm, relative to the reference, of noise.", 0, 100)
+        int,
+        describe_setting(
+            "Divergence per squared norm, relative to the reference, of noise.", 0, 100
+        ),
     ] = 8
     min_agreement_percent: Annotated[
-        int, _describe("Agreement that a shard proof needs if the reference's is 100%.", 0, 100)
+        int,
+        describe_setting("Agreement that a shard proof needs if the reference's is 100%.", 0, 100),
     ] = 65
 
 
