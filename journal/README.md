@@ -23,6 +23,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Open file limit](open-file-limit.md)
 - [Keeping the coordinators' pool clocks together](pool-clock.md)
 - [Private shards](private-shards.md)
+- [Review of defaults, tolerances and the test run](review.md)
 - [The limits that an update must meet](scoring-limits.md)
 - [A shard proof that cannot be cached](shard-proof.md)
 - [Step search against outer Nesterov momentum](step-search.md)

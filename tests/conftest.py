@@ -2,7 +2,7 @@ import signal
 
 import pytest
 
-SLOW_DIRECTORIES = ["faults", "system", "operations", "bench", "replication", "model"]
+SLOW_DIRECTORIES = ["faults", "system", "operations", "bench", "model", "replication"]
 
 
 def pytest_configure():
