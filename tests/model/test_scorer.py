@@ -154,6 +154,17 @@ def test_exact_evaluations_are_not_flat(tiny):
     assert counts[1] > 1.25 * counts[0] > 64
 
 
+def test_low_cap_on_credit_does_not_zero_an_update_with_a_large_gain(tiny):
+    reference, rules = tiny.reference, tiny.build_rules("bounded", 350)
+    rules = msgspec.structs.replace(rules, max_credit=reference.score)  # max_score_percent = 100
+    gain, divergence = 3.9 * reference.gain / 1e9, reference.divergence / 1e9
+    beta = rules.beta / RATIO_SCALE
+    effect = Effect(beta * gain - beta**2 * divergence, gain, 50, divergence)
+    measurement = build_measurement(rules, rules.max_update_norm, effect, 1.0)
+    verdict = judge_update(rules, measurement, rules.shard_sequence_count, False)
+    assert verdict == (reference.score, None)
+
+
 def test_slice_has_the_token_frequencies_of_the_batch():
     rng = np.random.default_rng(0)
     shares = np.linspace(0, 1, 64)[:, None]  # of token 0 in each sequence

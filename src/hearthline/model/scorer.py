@@ -39,9 +39,11 @@ def build_measurement(
     is_finite = math.isfinite(effect.divergence + effect.score)
     divergence = min(ceiling, effect.divergence * LOSS_SCALE) if is_finite else ceiling
     attenuation = min(1.0, 2 - 2 * divergence / ceiling)
+    # `estimate_loss_increase` would read a score that is clamped before its gain as curvature.
+    max_score = max(2 * rules.max_credit, rules.beta * rules.max_gain // RATIO_SCALE)
     return Measurement(
         norm=norm,
-        score=round(attenuation * _clamp_value(effect.score * LOSS_SCALE, 2 * rules.max_credit)),
+        score=round(attenuation * _clamp_value(effect.score * LOSS_SCALE, max_score)),
         gain=_clamp_value(effect.gain * LOSS_SCALE, rules.max_gain),
         z=_clamp_value(effect.z * RATIO_SCALE, 2 * rules.min_z + RATIO_SCALE),
         divergence=round(max(0, divergence)),
