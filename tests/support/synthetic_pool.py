@@ -91,7 +91,7 @@ def measure_update(update_index):
     """Return a measurement that is paid, except for every fifth update."""
     return Measurement(
         norm=1000,
-        score=5 * 10**6 + 1000 * (update_index % 5000),
+        score=9 * 10**6 + 1000 * (update_index % 5000),
         gain=4 * 10**7,
         z=0 if update_index % 5 == 4 else 10**7,
         divergence=10**6,
