@@ -6,7 +6,9 @@ from typer.main import get_command
 from typer.testing import CliRunner
 
 from hearthline.cli.main import app
-from hearthline.cli.options import split_urls
+from hearthline.cli.options import get_default_directory, load_signing_key, split_urls
+from hearthline.pool.keys import load_or_create_key
+from hearthline.protocol.errors import HearthlineError
 from tests.support.live_pool import run_command
 
 
@@ -16,6 +18,20 @@ def test_help_imports_no_heavy_library():
     modules = {line.rpartition("|")[2].strip() for line in log.splitlines()}
     assert "typer" in modules
     assert not modules & {"torch", "transformers", "numpy", "aiohttp", "pyarrow"}
+
+
+def test_standard_worker_does_not_import_peft():
+    code = "import sys, hearthline.worker.node; sys.exit('peft' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+def test_default_key_is_the_only_one_of_either_role(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path))
+    key = load_or_create_key(get_default_directory("validator") / "key")
+    assert load_signing_key(None, "worker", "validator") == key
+    load_or_create_key(get_default_directory("worker") / "key")
+    with pytest.raises(HearthlineError, match="select one with --directory"):
+        load_signing_key(None, "worker", "validator")
 
 
 @pytest.mark.parametrize("name", sorted(get_command(app).commands))
@@ -37,7 +53,7 @@ def test_urls_may_have_spaces_and_trailing_separators():
         (["worker", "http://"], 2, "must start with http://"),
         (["worker", "http://pool:port"], 2, "not a valid URL"),
         (["rewards", "pool", "--key", "abc"], 2, "64 hexadecimal digits"),
-        (["rewards", "pool"], 1, "cannot read key file"),
+        (["rewards", "pool"], 1, "run `hearthline worker` first"),
         (["up", "absent"], 1, "not a pool directory"),
     ],
 )

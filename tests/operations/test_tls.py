@@ -37,5 +37,7 @@ def test_pool_runs_over_tls_with_a_private_authority(tmp_path, monkeypatch):
         assert verdict.is_model_checked
         manifest = invoke_json("pool", "backup", pool.path, tmp_path / "backup")
         assert manifest["final_round_number"] == number
-        with pytest.raises(HearthlineError, match=r"(?i)certificate"):
-            invoke_json("verify", nodes.urls[0], "--timeout-s=5")
+        with pytest.raises(HearthlineError, match=r"certificate verify failed.*SSL_CERT_FILE"):
+            invoke_json("verify", nodes.urls[0], "--timeout-s=2")
+        with pytest.raises(HearthlineError, match="if it uses TLS, use https://"):
+            invoke_json("status", nodes.urls[0].replace("https:", "http:"), "--timeout-s=2")

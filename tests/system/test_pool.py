@@ -160,6 +160,16 @@ def test_second_up_is_refused(up):
     assert "is running in" in run_command("up", up.pool.path, exit_code=1).stderr
 
 
+def test_up_in_a_copy_of_a_running_or_distributed_pool_is_refused(up, tmp_path):
+    wait_until(lambda: up.query_json("status")["last_final"])
+    for name in ("genesis.json", "pool.toml"):
+        (tmp_path / name).write_bytes((up.pool.path / name).read_bytes())
+    assert "already running at" in run_command("up", tmp_path, exit_code=1).stderr
+    first, second = (f'listen = "{node.listen}"' for node in up.pool.config.coordinators[:2])
+    (tmp_path / "pool.toml").write_text(up.pool.config_path.read_text().replace(second, first))
+    assert "on its own machine" in run_command("up", tmp_path, exit_code=1).stderr
+
+
 def test_ctrl_c_leaves_nothing_running_and_the_pool_resumes(up):
     header = wait_until(lambda: up.query_json("status")["last_final"])
     processes = up.list_descendants()

@@ -13,7 +13,7 @@ from hearthline.cli.options import (
     KeyOption,
     TimeoutOption,
     UrlArgument,
-    get_default_directory,
+    load_signing_key,
     resolve_public_key,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
@@ -144,12 +144,11 @@ def set_payout_address(
 ) -> None:
     """Set the payout address of a key.
 
-    The default key is the worker's. A validator passes its --directory.
+    The default key is the worker's or the validator's, if only one of them exists.
     """
     from hearthline.client.accounts import change_payout_address
-    from hearthline.pool.keys import load_key
 
-    signing_key = load_key((directory or get_default_directory("worker")) / "key")
+    signing_key = load_signing_key(directory, "worker", "validator")
     account = query_pool(
         url, timeout_s, lambda client: change_payout_address(client, signing_key, address.strip())
     )
@@ -168,9 +167,8 @@ def leave_pool(
     Keep the validator running until this command returns.
     """
     from hearthline.client.accounts import retire_validator
-    from hearthline.pool.keys import load_key
 
-    signing_key = load_key((directory or get_default_directory("validator")) / "key")
+    signing_key = load_signing_key(directory, "validator")
     if wait:
         typer.echo("Keep the validator running until the open round is final.", err=True)
     account = query_pool(url, timeout_s, lambda client: retire_validator(client, signing_key, wait))

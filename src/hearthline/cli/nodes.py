@@ -27,6 +27,8 @@ ListenOption = Annotated[
 ]
 JsonLogsOption = Annotated[bool, typer.Option("--json", help="Log JSON lines instead of text.")]
 
+_logger = logging.getLogger(__name__)
+
 
 class _TextFormatter(logging.Formatter):
     def formatMessage(self, record: logging.LogRecord) -> str:
@@ -77,10 +79,12 @@ def start_validator(
     """Check this machine, then validate for a pool."""
     urls = split_urls(url)
 
+    _configure_logging("validator", as_json)
+    _logger.info("loading PyTorch")
+
     from hearthline.local.signals import run_until_signal
     from hearthline.validator.node import run_validator
 
-    _configure_logging("validator", as_json)
     run_until_signal(
         run_validator(
             urls,
@@ -109,10 +113,12 @@ def start_worker(
     urls = split_urls(url)
     pool_id = parse_pool_id(pool_id)
 
+    _configure_logging("worker", as_json)
+    _logger.info("loading PyTorch")
+
     from hearthline.local.signals import run_until_signal
     from hearthline.worker.node import run_worker
 
-    _configure_logging("worker", as_json)
     run_until_signal(
         run_worker(
             urls,

@@ -3,10 +3,15 @@
 import os
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 from urllib.parse import urlsplit
 
 import typer
+
+from hearthline.protocol.errors import HearthlineError
+
+if TYPE_CHECKING:
+    from nacl.signing import SigningKey
 
 DEFAULT_TIMEOUT_S = 10.0
 BULK_TIMEOUT_S = 30.0
@@ -70,13 +75,29 @@ def parse_pool_id(text: str | None) -> str | None:
     return None if text is None else parse_digest(text, "--pool-id")
 
 
+def load_signing_key(directory: Path | None, *roles: str) -> "SigningKey":
+    """Return the key in `directory`, or else the only key in the default directories of `roles`."""
+    from hearthline.pool.keys import load_key
+
+    directories = [directory] if directory else list(map(get_default_directory, roles))
+    paths = [directory / "key" for directory in directories if (directory / "key").exists()]
+    if not paths:
+        raise HearthlineError(
+            f"there is no key file in {' or '.join(map(str, directories))}; run `hearthline "
+            f"{roles[0]}` first, or give the --directory that it uses"
+        )
+    if len(paths) > 1:
+        names = " and ".join(str(path.parent) for path in paths)
+        raise HearthlineError(f"{names} both have a key; select one with --directory")
+    return load_key(paths[0])
+
+
 def resolve_public_key(key: str | None, directory: Path | None, role: str) -> str:
     """Return `key`, or else the public key in `directory` or in the default directory of `role`."""
-    from hearthline.pool.keys import load_key
     from hearthline.protocol.crypto import get_public_key
 
     if key is not None and directory is not None:
         raise typer.BadParameter("give either --key or --directory")
     if key is not None:
         return parse_digest(key, "--key")
-    return get_public_key(load_key((directory or get_default_directory(role)) / "key"))
+    return get_public_key(load_signing_key(directory, role))

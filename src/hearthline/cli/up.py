@@ -24,7 +24,7 @@ def start_pool(
     as_json: JsonOption = False,
 ) -> None:
     """Run all nodes of a pool here until Ctrl-C."""
-    from hearthline.local.pool import LocalPool
+    from hearthline.local.pool import LocalPool, check_single_machine
     from hearthline.local.signals import run_until_signal
     from hearthline.local.supervisor import Supervisor
     from hearthline.pool.directory import PoolDirectory
@@ -35,6 +35,7 @@ def start_pool(
         os.environ["SSL_CERT_FILE"] = pool.config.ca_file  # for validators and workers
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with lock_directory(pool.path), LocalPool(pool) as local_pool:
+        check_single_machine(pool.config)
         if not as_json:
             fields = {"Pool": pool.pool_id, "URL": ",".join(local_pool.urls)}
             print_fields({**fields, "Logs": local_pool.get_log_path("*"), "Stop": "Ctrl-C"})

@@ -153,5 +153,11 @@ async def _catch_failure(send: Callable[[str], Awaitable[T]], url: str) -> T | R
         return await send(url)
     except RefusedError as error:
         return error.refusal
+    except aiohttp.ClientConnectorCertificateError as error:
+        fix = "for a private authority, set SSL_CERT_FILE to its certificate"
+        return Refusal(ErrorCode.UNAVAILABLE, f"{error.certificate_error}; {fix}")
+    except aiohttp.ServerDisconnectedError as error:
+        fix = "; if it uses TLS, use https://" if url.lower().startswith("http:") else ""
+        return Refusal(ErrorCode.UNAVAILABLE, f"{error}{fix}")
     except (aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError) as error:
         return Refusal(ErrorCode.UNAVAILABLE, str(error) or type(error).__name__)

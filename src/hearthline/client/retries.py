@@ -1,15 +1,18 @@
-"""Retries of requests that a pool refuses while it is unavailable."""
+"""Requests of workers and validators, which wait for an unavailable pool and say why."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from hearthline.client.coordinator import CoordinatorClient
 from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.records import PoolInfo
 
 ResultT = TypeVar("ResultT")
 
 RETRY_DELAY_S = 1.0
+_FIRST_REQUEST_TIMEOUT_S = 10.0  # between warnings
 
 _logger = logging.getLogger(__name__)
 
@@ -24,3 +27,9 @@ async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
                 raise
             _logger.warning("retrying: %s", error)
             await asyncio.sleep(RETRY_DELAY_S)
+
+
+async def wait_for_pool(urls: str | Iterable[str]) -> tuple[PoolInfo, list[str]]:
+    """Return the pool's description and the URLs of all its coordinators, once one answers."""
+    async with CoordinatorClient(urls, timeout_s=_FIRST_REQUEST_TIMEOUT_S) as client:
+        return await retry_request(client.get_pool), list(client.urls)

@@ -1,14 +1,37 @@
 """All nodes of a pool as processes on this machine."""
 
+import asyncio
 from pathlib import Path
 
+from hearthline.client.sessions import create_session
+from hearthline.local.health import HEALTHY, check_health
 from hearthline.local.processes import ProcessGroup
+from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.errors import HearthlineError
 
 # Many model processes would starve the coordinators and storage nodes that share their cores. A few
 # keep the normal priority, because any other program on the machine would starve them in turn.
 _MAX_NORMAL_PRIORITY_COUNT = 8
 _MODEL_NICENESS = 10
+
+
+def check_single_machine(config: PoolConfig) -> None:
+    """Refuse the copy of a deployed pool: its nodes and keys would then run twice."""
+    advice = "start each node on its own machine with `hearthline coordinator` or `storage`"
+    names: dict[str, str] = {}
+    nodes: list[CoordinatorConfig | StorageConfig] = [*config.coordinators, *config.storage]
+    for node in nodes:
+        if (name := names.setdefault(node.listen, node.name)) != node.name:
+            raise HearthlineError(f"{name} and {node.name} both listen on {node.listen}; {advice}")
+
+    async def check_coordinators() -> dict[str, str]:
+        async with create_session(config.ca_file) as session:
+            return await check_health(session, config.coordinator_urls)
+
+    for url, state in asyncio.run(check_coordinators()).items():
+        if state == HEALTHY:
+            raise HearthlineError(f"a coordinator is already running at {url}; stop it first")
 
 
 class LocalPool(ProcessGroup):

@@ -38,6 +38,8 @@ def explain_validation_error(error: msgspec.ValidationError, struct_type: type[A
         if names and names[0] == unknown[1]:
             return f"{message}; move it to the table that defines it"
         return f"{message}; rename it to `{names[0]}`" if names else f"{message}; remove it"
+    if message.startswith("Expected `int`, got `str`"):
+        return f"{message}; write only digits, without quotes, commas or a unit"
     return message
 
 

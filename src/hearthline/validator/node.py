@@ -9,6 +9,7 @@ from pathlib import Path
 
 from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.retries import RETRY_DELAY_S, wait_for_pool
 from hearthline.client.storage import StorageClient
 from hearthline.model.network import Network, set_thread_count
 from hearthline.pool.files import lock_directory
@@ -21,8 +22,6 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.usage import UsageRecorder
-
-RETRY_DELAY_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -47,7 +46,8 @@ async def run_validator(
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
-        coordinator = await stack.enter_async_context(CoordinatorClient(urls))
+        _, known_urls = await wait_for_pool(urls)
+        coordinator = await stack.enter_async_context(CoordinatorClient(known_urls))
         pool = await coordinator.get_pool()
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())

@@ -4,10 +4,9 @@ import json
 from collections.abc import Mapping
 from dataclasses import asdict
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import torch
-from peft import PeftModel, get_peft_model_state_dict
 from safetensors import SafetensorError
 from safetensors.torch import load_file
 from torch import Tensor
@@ -15,6 +14,9 @@ from torch import Tensor
 from hearthline.model.adapter import build_lora_config, flatten_adapter
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
+
+if TYPE_CHECKING:
+    from peft import PeftModel
 
 _DTYPES = (torch.float32, torch.float16, torch.bfloat16)
 _FIELD_DESCRIPTIONS = {
@@ -47,7 +49,7 @@ def check_lora_config(spec: ModelSpec, config: Mapping[str, Any]) -> None:
             )
 
 
-def read_adapter(spec: ModelSpec, source: PeftModel | Path | str) -> dict[str, Tensor]:
+def read_adapter(spec: ModelSpec, source: "PeftModel | Path | str") -> dict[str, Tensor]:
     """Return the checked tensors of a model's active adapter, or of a saved adapter directory."""
     if isinstance(source, Path | str):
         tensors = _read_directory(spec, Path(source))
@@ -64,6 +66,8 @@ def read_adapter(spec: ModelSpec, source: PeftModel | Path | str) -> dict[str, T
 
 
 def _read_model(spec: ModelSpec, model: object) -> dict[str, Tensor]:
+    from peft import PeftModel, get_peft_model_state_dict
+
     if not isinstance(model, PeftModel):
         raise HearthlineError(
             f"expected a PeftModel or an adapter directory, got {type(model).__name__}"

@@ -7,10 +7,10 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
-from peft import PeftModel, PeftModelForCausalLM
 
 from hearthline.client.assets import AssetCache
 from hearthline.client.retries import RETRY_DELAY_S, retry_request
@@ -30,6 +30,9 @@ from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
 from hearthline.worker.submission import derive_shard_nonce, sign_submission
 from hearthline.worker.uplink import UplinkPlanner
+
+if TYPE_CHECKING:
+    from peft import PeftModel
 
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
@@ -65,8 +68,10 @@ class Worker:
         self._last_round_number = 0
         self._save_duration_s = 0.0
 
-    def load_peft_model(self) -> PeftModel:
+    def load_peft_model(self) -> "PeftModel":
         """Return the base model in float32, without dropout, with the pool's adapter layers."""
+        from peft import PeftModelForCausalLM  # the standard worker starts faster without PEFT
+
         model = PeftModelForCausalLM(
             load_base_model(self.base_directory), build_lora_config(self.spec)
         )

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.retries import retry_request
+from hearthline.client.retries import retry_request, wait_for_pool
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
@@ -14,9 +14,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis, compute_pool_id
 from hearthline.protocol.records import Phase, Status, UpdateResult
 
-# A timeout only logs a warning. The second one exceeds the longest long poll.
-_FIRST_REQUEST_TIMEOUT_S = 10.0
-_REQUEST_TIMEOUT_S = 45.0
+_REQUEST_TIMEOUT_S = 45.0  # exceeds the longest long poll; a timeout only logs a warning
 
 
 @dataclass(frozen=True)
@@ -55,11 +53,8 @@ async def connect_pool(
 ) -> AsyncIterator[PoolConnection]:
     """Connect to the pool at `urls`, waiting for as long as no coordinator answers."""
     async with create_session() as session:
-        bootstrap = CoordinatorClient(urls, session=session, timeout_s=_FIRST_REQUEST_TIMEOUT_S)
-        pool = await retry_request(bootstrap.get_pool)
-        coordinator = CoordinatorClient(
-            bootstrap.urls, session=session, timeout_s=_REQUEST_TIMEOUT_S
-        )
+        pool, known_urls = await wait_for_pool(urls)
+        coordinator = CoordinatorClient(known_urls, session=session, timeout_s=_REQUEST_TIMEOUT_S)
         pool_id, expected_id = compute_pool_id(pool.genesis), expected_pool_id or pool.pool_id
         if pool_id != expected_id:
             raise HearthlineError(f"the pool's genesis has ID {pool_id}, expected {expected_id}")

@@ -4,11 +4,11 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from peft import PeftModel, set_peft_model_state_dict
 from torch import Tensor
 
 from hearthline.model.adapter import flatten_adapter, quantize_update, unflatten_adapter
@@ -18,6 +18,9 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
 from hearthline.worker.adapters import read_adapter
+
+if TYPE_CHECKING:
+    from peft import PeftModel
 
 _STEP_SAFETY_FACTOR = 1.5
 
@@ -55,8 +58,10 @@ class TrainingRound:
         """The round number."""
         return self.opening.round_number
 
-    def load_adapter(self, model: PeftModel) -> None:
+    def load_adapter(self, model: "PeftModel") -> None:
         """Copy the round's adapter into the active adapter of `model`."""
+        from peft import set_peft_model_state_dict
+
         read_adapter(self.spec, model)
         tensors = unflatten_adapter(self.spec, self.adapter)
         set_peft_model_state_dict(model, tensors, adapter_name=model.active_adapters[0])
@@ -76,7 +81,7 @@ class TrainingRound:
         """Return a context manager that records the shard proof from the passes of `model`."""
         return ProofRecorder(model, self.opening.shard_seed, self.key)
 
-    def compute_update(self, trained: PeftModel | Path | str) -> NDArray[np.int16]:
+    def compute_update(self, trained: "PeftModel | Path | str") -> NDArray[np.int16]:
         """Return `trained`, a model or a saved adapter, minus the round's adapter.
 
         The result is scaled down to the round's norm limit if it exceeds it.
