@@ -1,5 +1,6 @@
 """Keeps garbage collections rare, short, and off the path from the seal to finality."""
 
+import ctypes
 import gc
 import random
 import time
@@ -12,6 +13,8 @@ SAMPLE_INTERVAL_S = 10.0  # between collections, while each finds at most MAX_GA
 MAX_GARBAGE_COUNT = 100
 MAX_SUSPENSION_S = 30.0  # of collections, from the seal on
 MAX_FULL_COLLECTION_INTERVAL_S = 1800.0  # for a pool that is paused or delayed
+
+_MALLOC_TRIM = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
 async def run_garbage_collections(replica: Replica) -> None:
@@ -34,7 +37,6 @@ async def run_garbage_collections(replica: Replica) -> None:
                 delay_s = pool.parameters.commit_window_ms / 1000 * random.uniform(0.1, 0.5)
                 full_collection_time = min(full_collection_time, now + delay_s)
                 sample_time = now + SAMPLE_INTERVAL_S  # workers are reading their statements
-                continue
             if replica.get_status().phase not in (Phase.SCORE, Phase.MERGE):
                 unsealed_time = now
             elif now - unsealed_time < MAX_SUSPENSION_S:
@@ -43,8 +45,15 @@ async def run_garbage_collections(replica: Replica) -> None:
                 full_collection_time = now + MAX_FULL_COLLECTION_INTERVAL_S
                 gc.unfreeze()
                 gc.collect()
+                _release_free_memory()
             elif now >= sample_time and gc.collect() <= MAX_GARBAGE_COUNT:
                 sample_time = now + SAMPLE_INTERVAL_S
     finally:
         gc.unfreeze()
         gc.enable()
+
+
+def _release_free_memory() -> None:
+    """Return the free pages inside glibc's heaps, which each round's temporary arrays leave."""
+    if _MALLOC_TRIM is not None:
+        _MALLOC_TRIM(ctypes.c_size_t(0))
