@@ -113,18 +113,20 @@ async def run_waiting_workers(urls, keys):
         request = encode_request(f"/v1/rounds/{number}/statements/{keys[index]}?{query}")
         await asyncio.sleep(index / len(keys) * wait_ms / 1000)
         url, source = URL(urls[index % len(urls)]), (f"127.0.1.{index % 250 + 1}", 0)
-        writer, body = None, b""
+        writer, body, backoff_s = None, b"", wait_ms / 128_000
         while not body.startswith(b'{"header":{'):
-            if writer is None or writer.is_closing():
-                reader, writer = await asyncio.open_connection(
-                    url.host, url.port, local_addr=source
-                )
             try:
+                if writer is None or writer.is_closing():
+                    reader, writer = await asyncio.open_connection(
+                        url.host, url.port, local_addr=source
+                    )
                 head, body = await exchange_request(reader, writer, request)
-            except (ConnectionError, asyncio.IncompleteReadError):
-                head = b"Connection: close"
-            if b"Connection: close" in head:
+            except (OSError, asyncio.IncompleteReadError):
+                head, backoff_s = b"", min(2 * backoff_s, wait_ms / 1600)
+            if writer and (not head or b"Connection: close" in head):
                 writer.close()
+            if not head:
+                await asyncio.sleep(backoff_s * random.uniform(0.5, 1))
             if b"Retry-After: " in head:
                 delay_s = int(head.split(b"Retry-After: ")[1].split()[0])
                 await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))

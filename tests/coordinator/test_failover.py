@@ -50,6 +50,25 @@ async def test_retryable_refusals_are_retried_until_a_final_one():
     assert await get_refusal_code(request) == "commit_late"
 
 
+@pytest.mark.parametrize(
+    ("hedge_delay_s", "min_delay_s", "max_delay_s"), [(1, 0.25, 0.5), (40, 10, 20)]
+)
+async def test_backoff_grows_with_the_poll(monkeypatch, hedge_delay_s, min_delay_s, max_delay_s):
+    delays_s = []
+
+    async def record_sleep(delay_s):
+        delays_s.append(delay_s)
+
+    async def send_attempt(url):
+        if len(delays_s) < 15:
+            raise ConnectionResetError
+
+    monkeypatch.setattr(asyncio, "sleep", record_sleep)
+    await Failover(URLS, timeout_s=None).run_request(send_attempt, hedge_delay_s)
+    assert max(delays_s[:3]) <= 0.5
+    assert 0.9 * min_delay_s <= delays_s[-1] <= max_delay_s
+
+
 async def test_timeout_names_the_urls():
     async def send_attempt(url):
         raise ConnectionRefusedError

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import resource
+import socket
 
 import pytest
 from aiohttp import web
@@ -12,6 +13,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.service import RetryAfterError, create_application, serve_application
 from hearthline.service.application import raise_open_file_limit
+from hearthline.service.connections import ACCEPTS_PER_ITERATION, bind_listeners
 
 NAME = "coordinator-0"
 OPEN_FILE_LIMIT = 256
@@ -84,6 +86,22 @@ async def test_excess_connections_are_closed_at_accept(cluster):
             assert await reader.read() == b""
             assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()
     await cluster.wait_for_health(NAME)
+
+
+async def test_burst_of_connections_is_accepted_over_several_iterations():
+    (listener,) = await bind_listeners("127.0.0.1", 0)
+    listener.listen(100)
+    listener.setblocking(False)
+    accept_counts = []
+    with listener, contextlib.ExitStack() as stack:
+        for _ in range(2 * ACCEPTS_PER_ITERATION + 5):
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+        for _ in range(3):
+            accept_counts.append(0)
+            with contextlib.suppress(BlockingIOError):  # asyncio's loop of one iteration
+                while stack.enter_context(listener.accept()[0]):
+                    accept_counts[-1] += 1
+    assert accept_counts == [ACCEPTS_PER_ITERATION, ACCEPTS_PER_ITERATION, 5]
 
 
 async def test_client_sleeps_for_retry_after_before_it_polls_again(monkeypatch):

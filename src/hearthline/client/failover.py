@@ -19,7 +19,7 @@ BUSY_DELAY_S = 1.5  # after a node's last answer, in which its other requests ar
 _MAX_BUSY_DELAY_S = 3.0
 _MAX_EXTRA_DELAY_S = 4.0
 MAX_SILENCE_S = 4.0  # of a request that expects heartbeats, before the next node is tried
-_LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is scaled up
+_LONG_POLL_S = 4.0  # the backoff of longer polls, which thousands of workers send, is exponential
 
 
 class Failover:
@@ -145,7 +145,10 @@ class Failover:
         """Return 0 until every node could have failed once, then a growing, jittered delay."""
         retry_count = max(0, failure_count - len(self.urls) + 1)
         backoff_s = min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * retry_count)
-        return backoff_s * max(1.0, hedge_delay_s / _LONG_POLL_S) * random.uniform(0.5, 1.0)
+        if retry_count and hedge_delay_s > _LONG_POLL_S:
+            first_backoff_s = _MIN_BACKOFF_S * hedge_delay_s / _LONG_POLL_S
+            backoff_s = min(first_backoff_s * 2 ** min(retry_count - 1, 10), hedge_delay_s / 2)
+        return backoff_s * random.uniform(0.5, 1.0)
 
 
 async def _catch_failure(send: Callable[[str], Awaitable[T]], url: str) -> T | Refusal:

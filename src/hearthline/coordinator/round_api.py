@@ -315,7 +315,10 @@ async def _wait_for_round_end(
     replica, follower, arrival_time = coordinator.replica, coordinator.follower, time.monotonic()
     is_over = partial(replica.is_round_over, round_number)
     if wait_ms and not is_over() and not is_operator(request, coordinator.pool.operator_token):
-        _require_poll_capacity(coordinator, STATEMENT_POLLS_PER_S)
+        # Each coordinator affords that rate, and a refused worker must not be minutes late.
+        _require_poll_capacity(
+            coordinator, STATEMENT_POLLS_PER_S * len(coordinator.pool.config.coordinators)
+        )
     if not await follower.wait_until(is_over, replica.public_waiters, "final", wait_ms / 1000):
         await follower.wait_for_barrier(arrival_time)
     return is_over()

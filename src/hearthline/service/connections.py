@@ -12,6 +12,7 @@ from weakref import WeakSet
 HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
 ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
 SEND_TIMEOUT_MS = 60_000  # aiohttp itself waits forever for a client that has stopped reading
+ACCEPTS_PER_ITERATION = 32  # of the event loop, so that a burst cannot stall open connections
 
 _open_connections: WeakSet[socket.socket] = WeakSet()  # of all listeners in this process
 
@@ -33,19 +34,31 @@ class _Connection(socket.socket):
 
 
 class _Listener(socket.socket):
-    """Checks the limit in `accept`: asyncio accepts a whole backlog before any protocol runs."""
+    """Checks the limits in `accept`: asyncio accepts a whole backlog before any protocol runs."""
+
+    _accept_count = 0  # since the last error, which ends asyncio's loop for one iteration
 
     def accept(self) -> tuple[socket.socket, Any]:
-        accepted, address = super().accept()
-        # POSIX allocates the lowest free descriptor, so every lower one is in use.
-        if accepted.fileno() >= ACCEPT_LIMIT_FRACTION * get_open_file_limit():
-            accepted.close()
-            raise ConnectionAbortedError  # asyncio accepts again in its next iteration
-        connection = _Connection(self.family, self.type, self.proto, accepted.detach())
-        if sys.platform == "linux":
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
-        _open_connections.add(connection)
-        return connection, address
+        try:
+            while self._accept_count < ACCEPTS_PER_ITERATION:
+                self._accept_count += 1
+                accepted, address = super().accept()
+                # POSIX allocates the lowest free descriptor, so every lower one is in use.
+                if accepted.fileno() < ACCEPT_LIMIT_FRACTION * get_open_file_limit():
+                    return _register_connection(accepted), address
+                accepted.close()
+            raise BlockingIOError
+        except OSError:
+            self._accept_count = 0
+            raise
+
+
+def _register_connection(accepted: socket.socket) -> socket.socket:
+    connection = _Connection(accepted.family, accepted.type, accepted.proto, accepted.detach())
+    if sys.platform == "linux":
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
+    _open_connections.add(connection)
+    return connection
 
 
 async def bind_listeners(host: str, port: int) -> list[socket.socket]:
