@@ -13,7 +13,7 @@ import rattler
 async def install_etcd(output_directory: Path) -> None:
     """Copy the statically linked etcd binary of conda-forge to `output_directory`."""
     records = await rattler.solve(
-        ["conda-forge"], ["etcd >=3.4,<3.7"], virtual_packages=rattler.VirtualPackage.detect()
+        ["conda-forge"], ["etcd >=3.4.16,<3.6"], virtual_packages=rattler.VirtualPackage.detect()
     )
     output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as prefix:

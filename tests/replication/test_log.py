@@ -11,6 +11,7 @@ import pytest
 
 from hearthline.coordinator.replication import etcd_process, supervisor
 from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.coordinator.replication.etcd_client import request_json
 from hearthline.coordinator.replication.factory import open_configured_log
 from hearthline.coordinator.replication.log import (
     LOG_START,
@@ -171,6 +172,11 @@ async def test_appends_resume_after_an_exhausted_quota_is_trimmed(small_quota, l
         except LogUnavailableError as error:
             error_text = str(error)
     head = await logs[0].read_head()
+    client = logs[0].log._client
+    removed_member_alarm = {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}
+    await request_json(
+        client.session, f"{client.url}/v3/maintenance/alarm", removed_member_alarm, object, 120
+    )
     await logs[0].trim(head.index)
     assert await logs[0].append(head, b"data") is not None
 
@@ -187,7 +193,12 @@ async def test_sqlite_log_is_durable_and_exclusive(tmp_path):
         await open_configured_log(build_local_config(3), *arguments[1:]).__aenter__()
 
 
-async def test_missing_etcd_binary_is_explained(tmp_path):
-    config = msgspec.structs.replace(build_local_config(3), etcd=EtcdConfig("missing-etcd"))
+@pytest.mark.parametrize("version", [None, "unknown", "3.3.25", "3.5.2", "3.6.0"])
+async def test_missing_or_unsupported_etcd_binary_is_explained(tmp_path, version):
+    path = tmp_path / "etcd"
+    if version is not None:
+        path.write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+        path.chmod(0o700)
+    config = msgspec.structs.replace(build_local_config(3), etcd=EtcdConfig(str(path)))
     with pytest.raises(HearthlineError, match="install etcd"):
         await open_configured_log(config, SECRET, "coordinator-0", tmp_path).__aenter__()

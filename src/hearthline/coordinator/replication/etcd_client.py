@@ -76,6 +76,15 @@ class _MemberList(msgspec.Struct):
     members: list[Member]
 
 
+class _Alarm(msgspec.Struct, rename={"member_id": "memberID"}):
+    member_id: int = 0
+    alarm: str = ""
+
+
+class _AlarmList(msgspec.Struct):
+    alarms: list[_Alarm] = []
+
+
 async def request_json(
     session: aiohttp.ClientSession,
     url: str,
@@ -128,6 +137,11 @@ class EtcdClient:
     async def defragment_database(self) -> None:
         """Return the database file's free pages to the file system. Blocks the member."""
         await self._call_method("maintenance/defragment", {}, object, _DEFRAGMENT_TIMEOUT_S)
+
+    async def list_space_alarms(self) -> set[int]:
+        """Return the IDs of the members, current or removed, whose NOSPACE alarm is active."""
+        response = await self._call_method("maintenance/alarm", {"action": "GET"}, _AlarmList)
+        return {item.member_id for item in response.alarms if item.alarm == "NOSPACE"}
 
     async def clear_space_alarm(self, member_id: int) -> None:
         """Withdraw the NOSPACE alarm that `member_id` raised."""

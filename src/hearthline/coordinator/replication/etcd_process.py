@@ -4,8 +4,10 @@ import asyncio
 import ctypes
 import ipaddress
 import os
+import re
 import shutil
 import signal
+import subprocess
 import sys
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
@@ -20,6 +22,12 @@ from hearthline.protocol.errors import HearthlineError
 
 QUOTA_SIZE = 8 * 2**30
 _PR_SET_PDEATHSIG = 1
+# A recovery depends on how etcd starts, which differs between minor versions. A mismatch would
+# show only after a loss of the quorum, so versions without a test run are refused.
+_MIN_PATCH_VERSIONS = {(3, 4): 16, (3, 5): 16}
+_INSTALL_HINT = (
+    "install etcd 3.5.16 or a later 3.5, or 3.4.16 or a later 3.4, or set etcd.binary in pool.toml"
+)
 
 
 class EtcdLauncher:
@@ -29,6 +37,7 @@ class EtcdLauncher:
         self, config: EtcdConfig, coordinator: CoordinatorConfig, credentials: Credentials
     ) -> None:
         self._binary = find_binary(config.binary)
+        check_version(self._binary)
         self._options: dict[str, object] = {
             "name": coordinator.name,
             "advertise-client-urls": coordinator.etcd_client_url,
@@ -89,7 +98,7 @@ class EtcdLauncher:
             "--logger=zap",
             *(f"--{name}={value}" for name, value in options.items()),
             cwd=working_directory,
-            env={key: value for key, value in os.environ.items() if not _is_etcd_setting(key)},
+            env=_build_environment(),
             stdin=asyncio.subprocess.DEVNULL,
             stderr=stderr,
             preexec_fn=set_parent_death_signal if sys.platform == "linux" else None,
@@ -103,9 +112,13 @@ class EtcdLauncher:
             await process.communicate()
 
 
-def _is_etcd_setting(variable: str) -> bool:
-    """Return whether `variable` would override an option, or send peer traffic to a proxy."""
-    return variable.startswith("ETCD_") or variable.upper().endswith("_PROXY")
+def _build_environment() -> dict[str, str]:
+    """Omit the variables that would override an option, or send peer traffic to a proxy."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if not (name.startswith("ETCD_") or name.upper().endswith("_PROXY"))
+    }
 
 
 def find_binary(binary: str) -> str:
@@ -114,9 +127,20 @@ def find_binary(binary: str) -> str:
     if path is None:
         raise HearthlineError(
             f"a pool with several coordinators needs etcd, but {binary!r} is not on PATH: "
-            "install etcd 3.4 to 3.6, or set etcd.binary in pool.toml"
+            f"{_INSTALL_HINT}"
         )
     return os.path.abspath(path)
+
+
+def check_version(path: str) -> None:
+    """Raise unless the etcd binary at `path` has a supported version."""
+    result = subprocess.run([path, "--version"], capture_output=True, env=_build_environment())
+    if not (match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", result.stdout)):
+        output = (result.stdout + result.stderr)[:200]
+        raise HearthlineError(f"{path} --version printed {output!r}: {_INSTALL_HINT}")
+    major, minor, patch = map(int, match.groups())
+    if (major, minor) not in _MIN_PATCH_VERSIONS or patch < _MIN_PATCH_VERSIONS[major, minor]:
+        raise HearthlineError(f"{path} is etcd {major}.{minor}.{patch}: {_INSTALL_HINT}")
 
 
 def get_listen_url(url: str) -> URL:

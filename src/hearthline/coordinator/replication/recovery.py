@@ -24,6 +24,7 @@ from hearthline.coordinator.replication.peers import (
 )
 
 _BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
+_MIN_REQUEST_TIMEOUT_S = 5.0  # etcd adds two election timeouts
 
 
 def choose_source(peers: PeerGroup, states: dict[str, PeerState]) -> str:
@@ -69,6 +70,27 @@ def find_invitation(peers: PeerGroup, states: dict[str, PeerState]) -> Invitatio
         if is_current and state.invitation and peers.own.name in state.invitation.names:
             return state.invitation
     return None
+
+
+def compute_startup_delay_s(
+    peers: PeerGroup, states: dict[str, PeerState], election_s: float
+) -> float:
+    """Return how long this member's recovery may take to start its voters; 0 once one has left.
+
+    A starting member of etcd 3.5 asks each running peer whether a downgrade is enabled. That needs
+    a quorum, so each request runs into etcd's request timeout.
+    """
+    source_id = peers.state.attempt_id if peers.state.invitation else peers.state.reserved_by
+    source = next((state for state in states.values() if state.attempt_id == source_id), None)
+    if source is None or source.invitation is None or source.invitation.is_new_cluster:
+        return 0.0
+    if any(
+        name not in states or states[name].reserved_by != source_id
+        for name in source.invitation.names
+    ):
+        return 0.0
+    request_count = sum(range(len(peers.coordinators) // 2 + 1))
+    return request_count * (_MIN_REQUEST_TIMEOUT_S + 2 * election_s)
 
 
 def build_invitation(peers: PeerGroup, members: list[Member]) -> Invitation:

@@ -215,6 +215,7 @@ class MemberSupervisor:
             timeout_s = (1 + 3 * self._election_s) * self._get_backoff_factor()
             if has_quorum:
                 timeout_s *= 4  # a learner may be receiving a snapshot
+            timeout_s += recovery.compute_startup_delay_s(self._peers, states, self._election_s)
             if stalled_s > timeout_s:
                 raise LogUnavailableError(f"the member had no leader for {stalled_s:.0f} s")
 
@@ -244,7 +245,11 @@ class MemberSupervisor:
         if has_alarm or (free_size > max(_MIN_FREE_SIZE, status.db_size_in_use) and not is_leader):
             await self._client.defragment_database()
         if has_alarm and (await self._client.get_status()).db_size < QUOTA_SIZE * 3 // 4:
-            await self._client.clear_space_alarm(status.header.member_id)
+            # An alarm outlasts its member, and every restart replaces a member.
+            peer_ids = {member.id for member in await self._client.list_members()}
+            peer_ids.discard(status.header.member_id)
+            for member_id in await self._client.list_space_alarms() - peer_ids:
+                await self._client.clear_space_alarm(member_id)
         await membership.remove_unlisted_members(self._peers)
 
     async def _delete_directories(self, keep: Path | None) -> None:
