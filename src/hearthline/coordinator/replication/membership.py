@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import random
-from contextlib import suppress
 
 from yarl import URL
 
@@ -59,11 +58,14 @@ async def _check_learner_stopped(peers: PeerGroup, name: str) -> None:
 
 
 async def promote_learner(peers: PeerGroup, member_id: int) -> None:
-    """Ask a serving peer to promote `member_id`. etcd refuses until the learner has caught up."""
-    for name, state in (await peers.fetch_states()).items():
-        if state.stage is Stage.SERVING:
-            with suppress(LogUnavailableError):
-                return await peers.get_client(name).promote_learner(member_id)
+    """Ask the leader to promote `member_id`. etcd refuses until the learner has caught up.
+
+    A follower of etcd 3.5 can repeat a forwarded promotion hundreds of times, until it times out.
+    """
+    if name := choose_contact(peers, await peers.fetch_states()):
+        client = peers.get_client(name)
+        if any(item.id == member_id and item.is_learner for item in await client.list_members()):
+            await client.promote_learner(member_id)
 
 
 async def remove_unlisted_members(peers: PeerGroup) -> None:

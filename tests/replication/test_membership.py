@@ -1,0 +1,26 @@
+"""Membership requests, against a scripted etcd gateway."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from hearthline.coordinator.replication import membership
+from hearthline.coordinator.replication.etcd_client import Member
+from hearthline.coordinator.replication.peers import PeerState, Stage
+
+NAMES = ["follower", "leader", "learner"]
+
+
+@pytest.mark.parametrize("is_learner", [True, False])
+async def test_promotion_goes_to_the_leader_and_is_not_repeated(is_learner):
+    states = {
+        name: PeerState(NAMES, stage=Stage.SERVING, leader_name="leader") for name in NAMES[:2]
+    }
+    clients = {name: AsyncMock() for name in NAMES}
+    clients["leader"].list_members.return_value = [Member(7, is_learner=is_learner)]
+    peers = SimpleNamespace(
+        coordinators=clients, fetch_states=AsyncMock(return_value=states), get_client=clients.get
+    )
+    await membership.promote_learner(peers, 7)
+    assert [clients[name].promote_learner.await_count for name in NAMES] == [0, is_learner, 0]
