@@ -14,6 +14,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Coordinator throughput and latency under load](coordinator-throughput.md)
 - [Splitting a corpus](corpus.md)
 - [Fitting the demo into five minutes on two cores](demo-size.md)
+- [Deadline extensions that do not add up](extensions.md)
 - [Sketch, checksum and duplicate search](duplicate-search.md)
 - [Restarting an etcd member without trusting its disk](etcd-recovery.md)
 - [Testing faults on one machine](fault-testing.md)
@@ -30,5 +31,6 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Hedging without a retry storm](storage-hedging.md)
 - [CPU cost of receiving a reveal](storage-ingest.md)
 - [The full storm](storm.md)
+- [Ending a stuck round](stuck-rounds.md)
 - [Streaming verification](verify.md)
 - [The worker's API and recovery](worker-api.md)

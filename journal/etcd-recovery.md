@@ -22,7 +22,7 @@ it. The open question was what to do when no quorum is running.
 Comparing logs needs each member's last term and index, which no API returns without a quorum. A WAL
 parser would have to copy etcd's handling of torn records. Instead, etcd runs on the directory with
 Unix sockets and no certificates, and the supervisor reads its startup log line, its applied index
-and its member list. That takes 0.1-0.4 s on 3.4.16 and 3.4.23. Later versions were not tested.
+and its member list. That takes 0.1-0.4 s on 3.4.16 and 3.4.23.
 
 The price: after a majority has restarted, the pool needs all coordinators, not just a majority.
 
@@ -76,3 +76,30 @@ although 200 random runs had passed. Two empty voters that start within about 30
 peer port, and then each blocks on the other's `/version` for longer than the supervisor waits. On a
 loaded machine their starts were rarely that close. The source now invites one voter at a time. On
 the saved disks, three of three attempts then elected it within 1.1 s.
+
+The regression test uses scripted peer ports. Real members would have to start within 30 ms of each
+other, and a failure would take two minutes to show.
+
+## etcd 3.5
+
+The docs claimed 3.4 to 3.6 on the strength of the option names. conda-forge ends at 3.4.16, and
+Debian at 3.5.30, so 3.6 could not be run. On 3.5.30, 40 of 41 replication and fault tests passed,
+but every recovery was slow, and five restarted coordinators did not recover within 120 s.
+
+| Fault | Cause | Fix | Effect |
+|---|---|---|---|
+| The supervisor stopped an empty voter just before it came up. | A starting 3.5 member asks each peer for `/downgrade/enabled`, a linearizable read. Without a quorum, each running peer costs the request timeout of 6.5 s: 6.5 s for the first voter and 13 s for the second. The supervisors' timeouts were 6.5 s and doubled out of step. | While the source and its invited voters are all still in the attempt, the timeout includes those waits. | Two restarts of five members: no recovery in 120 s, then 63 s for both |
+| One promotion was logged about 400 times, and the rejoin took 6 to 12 s. | It was sent to any serving member, and again until the learner had applied it. Inferred from the rate: a follower forwards it in a loop without a delay. | Ask the leader, and only while it lists the member as a learner. The two were not tried separately. | Rejoin in 0.5-0.7 s. Two restarts of three members: 38 s, then 18 s |
+| A space alarm could never be cleared (all versions; found by reading). | An alarm outlasts its member, each restart replaces a member, and members cleared only their own. | Members also clear the alarms of removed members. | The extended test failed after 120 s, and now takes 2.5 s |
+
+The wait itself cannot be avoided: etcd's request timeout is 5 s plus two election timeouts, and
+voters that start together block each other. Guess: the longer timeout could depend on the version.
+Making it depend on the attempt is simpler, and a failed attempt still ends as early as before.
+
+A rolling upgrade of three members from 3.4.16 through 3.4.23 to 3.5.16, followed by a restart of all,
+kept the history intact (one run).
+
+Since an untested version worked for everything except the rare recovery, coordinators now refuse
+versions without a test run. Read and left as they are: the request size, quota and election limits
+are within etcd's; compaction follows every trim; a lost watch event is covered by polling. A page of
+64 records has no byte limit on 3.4.23 and later, and must arrive within 5 s.

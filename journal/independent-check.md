@@ -37,7 +37,8 @@ reveals had two or three intact copies on disk.
 | A closed task cancelled a validator's measurements, and a new attempt never restarted them. | review | A score task restarts them. |
 | Validators restarted a round without commits every second. | run | They skip it. |
 | aiohttp 3.14.3 and earlier never close a connection that sends no complete request. | source, then test | 3.14.4 is required. |
-| etcd 3.7 removes the experimental option that coordinators pass. | etcd's pull requests | The docs and the installer exclude it. Only 3.4.23 was run here. |
+| A round that had lost most validators or a blob could be ended only by a restore. | review | [The operator can abandon it.](stuck-rounds.md) |
+| etcd 3.7 removes the experimental option that coordinators pass. | etcd's pull requests | The docs and the installer exclude it. [3.5 was run later.](etcd-recovery.md#etcd-35) |
 
 The review found no signed input that crashes the state machine, no nondeterminism between replicas,
 and no default that exposes the secret or an undisclosed batch.
@@ -73,7 +74,4 @@ directly, without systemd.
 - **Bursts beyond storage's capacity lose reveals.** With 606 to 655 keys in the 8 s window, only 27%
   to 43% of the reveals were logged. The client resends after 4 s, which adds load. No acknowledged
   reveal was lost. All four such rounds ended by the drain timeout, and were not repeated after its fix.
-- **A round cannot be abandoned without a restore.** If most of its validators are gone for good, over
-  a third lie in every attempt, or a reveal loses every copy, it waits. `retire-validator` applies
-  only to the next round.
 - **Repair can lag.** At the end of the second run, 820 of 1,381 reveals still had two copies.

@@ -94,6 +94,5 @@ With those changes, three rounds were final after 9.6, 10.4 and 10.9 s. In round
 
 Committee members fetching from each other was not built, because links peaked at a third of their rate.
 
-Open problem: round 3's window grew by 7.2 s without an injected fault. Overload that delays
-heartbeats or appends looks like an outage, and each storage node may extend the window once, so
-extensions can chain. The logs were not kept, so the cause is not confirmed.
+Round 3's window grew by 7.2 s without an injected fault. The logs were not kept, but
+[extensions could chain](extensions.md), which has since been reproduced and fixed.
