@@ -15,7 +15,7 @@ Signature = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{128}$", max_length=12
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 
 
-class Signable(msgspec.Struct, frozen=True):
+class Signable(msgspec.Struct, frozen=True, gc=False):
     """A message that can be signed. Each subclass has its own domain tag."""
 
     domain: ClassVar[str]
@@ -24,7 +24,7 @@ class Signable(msgspec.Struct, frozen=True):
 BodyT = TypeVar("BodyT", bound=Signable)
 
 
-class Signed(msgspec.Struct, Generic[BodyT], frozen=True):
+class Signed(msgspec.Struct, Generic[BodyT], frozen=True, gc=False):
     """`body` with an Ed25519 signature by `key`."""
 
     body: BodyT

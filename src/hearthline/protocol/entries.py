@@ -20,7 +20,7 @@ from hearthline.protocol.records import ModelRecipe
 MAX_REASON_LENGTH = 500
 
 
-class _Entry(msgspec.Struct, frozen=True, tag=True):
+class _Entry(msgspec.Struct, frozen=True, tag=True, gc=False):
     """Entries are tagged with their class name."""
 
 

@@ -6,7 +6,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
 
 
-class _Event(msgspec.Struct, frozen=True, tag=True):
+class _Event(msgspec.Struct, frozen=True, tag=True, gc=False):
     """Events are tagged with their class name."""
 
 
