@@ -38,9 +38,28 @@ Now one parked request returns the header, the result, the status and the next o
 expired poll returns the status, so every client learns the pool's size. All workers together poll
 1,000 times a second.
 
-The price: at 20,000 workers a poll lasts 20 s. TCP keepalive is set to end it 6 s after a
-coordinator loses power, but the kernel of a *paused* process still answers, so its workers learn of
-the new round up to 25 s late. Validators and storage nodes are not affected.
+The price: at 20,000 workers a poll lasts 20 s. TCP keepalive ends it 6 s after a coordinator loses
+power, but the kernel of a *paused* process still answers, so its workers learned of the new round up
+to 25 s late. Options:
+
+| Option | Verdict |
+|---|---|
+| Polls of 2 s | 10,000 requests a second at about 250 µs each. Not built. |
+| One poll at each of two coordinators | Doubles the connections, and the responses at finality. Not built. |
+| `102 Processing` responses | They leave the status open, but aiohttp's client does not report them to the caller. Not built. |
+| A space ahead of the JSON (chosen) | No request while the coordinator runs; 24 µs per heartbeat. |
+
+So keep-alive bytes were built after all. The fixed status is harmless: a late refusal closes the
+connection, and the repeated poll is refused at once. Heartbeats are opt-in, so a simple client still
+sees every status code. They start before the admission queue, so a queued poll does not look paused.
+The silent poll stays open, so a pool with one paused coordinator gets no new connections.
+
+My first interval, 1.5 s, cost 8% of a coordinator's time with 5,000 waiting workers, in the period
+from the seal to finality. It is now 2.5 s, and a client moves after 4 s of silence.
+
+Each statement also carried the next round's 400 validator keys, which no worker reads: 27 KB, or
+540 MB for 20,000 workers. At the storm's link rates that alone is about 0.5 s on four coordinators.
+They are now left out. The effect on real links is not measured.
 
 ## Snapshots
 

@@ -4,7 +4,7 @@ The target is 5,000 commits or receipts a second in one process under 1 GiB, and
 readable within about 200 ms. `python -m benchmarks.coordinator_load` drives real coordinators
 through rounds of 20,000 signed commits and reveals with 400 scripted validators.
 
-**Every figure here comes from a 32-core machine with a load average of 100-190 from other work**,
+**Every figure up to "Second pass" comes from a 32-core machine with a load average of 100-190 from other work**,
 except the first run, during which it rose from 17 to 105. That inflates CPU time as well as wall time: the
 same code spent 139, 319 and 510 µs per commit in three consecutive rounds. Compare only rows of one table.
 
@@ -66,3 +66,96 @@ longer. They freed about 5,000 objects in that interval, so suspending them cost
 - The latest round is served from memory. Its rows are inserted with one `json_each` statement per
   500 results, so the GIL is not reacquired for each row. Accounts wait for that insert, which
   ended 0.6-2.7 s after the model entry when it was a single statement.
+
+## Second pass
+
+### Roofline
+
+Python 3.11 without profile-guided optimization, on one virtual core:
+
+| Cost per request | µs |
+|---|---|
+| Ed25519 verification; signing a receipt | 51; 30 |
+| Decoding a signed commit; encoding it | 4.3; 0.3 |
+| The log: one fsync per 20 ms batch, on another thread | not limiting |
+| A bare `asyncio.Protocol` that splits the headers and answers from a task, 16 / 500 connections | 17-19 / 26 |
+| aiohttp's low-level server with an empty handler | 52-56 / 74-86 |
+| aiohttp's application with our middleware and an empty handler | 55-65 / 83-105 |
+
+With a bare protocol, a commit needs about 120 µs, or 8,000 a second. With aiohttp it needs about
+190 µs before any state machine, or 5,300 a second. It takes 350 µs: by `perf`, 55% in the interpreter,
+24% in libsodium and 12% in the kernel, with no other hot spot. The load generator is not the limit:
+it sends over 23,000 requests a second to the bare protocol, and the coordinator's core is saturated.
+
+I expected an idle machine to reach the earlier best run of 5,017 commits a second. It did not, with
+either version. Three alternating runs each on an idle machine, one coordinator:
+
+| Measure | 0b73682 | b6ec486 |
+|---|---|---|
+| Commits per second | 2,332-2,800 | 2,706-2,967 |
+| Receipts per second | 1,292-1,395 | 3,475-4,250 |
+| Reads per second | 2,942-3,020 | 3,512-3,824 |
+| Seal to recipe, ms | 2,720-3,117 | 1,971-2,857 |
+| Model entry to a result, ms | 255-287 | 160-236 |
+| Peak memory, MiB | 351-353 | 314 |
+
+The commit rates overlap. In the new version, four reveals share a check request, as four entries
+already shared a request. Storage nodes form such batches only when requests queue up; a coordinator
+with spare time gets single checks.
+
+### Each change
+
+Single runs and profiles on a machine with a load average of 20-45, where equal runs differ by 30%:
+
+| Change | Gain |
+|---|---|
+| [Lockstep bisection](duplicate-search.md) in the duplicate search | 114-145 µs per receipt to 35-53 |
+| No second signature check of what a storage node relays | 8% of the receipts' profile, and a cache |
+| A cached `msgspec` decoder: `decode(type=list[...])` analyzes its type in every call | 37 µs per entries request to 5 |
+| Sampled garbage collection | 8% of the commits' profile, 10% of the receipts', 21% of the reads' |
+| Batched reveal checks, with feeds held for 0.4 s while receipts queue (not separated) | 596 µs per receipt to 297-408 |
+| Worker results built and encoded during the step search | finalizing: 148-183 ms to 53 |
+
+Collecting every 0.5 s scanned every request in flight to free about 14 objects, all from one closure
+that each read barrier left behind. That cycle is gone, and a collection now runs every 10 s unless it
+finds garbage. The full collection of each round remains: 1.0 s at 20,000 workers, and 6 s at 100,000
+with 18,000 connections. Each coordinator now picks its own time for it, in the commit window.
+
+Passing the pre-encoded results to the digest as `msgspec.Raw` gained nothing (84 ms against 69-75).
+The encoder copies them into a new buffer of that size, and page faults are probably the cost. Hashing
+the three parts in turn takes 5 ms.
+
+### What did not help commits
+
+| Attempt | µs per commit |
+|---|---|
+| Unchanged | 303, 316 |
+| 4 validators instead of 400, so no idle feed polls | 327 |
+| The same with 128 and 250 connections instead of 500 | 297, 318 |
+| `PYTHONMALLOC=malloc` with transparent huge pages | 426, 448 |
+
+Verifying in batches on another thread gave 3,566-3,765 commits a second, against 2,764-4,264 inline.
+That is inside the noise, so it was not kept.
+
+What is left is replacing aiohttp's server, for an estimated 1.5 to 2 times. That means a second HTTP
+implementation facing the public, beside the one that storage nodes use. The full storm needs 48 commits
+a second on average, so I left it.
+
+## Memory over many rounds
+
+`benchmarks/soak.py`, the largest coordinator's resident set in MiB, one run each:
+
+| Version | Round 25 | Round 300 |
+|---|---|---|
+| 0b73682 | 68.6 | 79.2 |
+| No signature cache, and `PRAGMA shrink_memory` before each write | 69.1 | 72.3 |
+| The same with `malloc_trim` after each full collection | 68.6 | 69.4 |
+
+In the second run, Python's block count was constant and `mallinfo2` showed 0.7-1.2 KiB more in use per
+round, but free space in glibc's heaps grew by up to 16 KiB per round. That was the unexplained part. The
+likely cause is the duplicate search, which builds a slightly larger table of published sketches in every
+round, so the freed one never fits its successor. That history stops growing at 1,024 rounds, and its table
+at 3 MiB.
+
+A synthetic pool with rounds of 0.26 s grew by 36 KiB per round for another reason: every new round
+postponed the full collection, so none ever ran.

@@ -35,3 +35,18 @@ honest updates. Capping the buckets instead would let near-copies displace the o
 Larger batches cost less per sketch but lengthen the seal, which is on the critical path. I had
 estimated 50 µs per sketch. Each batch also copies the sorted table, which at 100,000 sketches
 blocked the caller for up to 310 ms; a second, smaller table would amortize that.
+
+### Lockstep bisection
+
+`searchsorted` was two thirds of the time: each step of each search waits for its own cache miss.
+Bisecting all 32,768 keys of a batch together takes about 22 passes of `take`, whose misses overlap.
+The table is also merged inside a preallocated buffer, which saves an 8 µs copy per sketch. Verdicts are
+unchanged. 20,200 sketches against a history of 40,000, one run each on a loaded machine:
+
+| Pairwise cosine | µs per sketch, before / after | Seal, ms |
+|---|---|---|
+| 0.25 | 114 / 36 | 32 / 8 |
+| 0.5 | 145 / 53 | 24 / 12 |
+
+A chained hash table would need fewer misses still. I did not build it: a history with 20,000 copies of
+one update makes a chain that numpy walks in 20,000 steps, also for an honest sketch that shares its slot.

@@ -32,4 +32,4 @@ After the first three, seeds 0-199 passed. Seeds 0-63 and 100-146 had also been 
 It grew from 69 to 88 MiB between rounds 25 and 600. With the SQLite cache and the signature cache
 nearly disabled, rounds 25 to 250 added 3.7 MiB instead of 8.5. `tracemalloc` showed about 4 KiB per
 round of Python objects at most, in the signature cache and the bounded sketch history. The rest is outside
-Python's heap and was not traced.
+Python's heap, and was [traced later](coordinator-throughput.md#memory-over-many-rounds).
