@@ -3,6 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
+
 from hearthline.protocol import tasks
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.scoring import Measurement
@@ -52,6 +54,18 @@ async def test_new_attempt_measures_updates_that_a_closed_task_cancelled(tmp_pat
     round_ = ScriptedRound(tmp_path, events)
     await asyncio.wait_for(round_.run_until_final(), 30)
     assert round_.reports == {2: [Measurement(3)]}
+
+
+async def test_step_zero_needs_no_mean_and_measures_its_part_of_the_batch(tmp_path):
+    async def fetch_batch(purpose):
+        assert purpose == "step"
+        return np.arange(8).reshape(4, 2)
+
+    round_ = ScriptedRound(tmp_path, [tasks.StepTask(1, None, 0, part_index=1, part_count=2)])
+    round_.context.network.compute_loss = lambda adapter, tokens: tokens.tolist()
+    round_._fetch_batch = fetch_batch
+    await asyncio.wait_for(round_.run_until_final(), 30)
+    assert round_.reports == {1: [([[4, 5], [6, 7]],)]}
 
 
 def test_round_without_commits_is_served_without_restarts(tmp_path):
