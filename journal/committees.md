@@ -38,7 +38,7 @@ gave 60 juries and 1.07 times the evaluations in the simulation.
   to 63 evaluations against 42. Waiting for each member's own backlog gave 7.1-8.6 s and 44.5.
 - **Reopened sums.** A timed-out sum reopened all of its children, which timed out in turn. On
   overloaded machines such a round did not finish in 150 s. Inputs are now recomputed only when their
-  storage node is down, or after three timeouts.
+  storage node is down or has restarted, or after three timeouts.
 
 ## Choices made by argument
 
@@ -49,8 +49,8 @@ gave 60 juries and 1.07 times the evaluations in the simulation.
 - Storage nodes build the model. They are already trusted with the checksum, the work is a few
   milliseconds, and a committee would add a failure probability to P2.
 - Step losses go straight to jury-sized votes. Most validators are idle by then, and a small committee
-  would add a grace period and, on any lie, a second evaluation. The cost falls on pools under 205
-  validators, where one validator measures up to five steps in sequence.
+  would add a grace period and, on any lie, a second evaluation. The cost falls on small pools, where
+  one validator measures several steps in sequence. Large pools [split the batch](storm.md).
 - Jurors are drawn from all unsuspended validators. Preferring those that have answered would favor
   colluders that report without computing.
 

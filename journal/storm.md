@@ -80,11 +80,11 @@ substitutes without the leaf's 77 MB, and a timeout added seven more. Changes:
 
 A full-size round costs about 90 core-hours, so these four were measured together, not one by one.
 
-## The measured storm, and what is left
+## The measured storm
 
 With those changes, three rounds were final after 9.6, 10.4 and 10.9 s. In round 1:
 
-| Stage | Time | What would shorten it; none of this is built |
+| Stage | Time | What we then expected to shorten it |
 |---|---|---|
 | Seal, and half of the reports | 1.6 s | Reporting before the seal. Without garbage collection on the critical path and with clients kept off the writer, a later round took 0.9 s. |
 | Grace, juries, spares | 4.2 s | Spares that hold a leaf's updates in advance, at the cost of bandwidth |
@@ -96,3 +96,113 @@ Committee members fetching from each other was not built, because links peaked a
 
 Round 3's window grew by 7.2 s without an injected fault. The logs were not kept, but
 [extensions could chain](extensions.md), which has since been reproduced and fixed.
+
+## Shortening the chain
+
+There was no second full-size run. The instruments were a simulation and small real pools.
+
+### Fitting the simulation
+
+The simulation of the real state machine predicted 5.0 s for a round that took 9.6 s. It got a queue
+for the coordinators' processor time, transfer times, urgent jury seats and cancellation
+(`bench/simulation/timing.py`). Seconds per stage, on the protocol of the storm:
+
+| | Seal, half of the reports | Other reports, grace, juries, spares | Sums | Step | Store | Final |
+|---|---|---|---|---|---|---|
+| Round 1, measured | 1.6 | 4.2 | 1.9 | 1.7 | 0.2 | 9.6 |
+| Simulated, fitted to it | 1.9 | 3.5 | 1.9 | 1.8 | 0.3 | 9.4 |
+| Round 3 (timed reveals), measured | 3.4 | 3.9 | 1.6 | 1.8 | 0.2 | 10.9 |
+| Simulated | 1.9 | 3.9 | 1.8 | 1.8 | 0.3 | 9.7 |
+
+It is 1.2 s short on round 3, and it does not model the 2.1 s from finality to a client. The storm
+recorded only stage totals, so other constants may fit as well as these.
+
+Wrong guess: the 4.2 s were mostly waiting. In the fit, the coordinators are busy for 3 s with 3,000
+leaf reports, 1,400 jury votes and 530 sums, and grace starts later because of that queue. One real
+coordinator with 400 scripted validators confirms the order of magnitude: it needed 3.9 s from the seal
+to the last lock, on a shared machine.
+
+### Each change by itself, simulated
+
+`python benchmarks/simulate_storm.py --strategies mixed`, with each commit's change applied alone to
+the fitted simulation. Seconds from the deadline to finality: mean (worst) of seeds 10-15. Choices were
+made on seeds 0-5.
+
+| Change | Storm | Timed reveals | 2 s evaluations |
+|---|---|---|---|
+| None | 9.4 (9.9) | 9.7 (10.1) | 10.9 (11.9) |
+| Reports that are ready together share a request | 8.5 (8.7) | 9.4 (9.8) | 10.1 (11.2) |
+| Inner sums take whichever sums are done | 8.5 (9.2) | 8.8 (9.0) | 10.1 (10.8) |
+| Step votes on halves of the batch, step 0 during the sums | 8.7 (9.3) | 9.2 (9.4) | 9.8 (10.8) |
+| Spares beside grace, on 24 parts instead of 8 | 8.7 (9.3) | 9.0 (9.4) | 10.2 (11.1) |
+| All four | 6.6 (6.8) | 7.0 (7.5) | 7.4 (8.3) |
+| And two step candidates instead of four, so quarters of the batch | 6.2 (6.4) | 6.6 (7.2) | 6.8 (7.7) |
+
+The conditions for a lock did not change. The busiest validator stayed at 43-44 evaluations. The worst
+single strategy is slower than the mix: 9.0 s with timed reveals, and 9.8 s for `dissent_in_sequence` at
+2 s. The growing tree gains nothing in a calm round, where all leaves lock together.
+
+### Real processes
+
+`small-storm.toml` (100 validators, 400 workers, evaluations padded to 1 s) on an idle 32-core machine,
+63cff45 against f773658, alternately. Seconds, for three runs each:
+
+| | Before | After |
+|---|---|---|
+| Deadline until 90% of the reports | 0.55, 0.51, 0.51 | 0.20, 0.21, 0.30 |
+| Deadline until the last lock | 2.43, 1.70, 2.41 | 1.64, 2.13, 1.68 |
+| Sums | 0.18, 0.15, 0.21 | 0.09, 0.08, 0.08 |
+| Step votes | 1.10, 1.10, 1.11 | 1.02, 1.00, 1.03 |
+| Deadline to client | 4.18, 3.34, 4.13 | 3.06, 3.49, 3.22 |
+
+The ranges of the total overlap. All six runs had the same accepted updates and loss drop, and no
+violation. The split step votes gained almost nothing here: the tiny model's sums end before step 0
+does, and the validators that measure step 0 then measure a candidate after it.
+
+One real coordinator with 400 scripted validators and 20,000 updates locked every leaf 2.6 s after the
+seal with shared requests, against 3.9 s (one run each, on a shared machine). Applying the log is then
+37% of its time, and every coordinator repeats that part.
+
+### Tried in the simulation and dropped
+
+Mean seconds to finality for `mixed` and `answer_never`, with the other three changes:
+
+| Spares | Parts | `mixed` | `answer_never` |
+|---|---|---|---|
+| After grace | 8 | 6.9 | 7.5 |
+| After grace | 24 | 6.7 | 7.2 |
+| Beside grace | 8 | 6.8 | 7.2 |
+| **Beside grace** | **24** | 6.6 | 6.9 |
+| Also beside juries, for leaves whose largest agreeing group is short | 24 | 6.6 | 6.9 |
+| The same | 48 | 6.8 | 7.4 |
+| The same, as soon as half of the seats have reported | 24 | 6.7 | 6.9 |
+
+More parts mean more reports for the coordinators. Starting step 0 when half of the leaves are locked
+would have helped the small real pool, but cost the storm 0.1-0.4 s, because it occupies jurors and
+spares.
+
+### Rejected by argument
+
+- **Replacing silent validators before the deadline.** It would catch about half of the paused ones, and
+  no colluder that behaves until the seal.
+- **Reporting most updates before the seal.** It would save about 0.8 s, but adds 3,200 reports while
+  receipts peak, and colluders would lie in the last part.
+- **Summing and voting on provisional scores.** Colluders hold a quorum in about five leaves of every
+  round, so they can always force the work to be repeated.
+
+### What is left
+
+Adding the measured 2.1 s to a client gives a projection of 8.3-8.7 s for the storm's rounds, and about
+10 s if round 3's error of 1.2 s persists. That is over four times the roofline. The largest parts are
+the coordinators' queue with the grace period that grows from it (3.5 s), and the fetch beside 20,000
+clients. Every storage node could build the model itself instead of pulling it through four relay
+levels, which is worth about 0.4 s by arithmetic; on one machine that cannot be measured, so it is not
+built.
+
+### `hearthline plan`
+
+It left out the coordinators' queue, the start of the grace period and the waiting clients. It now uses
+the simulation's constants, and a test keeps the two together: 8.2 s for the storm, against 6.2 s
+simulated plus 2.1 s. For the 40 MB run it gives 215 s against a measured 226 s, when given that
+scenario's 4 s evaluations and 80 MB/s. The term that matters there, grace at twice the backlog when
+over a tenth of the seats stay silent, was added after seeing the miss, so this is no independent check.
