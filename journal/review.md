@@ -29,3 +29,13 @@ Left as it is: a validator signs for whatever pool its URL serves. An operator w
 pool's genesis record could collect wrong reports from a validator that uses one key in both pools,
 and replay them there. Pinning the pool ID would not help, since the genesis record is public; the
 coordinators would have to sign their URLs with the pool key.
+
+## The test run
+
+With `--dist loadfile`, pytest-xdist starts the files with the most tests first. The slowest files
+have few tests, so they started last and ran alone at the end. Tests are now distributed singly,
+slow directories first; only a file with a module-scoped fixture stays in one process.
+
+Most of pip's time went to compiling the bytecode of torch and transformers on one core. With
+`--no-compile`, its CPU time fell from 113 s to 50 s (one run each), and `compileall` does the same
+work on all cores. Without any bytecode, every node that a test starts would compile its imports again.
