@@ -15,10 +15,12 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Splitting a corpus](corpus.md)
 - [Fitting the demo into five minutes on two cores](demo-size.md)
 - [Deadline extensions that do not add up](extensions.md)
+- [Following the guides as a new user](deployment.md)
 - [Sketch, checksum and duplicate search](duplicate-search.md)
 - [Restarting an etcd member without trusting its disk](etcd-recovery.md)
 - [Testing faults on one machine](fault-testing.md)
 - [Independent check](independent-check.md)
+- [The time that `init` takes](init-speed.md)
 - [Running many nodes on one machine](local-processes.md)
 - [The cost of measuring one update](model-pass-speed.md)
 - [Open file limit](open-file-limit.md)
