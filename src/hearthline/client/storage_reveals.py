@@ -82,7 +82,16 @@ class RevealUpload:
 
     async def _confirm_stall(self, hedge: Attempt) -> None:
         """Wait until the other attempts are silent for longer than congestion explains."""
-        await self._probe_node(hedge.name)
+        # A second probe of each silent node, so that one lost packet does not repeat the upload.
+        checks = [asyncio.create_task(self._check_node(a.name)) for a in self._sending_attempts]
+        try:
+            await self._probe_node(hedge.name)
+            await self._wait_for_silence(hedge)
+        finally:
+            for check in checks:
+                cancel_task(check)
+
+    async def _wait_for_silence(self, hedge: Attempt) -> None:
         while self._sending_attempts:
             hedge.record_progress()
             delay_s = min(_CONGESTION_FACTOR * self._probe_latency_s, _MAX_CONGESTION_DELAY_S)
@@ -116,11 +125,15 @@ class RevealUpload:
         await asyncio.sleep(_FIRST_PROBE_DELAY_S)
         while True:
             if attempt.last_progress_s < time.monotonic() + _PROBE_GRACE_S - _PROBE_INTERVAL_S / 2:
-                with contextlib.suppress(*_PEER_ERRORS):
-                    if await self._is_node_serving(attempt.name):
-                        for other_attempt in self._attempts_by_node[attempt.name]:
-                            other_attempt.record_progress(_PROBE_GRACE_S)
+                await self._check_node(attempt.name)
             await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1))
+
+    async def _check_node(self, name: str) -> None:
+        """If the node `name` is serving this reveal, count that as progress of all its uploads."""
+        with contextlib.suppress(*_PEER_ERRORS):
+            if await self._is_node_serving(name):
+                for attempt in self._attempts_by_node[name]:
+                    attempt.record_progress(_PROBE_GRACE_S)
 
     async def _is_node_serving(self, name: str) -> bool:
         """Return whether the node has the request, and can log it as soon as another could."""
