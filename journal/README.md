@@ -32,6 +32,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Step search against outer Nesterov momentum](step-search.md)
 - [Hedging without a retry storm](storage-hedging.md)
 - [CPU cost of receiving a reveal](storage-ingest.md)
+- [Bursts beyond a storage node's capacity](storage-overload.md)
 - [The full storm](storm.md)
 - [Ending a stuck round](stuck-rounds.md)
 - [Streaming verification](verify.md)
