@@ -13,7 +13,7 @@ from hearthline.bench.study.parallel import map_forked
 from hearthline.bench.study.rounds import StudyRound
 from hearthline.bench.study.settings import Cohort
 from hearthline.model.adapter import dequantize_update
-from hearthline.model.slices import draw_slice
+from hearthline.model.slices import draw_covering_windows, draw_slice, draw_typical_sequences
 from hearthline.protocol.tensors import decode_update
 
 HONEST_COUNT = 24
@@ -60,11 +60,13 @@ class Comparison:
         divergences, correlations = defaultdict(list), defaultdict(list)
         for draw in range(DRAW_COUNT):
             sequences = rng.permutation(batch)[:2]
-            typical = draw_slice(batch, str(draw), 2, length)
+            typical = draw_typical_sequences(batch, str(draw), 2)
             slices = {
                 "2 random sequences": sequences,
                 "random windows": rng.permutation(batch.reshape(-1, 8)).reshape(-1, length)[:2],
                 "typical sequences": typical,
+                "covering windows": draw_covering_windows(batch, str(draw), 2 * length),
+                "half of each": draw_slice(batch, str(draw), 2, length),
             }
             for name, tokens in slices.items():
                 divergences[name].append(self.measure_divergences(tokens.reshape(2, length)))

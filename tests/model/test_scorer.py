@@ -165,11 +165,17 @@ def test_low_cap_on_credit_does_not_zero_an_update_with_a_large_gain(tiny):
     assert verdict == (reference.score, None)
 
 
-def test_slice_has_the_token_frequencies_of_the_batch():
+def test_slice_contains_a_token_that_few_sequences_have():
+    batch = np.random.default_rng(0).integers(20, size=(64, 128), dtype=np.int32)
+    batch[:3, 100] = 99
+    assert all(99 in draw_slice(batch, build_key(index), 2, 128) for index in range(20))
+
+
+def test_first_half_of_the_slice_has_the_token_frequencies_of_the_batch():
     rng = np.random.default_rng(0)
     shares = np.linspace(0, 1, 64)[:, None]  # of token 0 in each sequence
     batch = (rng.integers(1, 20, (64, 128)) * (rng.random((64, 128)) > shares)).astype(np.int32)
-    slices = [draw_slice(batch, build_key(index), 2, 128) for index in range(20)]
+    slices = [draw_slice(batch, build_key(index), 4, 128)[:2] for index in range(20)]
     random_slices = [rng.permutation(batch)[:2] for _ in slices]
     typical_error, random_error = (
         np.mean([abs(np.mean(tokens == 0) - np.mean(batch == 0)) for tokens in group])

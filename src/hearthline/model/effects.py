@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from hearthline.model.network import Network, Tokens, compute_token_losses
+from hearthline.model.slices import count_typical_tokens
 from hearthline.protocol.scoring import RATIO_SCALE, ScoringRules
 
 
@@ -21,16 +22,20 @@ class Effect(NamedTuple):
     divergence: float
 
 
-def _compute_mean(values: Tensor) -> float:
-    return values.mean(dtype=torch.float64).item()
+class _SlicePass(NamedTuple):
+    """Some rows of the slice, and the round's model's predictions for them."""
+
+    tokens: Tokens
+    probabilities: Tensor
+    entropies: Tensor
 
 
 class EffectEstimator:
     """Runs a round's shared passes once, then measures each update in a pass of its own.
 
     Mode "exact" measures the score on the whole batch. Mode "bounded" evaluates a parabola at
-    `beta`: its slope comes from the batch gradient, and its curvature from the slice's real loss
-    at the full step (journal/bounded-score.md).
+    `beta`: its slope comes from the batch gradient, and its curvature from the real loss of
+    the slice's typical half at the full step (journal/bounded-score.md).
     """
 
     def __init__(
@@ -44,8 +49,10 @@ class EffectEstimator:
         self._network = network
         self._adapter = adapter
         self._batch = batch_tokens
-        self._slices = network.split_passes(slice_tokens)
-        self._slice_weights = [len(rows) / len(slice_tokens) for rows in self._slices]
+        self._typical_count = count_typical_tokens(slice_tokens.size)
+        positions = torch.arange(slice_tokens.size, device=network.device).view(slice_tokens.shape)
+        is_typical = positions[:, 1:] < self._typical_count
+        self._loss_weights = is_typical.double() / is_typical.sum()
         self._mode = rules.mode
         self._beta = rules.beta / RATIO_SCALE
         self._unit = 2.0**-network.spec.scale_exponent
@@ -54,25 +61,26 @@ class EffectEstimator:
         self._batch_loss = network.accumulate_gradient(trainable, batch_tokens)
         self._mean_squared_gradient = self._gradient.square().mean().item()
         self._slice_gradient = torch.zeros_like(adapter)
-        self._baselines = [
-            self._measure_baseline(rows, weight)
-            for rows, weight in zip(self._slices, self._slice_weights, strict=True)
-        ]
+        self._passes: list[_SlicePass] = []
+        self._slice_loss = 0.0
+        for rows in network.split_passes(slice_tokens):
+            self._add_slice_pass(rows)
         # Reused by every update, so that measuring one allocates no vector.
         self._update = np.empty(len(adapter), np.float32)
         self._buffer = torch.empty_like(adapter)
         self._matrices = network.split_adapter(self._buffer)
 
-    def _measure_baseline(self, rows: Tokens, weight: float) -> tuple[Tensor, float, float]:
-        """Return the round's model's probabilities, entropy and loss on `rows` of the slice."""
-        network = self._network
+    def _add_slice_pass(self, rows: Tokens) -> None:
+        """Run the slice's next `rows` through the round's model, forward and backward."""
+        network, start = self._network, sum(len(part.tokens) for part in self._passes)
         factors = network.split_trainable_adapter(self._adapter, self._slice_gradient)
         logits = network.compute_logits(factors, rows)
-        torch.autograd.backward(weight * compute_token_losses(logits, rows).mean())
-        logits = logits.detach()
-        probabilities = logits.softmax(-1, torch.float64)
-        entropy = _compute_mean(torch.special.entr(probabilities).sum(-1))
-        return probabilities, entropy, _compute_mean(compute_token_losses(logits, rows))
+        loss = (self._loss_weights[start:][: len(rows)] * compute_token_losses(logits, rows)).sum()
+        torch.autograd.backward(loss)
+        self._slice_loss += loss.item()
+        probabilities = logits.detach().softmax(-1, torch.float64)
+        entropies = torch.special.entr(probabilities).sum(-1)
+        self._passes.append(_SlicePass(rows, probabilities, entropies))
 
     def _measure_gain(self, update: Tensor, norm: int) -> tuple[float, float]:
         """Return the gain and z. The null hypothesis is a random sign per row or per column."""
@@ -91,14 +99,17 @@ class EffectEstimator:
     def _measure_slice(self, update: Tensor) -> tuple[float, float]:
         """Return the KL divergence, and the loss increase beyond first order, at the full step."""
         torch.add(self._adapter, update, alpha=self._unit, out=self._buffer)
-        divergence, curvature = 0.0, -update.dot(self._slice_gradient).item() * self._unit
-        passes = zip(self._slices, self._slice_weights, self._baselines, strict=True)
-        for rows, weight, (probabilities, entropy, loss) in passes:
+        divergences, losses = [], []
+        for rows, probabilities, entropies in self._passes:
             logits = self._network.compute_logits(self._matrices, rows)
             cross_entropies = -logits.log_softmax(-1, torch.float64).mul_(probabilities).sum(-1)
-            divergence += weight * (_compute_mean(cross_entropies) - entropy)
-            curvature += weight * (_compute_mean(compute_token_losses(logits, rows)) - loss)
-        return divergence, curvature
+            divergences.append((cross_entropies - entropies).ravel())
+            losses.append(compute_token_losses(logits, rows))
+        # Rare tokens may raise the divergence, but must not dilute that of typical text.
+        by_token = torch.cat(divergences)
+        divergence = torch.maximum(by_token.mean(), by_token[: self._typical_count].mean()).item()
+        increase = (self._loss_weights * torch.cat(losses)).sum().item() - self._slice_loss
+        return divergence, increase - update.dot(self._slice_gradient).item() * self._unit
 
     @torch.inference_mode()
     def measure_effect(self, values: NDArray[np.int16], norm: int) -> Effect:
