@@ -157,7 +157,9 @@ single strategy is slower than the mix: 9.0 s with timed reveals, and 9.8 s for 
 
 The ranges of the total overlap. All six runs had the same accepted updates and loss drop, and no
 violation. The split step votes gained almost nothing here: the tiny model's sums end before step 0
-does, and the validators that measure step 0 then measure a candidate after it.
+does, and the validators that measure step 0 then measure a candidate after it. With two candidates,
+56 validators and juries of 7, so quarters of the batch, the step votes took 0.62, 0.61 and 0.61 s
+against 1.10, 1.11 and 1.09 s (6bcd0cf against 63cff45, alternately, on 6 cores of a shared machine).
 
 One real coordinator with 400 scripted validators and 20,000 updates locked every leaf 2.6 s after the
 seal with shared requests, against 3.9 s (one run each, on a shared machine). Applying the log is then
