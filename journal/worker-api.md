@@ -51,3 +51,7 @@ Probes grow fourfold from 16 KiB until one takes 2 s or proves the required rate
 sends 2 to 8 seconds' worth of that rate, once. A wrong "too slow" costs pay and a wrong "sufficient"
 only electricity, so every doubt resolves to training: a low rate needs two measurements, the higher
 one counts, it gets a tolerance of 25%, and a failed measurement counts as sufficient.
+
+Through a throttling proxy at 20, 100 and 300 kB/s, with 416 kB/s as the sufficient rate, the result
+was 19.8, 99.2 and 295 kB/s after 7 to 10 s. At 1 MB/s it stopped after 1.5 s with 936 kB/s. One run
+each, on loopback; a line with real latency was not measured.
