@@ -103,6 +103,20 @@ The commit rates overlap. In the new version, four reveals share a check request
 already shared a request. Storage nodes form such batches only when requests queue up; a coordinator
 with spare time gets single checks.
 
+Five coordinators with 20,000 waiting workers, the same way. The candidate also has validators' batched reports:
+
+| Measure | 0b73682 | 12b0b55 |
+|---|---|---|
+| Commits per second | 5,536-6,609 | 6,219-6,378 |
+| Receipts per second | 3,547-4,796 | 5,773-7,004 |
+| Seal to recipe, ms | 2,008-2,814 | 1,974-2,132 |
+| Model entry to a result, ms | 167-386 | 178-215 |
+| Model entry to all statements, ms | 1,225-1,679 | 1,199-1,317 |
+| Peak memory, MiB | 313-317 | 277-278 |
+
+Only receipts and memory differ beyond the noise. On loopback, the smaller statements save little. The
+scripted validators vote at once, so the worker results may not be built ahead in these runs.
+
 ### Each change
 
 Single runs and profiles on a machine with a load average of 20-45, where equal runs differ by 30%:
@@ -118,8 +132,8 @@ Single runs and profiles on a machine with a load average of 20-45, where equal 
 
 Collecting every 0.5 s scanned every request in flight to free about 14 objects, all from one closure
 that each read barrier left behind. That cycle is gone, and a collection now runs every 10 s unless it
-finds garbage. The full collection of each round remains: 1.0 s at 20,000 workers, and 6 s at 100,000
-with 18,000 connections. Each coordinator now picks its own time for it, in the commit window.
+finds garbage. The full collection of each round remains: 1.0 s at 20,000 workers, and probably most of a 6 s
+stall at 100,000 with 18,000 connections. Each coordinator now picks its own time for it, in the commit window.
 
 Passing the pre-encoded results to the digest as `msgspec.Raw` gained nothing (84 ms against 69-75).
 The encoder copies them into a new buffer of that size, and page faults are probably the cost. Hashing
@@ -150,6 +164,8 @@ a second on average, so I left it.
 | 0b73682 | 68.6 | 79.2 |
 | No signature cache, and `PRAGMA shrink_memory` before each write | 69.1 | 72.3 |
 | The same with `malloc_trim` after each full collection | 68.6 | 69.4 |
+
+The last version had 72.3 MiB at round 600, against 88 before; neighboring samples differ by up to 2.7 MiB.
 
 In the second run, Python's block count was constant and `mallinfo2` showed 0.7-1.2 KiB more in use per
 round, but free space in glibc's heaps grew by up to 16 KiB per round. That was the unexplained part. The

@@ -14,5 +14,33 @@ Nodes now [shed load](../docs/coordinator.md#open-file-limit) at fractions of th
   rate of 5,000 per second: at 1,000, each of 100,000 workers would poll for the reveal phase only
   every 100 s.
 
-The fractions are not tuned. `tests/coordinator/test_open_file_limit.py` finishes a round with 800
-waiting clients under a limit of 256; it does not measure behavior at 100,000 keys.
+The fractions are not tuned.
+
+## At 100,000 keys
+
+`benchmarks/coordinator_load.py` with 100,000 waiting workers on *one* coordinator with a limit of 20,000
+is five times the load of the failed run. One run each, on a loaded machine:
+
+| Version | Result |
+|---|---|
+| ea9b824's shedding, clients that reconnect at once | The round became final, but an append on a new connection took up to 40 s, and clients' connects timed out. |
+| 32 accepts per iteration, clients with exponential backoff | Every worker got its statement, the last 118 s after the model entry. Appends on an open connection mostly took under 0.4 s. |
+
+The two runs differ in the clients and in the probe too, so they do not isolate one change. The review found:
+
+- asyncio accepted the whole backlog in one iteration, which stalled the log.
+- At the accept limit, only one connection was closed per iteration. The backlog stayed full, so the
+  kernel dropped SYNs, and a validator waited for retransmissions instead of retrying at once.
+- A long poll's backoff was capped at 5 s, which is over 20,000 connections a second from 88,000 excess workers.
+- `Retry-After` was 100 s whatever the number of coordinators. It is now 20 s with five.
+
+With one follower's share, 25,000 waiting workers, descriptors peaked at 13,536 and never reached the
+accept limit.
+
+Still open:
+
+- At the accept limit, new connections of validators and storage nodes are closed like any other. The
+  seal-to-recipe time rose from 10 s to 34 s. Only a separate port could give them priority.
+- Feed polls are exempt from shedding but not authenticated, so anyone can fill the descriptors with them.
+- The slowest appends took 3.2 s and 6.0 s. Both fell in the interval after finality, when the round is
+  written and the full garbage collection runs; I did not time those two separately.
