@@ -73,7 +73,11 @@ async def test_high_water_mark(cluster, connection_count, path, has_token, expec
     headers = {"Authorization": f"Bearer {cluster.pool.operator_token}"} if has_token else {}
     with contextlib.ExitStack() as stack:
         await open_idle_connections(cluster, stack, connection_count)
-        async with cluster.session.get(cluster.urls[NAME] + path, headers=headers) as response:
+        # Connections are accepted in order, so a new one arrives after all of the idle ones.
+        async with (
+            create_session() as session,
+            session.get(cluster.urls[NAME] + path, headers=headers) as response,
+        ):
             values = map(response.headers.get, ("Retry-After", "Connection"))
             assert (response.status, *values) == expected
 
