@@ -50,3 +50,19 @@ round's last pause reached into it, which added 0 to 2.2 s.
 This shows that the chain exists, not that it caused the storm's 7.2 s. Headers now list each
 extension's cause and node, so the next storm will say. For the storm's crash, 2 s before the deadline,
 the state machine now gives 5 s if the log is back within 2.5 s, and 7.75 s after a gap of 3 s.
+
+## Random faults on overloaded cores
+
+Seeds 300 to 306 of `benchmarks/random_faults.py` ran with both versions side by side, on three cores
+that other tests also used. Each version had 152 faults and no violation. The windows are 5 s and 3 s.
+
+| | Honest reveals sent | Refused as late |
+|---|---|---|
+| Old | 540 | 30 |
+| New | 410 | 39 |
+
+So the new rules did worse here. In reruns that kept the histories, all 32 late reveals of the new
+version and 9 of the old were sent in the last 0.62 s, in rounds without a fault near the deadline,
+and the seal followed 1.8 to 5.3 s later: the nodes were short of CPU. Likely cause of the difference:
+the old rules turned that overload into extensions, which let more keys commit and rescued some of
+these reveals. The comparison has not been repeated on idle cores.
