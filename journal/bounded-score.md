@@ -50,6 +50,33 @@ target, so half of the slice stays real sequences. In round 20 of the calibratio
 slice caught rare-token poison in 0.75-1 of the draws, and random sequences in 0.38-0.62. Poison on
 tokens that the slice lacks remains invisible.
 
+## Typical sequences, and a wrong turn
+
+Large runs paid some buried poison in round 1. The guess was that the attack had stalled and was
+harmless. It was not: one such update raised the loss by 1.9 reference divergences where honest ones
+lowered it by 2.9. The slice had underestimated it, for two reasons. One random sequence gave 0.2 to 5.4
+times the true curvature. Covering windows gave only 0.1 to 0.8 of it (medians by round), and were
+averaged in.
+
+Calibration corpus, rounds 1, 2, 3, 6, 20 and 40, with about 50 updates and 306 pairs of slice halves
+each. "Typical" sequences are chosen to match the batch's token frequencies.
+
+| Slice, and [limits](scoring-limits.md#poison-inside-the-divergence-limit) | Stand-in: honest lost, harmful paid | Tiny |
+|---|---|---|
+| Random and covering halves, averaged; old limits | 0, 1.24% | 0, 9.2% |
+| The same, new limits | 0.09%, 0.81% | 0.2%, 6.1% |
+| Two typical halves | 0.30%, 0.10% | 3.4%, 0.02% |
+| Typical and covering; curvature from the typical half | 0.81%, 0.27% | 3.1%, 0.61% |
+| **The same, and divergence at least the typical half's** | 0.81%, 0.06% | 4.3%, 0.22% |
+
+Two typical halves looked best and simplest, and were adopted first (c8ab323). On the reporting corpus,
+which is more varied, that paid 12 of 549 harmful updates, all aimed at rare tokens or atypical
+sequences. The calibration corpus had too little such text to show it. For four such updates with a harm
+above 3, typical halves exceeded 2.3 reference divergences in 0-6% of the draws, a covering quarter in
+38-81%, and a covering half in 88-100%. The root mean square of the per-token divergence added almost
+nothing to its mean. The covering half came back, and the study was repeated with a new seed. The corpus
+has thus influenced the slice's composition, though no threshold.
+
 ## Against exact scoring
 
 `python -m benchmarks.scoring_accuracy`, with the 256-token slice of 50 workers per validator.

@@ -47,6 +47,31 @@ times it, and was paid. Reporting the larger of KL and the loss's curvature refu
 a randomly initialized Falcon. The divergence is now the larger of KL and the estimated loss increase
 at the full step.
 
+## Poison inside the divergence limit
+
+Early in training, an honest update lowers the loss at its full step by about 3 reference divergences. A
+limit of 3 divergences then admits updates that raise it. The independent check was paid for 4 of 19 such
+updates, and suggested relating curvature to the update's own gain. The score already determines the
+estimated loss increase, so `raises_loss` needed no new measurement. With `G` as the reference's gain
+per divergence, on the calibration corpus with two typical halves as the slice:
+
+| Limit on the loss increase | Stand-in: honest lost, harmful paid, fainter poison paid | Tiny |
+|---|---|---|
+| None | 0, 0.37%, not counted | 0.9%, 2.4%, not counted |
+| `max(0.25, 2.5 - G)` divergences | 0, 0.14%, 22% | 1.0%, 0.77%, 14% |
+| Also curvature at most `max(1, 3 / G)` gains | 0.2%, 0.14%, 19% | 1.5%, 0.33%, 11% |
+| **Also at most `max(0.75, 3 / G)` gains** | 0.2%, 0.09%, 14% | 3.8%, 0.16%, 8% |
+| Also at most `max(0.75, 2.5 / G)` gains | 1.4%, 0.05%, 9% | 4.4%, 0.16%, 8% |
+
+The floors exist because honest gain can fall to a third between rounds. The same lag rules out
+`max_divergence_percent` 200, which loses 3% of honest stand-in updates and 5-7% of tiny ones, and
+`min_curvature_percent` 35: honest rounds have reached 0.32 of the reference gain with 0.21 of its
+divergence.
+
+In one round, 40 shuffled-token updates were paid by declaring 8 sequences, which cut `min_score` to an
+eighth while their norm was at the limit. An honest squared norm is proportional to the sequences
+trained, so `min_score` now follows whichever share is larger.
+
 ## Tolerances
 
 Every reported value is continuous in the floating-point results and clamped. The score fades to zero

@@ -55,5 +55,52 @@ forward pass and this backward pass for every key: a little over half of an hone
 The proof shows that the key paid for the passes, not that the update came from them. A copier that
 runs them and submits a copy below the duplicate threshold is paid whenever that copy lowers the
 loss. In round 2, a round 1 update had 1.1-1.3 times the gain per norm of a fresh one, so no
-threshold on the measurements separates them. An untried remedy: per-sequence gradient signs at
-coordinates drawn from the update's hash, spot-checked and correlated with the update.
+threshold on the measurements separates them.
+
+## Tying the update to the shard: no test was strong enough
+
+All figures are from prototypes on the standard library.
+
+**Does the update contain the challenged sequence's gradient?** Stand-in, round 3, 6 workers, 132
+sequences. The statistic is the normalized dot product of the update and one sequence's gradient.
+Whitening used each layer's input and output-gradient covariances on the held-out batch. The last
+column is the share of other workers' updates that pass a limit which refuses 2% of the own ones.
+
+| Gradient | Own update | Another worker's | Separation, in deviations | Pass |
+|---|---|---|---|---|
+| Plain | 0.153 ± 0.068 | 0.091 ± 0.061 | 0.9 | 87% |
+| Half whitened | 0.058 ± 0.029 | 0.022 ± 0.014 | 1.6 | 66% |
+| Whitened, damping 0.1 | 0.028 ± 0.016 | 0.008 ± 0.006 | 1.7 | 50% |
+| The same, each token normalized | 0.028 ± 0.015 | 0.011 ± 0.006 | 1.5 | 76% |
+
+The guess that whitening would give a million independent directions was wrong: different files share
+too much text. Adam also weights its first step five times as much as its last, so a sharper test would
+have to prescribe the optimizer. A validator can afford two sequences per update.
+
+**Can the proof at least cost as much as training?** A second byte per token from the real loss's
+gradient would force both backward passes, unless one pass with a mix of both signals satisfies both
+checks. Median agreement (lowest for the honest proof) of 24 sequences:
+
+| Proof | Stand-in, round 1: keyed, loss | Round 20 | Tiny, round 3 |
+|---|---|---|---|
+| Honest | 0.97 (0.91), 0.92 (0.81) | 0.97 (0.94), 0.95 (0.90) | 0.98 (0.91), 0.97 (0.88) |
+| One mixed pass, weight 2 | 0.54, 0.71 | 0.56, 0.70 | 0.72, 0.49 |
+| One mixed pass, weight 3 | 0.67, 0.58 | 0.67, 0.55 | 0.80, 0.35 |
+
+A limit of 0.75 would separate these on the presets, but honest distilgpt2 proofs go down to 0.42. The
+loss bits can be cached, and would forbid any other training loss. Copies would still be paid, at a
+higher cost. Not adopted.
+
+**Rejected by argument.**
+
+- *A keyed watermark in the update.* A copier can compute it and add it to the copy.
+- *Per-sequence gradients at coordinates drawn from the update's hash.* Forging about 10 of 64 rows makes
+  their sum match any update, and two spot checks miss that 7 times in 10.
+- *A lower duplicate threshold.* Honest pairs have cosine 0.32-0.38 in round 3 and up to 0.66 in round 1,
+  and clones at cosine 0.7 to a withheld original have 0.49 among themselves.
+- *Detecting the added noise by its flat spectrum.* It would refuse optimizers that whiten their updates,
+  and a copier can use signed sums of public updates as noise.
+
+An honest update is the pool's mean direction plus a part that is specific to its shard. A copier can
+estimate the first and imitate the second, so only the shard's own gradients tell them apart. Two
+sequences carry too little of those. **P6 therefore does not hold for a copier that computes valid proofs.**
