@@ -65,7 +65,7 @@ per divergence, on the calibration corpus with two typical halves as the slice:
 
 The floors exist because honest gain can fall to a third between rounds. The same lag rules out
 `max_divergence_percent` 200, which loses 3% of honest stand-in updates and 5-7% of tiny ones, and
-`min_curvature_percent` 35: honest rounds have reached 0.32 of the reference gain with 0.21 of its
+`min_curvature_percent` 35: honest updates have reached 0.32 of the reference gain with 0.21 of its
 divergence.
 
 In one round, 40 shuffled-token updates were paid by declaring 8 sequences, which cut `min_score` to an

@@ -74,4 +74,4 @@ the step votes. `python -m benchmarks.scoring_study results 'outer-*'` repeats t
 product's rule, on the reporting corpus.
 
 Faster learning has a price on a model with little capacity. The tiny preset nears its limit sooner, and
-over 100 rounds only 63-65% of 8 honest workers' updates were significant; with 32 workers, 54% over 60.
+over 100 rounds only 63-65% of 8 honest workers' updates were paid; with 32 workers, 54% over 60.
