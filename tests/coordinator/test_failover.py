@@ -40,6 +40,21 @@ async def test_slow_attempt_outlives_its_hedges():
     assert await failover.run_request(send_attempt, hedge_delay_s=0.01) == slow_url
 
 
+async def test_late_answer_of_one_node_does_not_delay_leaving_another(monkeypatch):
+    monkeypatch.setattr("hearthline.client.failover._MAX_EXTRA_DELAY_S", 600.0)
+    failover = Failover(URLS, timeout_s=30)
+    slow_url, silent_url, healthy_url = failover.urls
+    failover._adapt_delay(slow_url, excess_s=200)
+    failover.demote_url(slow_url)
+
+    async def send_attempt(url):
+        if url == silent_url:
+            await asyncio.Event().wait()
+        return url
+
+    assert await failover.run_request(send_attempt, hedge_delay_s=0.01) == healthy_url
+
+
 async def test_retryable_refusals_are_retried_until_a_final_one():
     codes = [ErrorCode.COMMIT_LATE, *3 * [ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE]]
 

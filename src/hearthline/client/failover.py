@@ -34,7 +34,7 @@ class Failover:
         self._last_failure = "no response"
         self._answer_times: dict[str, float] = {}  # of each node's last answer to any request
         self._heartbeat_times: dict[str, float] = {}
-        self._extra_delay_s = 0.0
+        self._extra_delays_s: dict[str, float] = {}
         self.add_urls(urls)
         if not self.urls:
             raise HearthlineError("at least one coordinator URL is required")
@@ -109,9 +109,8 @@ class Failover:
                 if url := next((url for url in self.urls if url not in attempts.values()), None):
                     attempts[loop.create_task(_catch_failure(send, url))] = url
                     start_times[url] = loop.time()
-                next_attempt_time = loop.time() + (hedge_delay_s + self._extra_delay_s) * len(
-                    attempts
-                )
+                extra_delay_s = max(self._extra_delays_s.get(u, 0.0) for u in attempts.values())
+                next_attempt_time = loop.time() + (hedge_delay_s + extra_delay_s) * len(attempts)
                 if expects_heartbeats:
                     silence_deadline = loop.time() + MAX_SILENCE_S
             finished, _ = await asyncio.wait(
@@ -131,15 +130,15 @@ class Failover:
                 if len(start_times) > 1:
                     self.urls.insert(0, self.urls.pop(self.urls.index(url)))
                 self._answer_times[url] = loop.time()
-                self._adapt_delay(loop.time() - start_times[url] - hedge_delay_s)
+                self._adapt_delay(url, loop.time() - start_times[url] - hedge_delay_s)
                 if isinstance(result, Refusal):
                     raise RefusedError.from_refusal(result)
                 return result
 
-    def _adapt_delay(self, excess_s: float) -> None:
-        """Hedge later while even the first answer is late: hedges would add to the overload."""
-        delay_s = max(3 * excess_s, self._extra_delay_s / 2)
-        self._extra_delay_s = min(delay_s, _MAX_EXTRA_DELAY_S)
+    def _adapt_delay(self, url: str, excess_s: float) -> None:
+        """Hedge later while the answers of `url` are late: hedges would add to the overload."""
+        delay_s = max(3 * excess_s, self._extra_delays_s.get(url, 0.0) / 2)
+        self._extra_delays_s[url] = min(delay_s, _MAX_EXTRA_DELAY_S)
 
     def _compute_backoff_s(self, failure_count: int, hedge_delay_s: float) -> float:
         """Return 0 until every node could have failed once, then a growing, jittered delay."""
