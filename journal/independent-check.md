@@ -71,7 +71,7 @@ directly, without systemd.
 - **Disclosed batches are slightly better training data.** Held-out documents are shuffled by
   sequence, so batches share documents. Training on earlier batches scored 0.85 to 1.47 times the
   standard update, 1.12 on average over 12 rounds (`prediction.py`).
-- **Bursts beyond storage's capacity lose reveals.** With 606 to 655 keys in the 8 s window, only 27%
-  to 43% of the reveals were logged. The client resends after 4 s, which adds load. No acknowledged
-  reveal was lost. All four such rounds ended by the drain timeout, and were not repeated after its fix.
-- **Repair can lag.** At the end of the second run, 820 of 1,381 reveals still had two copies.
+- **Bursts beyond storage's capacity lose the last reveals.** With 606 to 655 keys in the 8 s window,
+  27% to 43% were logged. After [the changes](storage-overload.md), a similar burst logs 87% to 100%.
+- **Repair can lag.** At the end of the second run, 820 of 1,381 reveals still had two copies. It is
+  [now concurrent](storage-overload.md#repair), but that run was not repeated.

@@ -38,6 +38,31 @@ My first guess, a slow event loop, was wrong: bounding writes gained nothing her
 because a stalled loop counts as an interruption and extends the reveal window. I did not measure
 that effect.
 
+## Silent nodes at the peak
+
+p99 of 300 reveals of 1 MB, 8 storage nodes and 3 coordinators (`benchmarks/storage_burst.py`; old and
+new alternately, except the last column):
+
+| Paused | Before | Shorter timeouts | Also the delay per coordinator |
+|---|---|---|---|
+| A storage node | 1.60, 1.59, 1.96 s | 0.61, 0.58, 0.60 s | |
+| A follower | 1.65, 1.51, 1.40 s | 0.54, 0.54, 0.55 s | |
+| A storage node and the writer | 1.89, 1.81, 1.71 s | 1.04, 1.91, 2.05 s | 0.92, 1.12, 0.80, 1.37, 0.76 s |
+
+Traffic was the same before and after (1.03x for the follower, else 1.11-1.13x). Two earlier follower
+runs at 1.5 times the rate took 2.5 s before and 2.4 s after the change, and were not explained.
+
+- A node that has never answered is left after 0.4 s. One that has answered gets 1.6 s.
+- A peer's pull reaches the source within a round trip, so its absence shows a dead peer after
+  0.15 s. The timeout for the transfer starts only then.
+- Storage nodes treated a coordinator as merely busy for 1.5 s after its last answer. That is now 0.5 s.
+- I expected the last row to be one election. A trace showed appends of 3.4 s after it: the election
+  had raised the hedge delay, and the node then left the new writer for the dead one.
+- During an outage of the log, every node reported itself inactive, so every client would resend. A
+  client now moves only if another node is connected.
+
+The rest is the election, which takes 0.75 to 1.4 s here.
+
 ## Faults shorter than the down timeout
 
 A node that paused or restarted for less than `storage_timeout_ms` across the deadline was never
