@@ -47,11 +47,11 @@ def check_updates(history):
             is_kept = not total_reward and not any(item["slashed"] for item in validators)
             is_kept &= record["header"]["model"]["digest"] == opening["model"]["digest"]
             check_promise("P4 an abandoned round changes nothing", is_kept, number)
-        validator_pool = parameters["round_reward"] * parameters["validator_percent"] / 100
-        is_kept = sum(item["reward"] for item in validators) <= validator_pool + 1
+        validator_pool = parameters["round_reward"] * parameters["validator_percent"] // 100
+        is_kept = sum(item["reward"] for item in validators) <= validator_pool
         is_kept &= all(item["valid_report_count"] for item in validators if item["reward"])
         check_promise("validators share their percentage by valid answers", is_kept, number)
-        worker_pool = parameters["round_reward"] * (100 - parameters["validator_percent"]) // 100
+        worker_pool = parameters["round_reward"] - validator_pool
         total_credit = sum(update["credit"] for update in updates) or 1
         for key, update in zip(keys, updates, strict=True):
             behavior, credit = history.get_behavior(update), update["credit"]
@@ -147,8 +147,12 @@ def check_steps(history, model):
         if not header["accepted_count"]:
             continue
         losses, batch = dict(header["step_losses"]), history.read_batch(number, "step")
-        is_kept = losses[header["step"]] == min(losses.values())
-        history.check_promise("the lowest step loss wins", is_kept, number, header["step"], losses)
+        is_kept = header["step"] == max(
+            step for step in losses if not step or losses[step] < losses[0]
+        )
+        history.check_promise(
+            "the largest useful step wins", is_kept, number, header["step"], losses
+        )
         for blob, step in [(opening["model"], 0), (header["model"], header["step"])]:
             adapter = decode_model(history.spec, history.read_blob(blob["digest"]))
             error = abs(model.compute_loss(adapter, batch) - losses[step] / 1e9)
