@@ -12,7 +12,7 @@ TARGETED_SEQUENCE_COUNT = 48  # the share of the sample that a slice of few sequ
 UNTARGETED_DIVERGENCE_WEIGHT = 3
 # A gain between a quarter of the curvature and all of it gives a positive score at the scoring
 # step of 0.25, and a loss increase at the full step.
-GAIN_PER_CURVATURE = 0.5
+GAIN_PER_CURVATURE_RANGE = (0.4, 0.9)
 
 
 def compute_divergences(initial_log_probabilities, log_probabilities):
@@ -84,5 +84,6 @@ class Poisoner:
         max_curvature = max(1e-9, self._measure_curvature(direction))
         curvature = min(curvature, max_curvature)
         honest_gain = max(1e-9, -self._gradient @ honest_update)
-        honest_part = honest_update * min(1, GAIN_PER_CURVATURE * curvature / honest_gain)
+        gain = self._random.uniform(*GAIN_PER_CURVATURE_RANGE) * curvature
+        honest_part = honest_update * min(1, gain / honest_gain)
         return direction * (curvature / max_curvature) ** 0.5 + honest_part
