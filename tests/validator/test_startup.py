@@ -1,9 +1,12 @@
 import asyncio
+import subprocess
+import sys
 
 from hearthline.client import retries
 from hearthline.pool.config import find_free_ports
 from hearthline.validator.node import run_validator
 from tests.support.liveness import wait_until
+from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 
 
 async def test_validator_logs_why_it_cannot_reach_the_pool(tmp_path, monkeypatch, caplog):
@@ -15,3 +18,13 @@ async def test_validator_logs_why_it_cannot_reach_the_pool(tmp_path, monkeypatch
         assert not validator.done()
     finally:
         validator.cancel()
+
+
+async def test_validator_refuses_a_pool_with_another_id(tmp_path):
+    pool, other_id = create_synthetic_pool(tmp_path / "pool"), "0" * 64
+    command = [sys.executable, "-m", "hearthline", "validator", *pool.config.coordinator_urls]
+    command += ["--directory", tmp_path / "validator", "--pool-id", other_id]
+    async with start_cluster(pool):
+        result = subprocess.run(command, capture_output=True, text=True, timeout=240, check=False)
+    assert result.returncode == 1
+    assert f"has ID {pool.pool_id}, expected {other_id}" in result.stderr

@@ -73,11 +73,13 @@ def start_validator(
     directory: DirectoryOption = None,
     cache_directory: CacheDirectoryOption = None,
     threads: Annotated[int, typer.Option(min=1, help="CPU threads for model passes.")] = 1,
+    pool_id: PoolIdOption = None,
     listen: ListenOption = None,
     as_json: JsonLogsOption = False,
 ) -> None:
     """Check this machine, then validate for a pool."""
     urls = split_urls(url)
+    pool_id = parse_pool_id(pool_id)
 
     _configure_logging("validator", as_json)
     _logger.info("loading PyTorch")
@@ -90,6 +92,7 @@ def start_validator(
             urls,
             directory or get_default_directory("validator"),
             cache_directory=cache_directory,
+            pool_id=pool_id,
             thread_count=threads,
             listen=listen,
         )

@@ -6,7 +6,9 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import compute_pool_id
 from hearthline.protocol.records import PoolInfo
 
 ResultT = TypeVar("ResultT")
@@ -29,7 +31,17 @@ async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
             await asyncio.sleep(RETRY_DELAY_S)
 
 
-async def wait_for_pool(urls: str | Iterable[str]) -> tuple[PoolInfo, list[str]]:
-    """Return the pool's description and the URLs of all its coordinators, once one answers."""
+async def wait_for_pool(
+    urls: str | Iterable[str], expected_pool_id: Digest | None = None
+) -> tuple[PoolInfo, list[str]]:
+    """Return the pool's description and the URLs of all its coordinators, once one answers.
+
+    Its genesis record must hash to its `pool_id`, and to `expected_pool_id` if that is given.
+    """
     async with CoordinatorClient(urls, timeout_s=_FIRST_REQUEST_TIMEOUT_S) as client:
-        return await retry_request(client.get_pool), list(client.urls)
+        pool = await retry_request(client.get_pool)
+    actual_id = compute_pool_id(pool.genesis)
+    for expected_id in (expected_pool_id, pool.pool_id):
+        if expected_id not in (None, actual_id):
+            raise HearthlineError(f"the pool's genesis has ID {actual_id}, expected {expected_id}")
+    return pool, list(client.urls)

@@ -14,7 +14,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.model.network import Network, set_thread_count
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key
-from hearthline.protocol.crypto import get_public_key
+from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
@@ -31,6 +31,7 @@ async def run_validator(
     directory: Path,
     *,
     cache_directory: Path | None = None,
+    pool_id: Digest | None = None,
     evaluation_floor_s: float = 0.0,
     thread_count: int = 1,
     listen: str | None = None,
@@ -38,17 +39,16 @@ async def run_validator(
 ) -> None:
     """Validate for the pool at `urls` until cancelled, with the key and state in `directory`.
 
-    `listen` ("host:port") serves health and metrics. `evaluation_floor_s` pads each evaluation,
-    to emulate a larger model in benchmarks.
+    With `pool_id`, any other pool is refused. `listen` ("host:port") serves health and metrics.
+    `evaluation_floor_s` pads each evaluation, to emulate a larger model in benchmarks.
     """
     signing_key = load_or_create_key(directory / "key")
     key = get_public_key(signing_key)
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
-        _, known_urls = await wait_for_pool(urls)
+        pool, known_urls = await wait_for_pool(urls, pool_id)
         coordinator = await stack.enter_async_context(CoordinatorClient(known_urls))
-        pool = await coordinator.get_pool()
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())
         stack.callback(asyncio.create_task(follower.follow_status()).cancel)

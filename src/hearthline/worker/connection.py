@@ -10,8 +10,7 @@ from hearthline.client.retries import retry_request, wait_for_pool
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import Genesis, compute_pool_id
+from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.records import Phase, Status, UpdateResult
 
 _REQUEST_TIMEOUT_S = 45.0  # exceeds the longest long poll; a timeout only logs a warning
@@ -53,10 +52,7 @@ async def connect_pool(
 ) -> AsyncIterator[PoolConnection]:
     """Connect to the pool at `urls`, waiting for as long as no coordinator answers."""
     async with create_session() as session:
-        pool, known_urls = await wait_for_pool(urls)
+        pool, known_urls = await wait_for_pool(urls, expected_pool_id)
         coordinator = CoordinatorClient(known_urls, session=session, timeout_s=_REQUEST_TIMEOUT_S)
-        pool_id, expected_id = compute_pool_id(pool.genesis), expected_pool_id or pool.pool_id
-        if pool_id != expected_id:
-            raise HearthlineError(f"the pool's genesis has ID {pool_id}, expected {expected_id}")
         storage = StorageClient(pool.storage_nodes, session=session)
-        yield PoolConnection(pool_id, pool.genesis, coordinator, storage)
+        yield PoolConnection(pool.pool_id, pool.genesis, coordinator, storage)
