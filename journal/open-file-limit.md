@@ -16,6 +16,22 @@ Nodes now [shed load](../docs/coordinator.md#open-file-limit) at fractions of th
 
 The fractions are not tuned.
 
+## Feed polls
+
+Polls for a staked key were exempt from shedding, and that key is public, so anyone could hold every
+descriptor with them. Above the high-water mark, two now wait per feed: 800 descriptors for 400
+validators. A further poll gets the events if there are any, and otherwise 429 on a closed connection.
+Whoever fills a quota thus adds the validator's backoff, at most 0.5 s, to each event and hides none.
+
+Rejected without building them:
+
+| Option | Why not |
+|---|---|
+| Refuse every poll over the quota | Two connections would lock a validator out. |
+| Apply the quota below the mark too | Two connections would slow a validator on an idle coordinator. |
+| Evict the oldest poll | The validator's poll is evicted as easily, and it needs a registry of handlers. |
+| Signed polls | A new message type with replay protection, and a signature check per poll. |
+
 ## At 100,000 keys
 
 `benchmarks/coordinator_load.py` with 100,000 waiting workers on *one* coordinator with a limit of 20,000
@@ -41,6 +57,6 @@ Still open:
 
 - At the accept limit, new connections of validators and storage nodes are closed like any other. The
   seal-to-recipe time rose from 10 s to 34 s. Only a separate port could give them priority.
-- Feed polls are exempt from shedding but not authenticated, so anyone can fill the descriptors with them.
+- A connection that sends no request is not shed, so anyone can still reach the accept limit with those.
 - The slowest appends took 3.2 s and 6.0 s. Both fell in the interval after finality, when the round is
   written and the full garbage collection runs; I did not time those two separately.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import resource
 import socket
+from itertools import islice
 
 import pytest
 from aiohttp import web
@@ -11,6 +12,8 @@ from aiohttp import web
 from hearthline.client import coordinator as client_module
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
+from hearthline.coordinator.round_api import MAX_POLLS_PER_FEED
+from hearthline.protocol.crypto import get_public_key
 from hearthline.service import RetryAfterError, create_application, serve_application
 from hearthline.service.application import raise_open_file_limit
 from hearthline.service.connections import ACCEPTS_PER_ITERATION, bind_listeners
@@ -80,6 +83,29 @@ async def test_high_water_mark(cluster, connection_count, path, has_token, expec
         ):
             values = map(response.headers.get, ("Retry-After", "Connection"))
             assert (response.status, *values) == expected
+
+
+async def test_feed_polls_are_bounded_and_the_validator_still_reads_its_feed(cluster):
+    submissions, _ = await cluster.commit_round(10)
+    number, key = submissions[0].commit.body.round_number, get_public_key(cluster.validator_keys[0])
+    url = f"{cluster.urls[NAME]}/v1/rounds/{number + 1}/feeds/{key}?wait_ms=30000"
+    lower_open_file_limit(cluster)
+    with contextlib.ExitStack() as stack:
+        await open_idle_connections(cluster, stack, 170)
+        async with create_session() as session, CoordinatorClient(cluster.urls[NAME]) as client:
+            polls = [asyncio.ensure_future(session.get(url)) for _ in range(20)]
+            for poll in polls:
+                stack.callback(poll.cancel)
+            for poll in islice(asyncio.as_completed(polls), len(polls) - MAX_POLLS_PER_FEED):
+                async with await poll as response:
+                    assert (response.status, response.headers.get("Connection")) == (429, "close")
+            feed = asyncio.create_task(client.get_feed(number, key, 0))
+            await cluster.client.append_entries([item.build_entry() for item in submissions])
+            assert (await feed).events
+            feed = asyncio.create_task(client.get_feed(number, key, 10**6))
+            await cluster.finish_round()
+            assert (await feed).is_finished
+            assert sum(not poll.done() for poll in polls) == MAX_POLLS_PER_FEED
 
 
 async def test_excess_connections_are_closed_at_accept(cluster):

@@ -1,5 +1,6 @@
 """The parts of one running coordinator."""
 
+from collections import Counter
 from typing import Literal
 
 from aiohttp import web
@@ -16,6 +17,7 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.crypto import PublicKey
 
 Caller = Literal["operator", "validator", "committer", "public"]
 
@@ -37,6 +39,7 @@ class Coordinator:
         self.response_cache = TaskCache[Raw](capacity=16)
         self.bulk_cache = TaskCache[bytes](capacity=2)
         self.bulk_response_count = 0
+        self.feed_poll_counts = Counter[PublicKey]()  # in progress, without the operator token
         self.admission_queues: dict[Caller, AdmissionQueue] = {
             "operator": AdmissionQueue(requests_per_iteration=16),
             "validator": AdmissionQueue(requests_per_iteration=16),

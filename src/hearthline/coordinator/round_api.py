@@ -50,6 +50,7 @@ PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 
 NEXT_OPENING_TIMEOUT_S = 0.5
 REVEAL_FEEDS_PER_S = 4000  # responses to all validators together that only announce reveals
+MAX_POLLS_PER_FEED = 2  # above the high-water mark: a validator's poll, and one that it cancelled
 STATUS_POLL_FRACTION = 0.1  # of RLIMIT_NOFILE, for status polls above the high-water mark
 
 ENDPOINTS = EndpointTable()
@@ -187,15 +188,41 @@ async def get_header(
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed, caller="validator")
-async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
+async def get_feed(coordinator: Coordinator, parameters: _FeedQuery, request: web.Request) -> Feed:
     """Get a validator's events from index `cursor` on, waiting up to `wait_ms` for one."""
+    key, poll_counts = parameters.key, coordinator.feed_poll_counts
+    if is_operator(request, coordinator.pool.operator_token):
+        return await _wait_for_feed(coordinator, parameters)
+    if poll_counts[key] >= MAX_POLLS_PER_FEED and is_above_high_water_mark():
+        # Anyone can use up a feed's quota, so it limits only the wait, never the events.
+        if _has_update(feed := _read_feed(coordinator, parameters)):
+            return feed
+        # Without `Retry-After`, a validator tries another coordinator at once.
+        raise RefusedError(
+            ErrorCode.OVERLOADED, f"{poll_counts[key]} long polls are waiting for this feed"
+        )
+    poll_counts[key] += 1
+    try:
+        return await _wait_for_feed(coordinator, parameters)
+    finally:
+        poll_counts[key] -= 1
+        if not poll_counts[key]:
+            del poll_counts[key]
+
+
+def _read_feed(coordinator: Coordinator, query: _FeedQuery) -> Feed:
+    return coordinator.replica.machine.get_feed(query.round_number, query.key, query.cursor)
+
+
+def _has_update(feed: Feed) -> bool:
+    return feed.is_finished or bool(feed.events)
+
+
+async def _wait_for_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
     replica, arrival_time = coordinator.replica, time.monotonic()
 
-    def read_feed() -> Feed:
-        return replica.machine.get_feed(parameters.round_number, parameters.key, parameters.cursor)
-
     def has_changed() -> bool:
-        return (feed := read_feed()).is_finished or bool(feed.events)
+        return _has_update(_read_feed(coordinator, parameters))
 
     # Only a staked key can have events, so polls for other keys never compete with the round.
     is_staked = parameters.key in replica.machine.pool.stakes
@@ -212,7 +239,7 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery) -> Feed:
             interval_s = timeout_s  # receipts come first
         if (delay_s := arrival_time + interval_s - time.monotonic()) > 0:
             await waiters.wait_for_topic("status", delay_s)
-    return read_feed()
+    return _read_feed(coordinator, parameters)
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/statements/{key}", WorkerStatement)

@@ -52,7 +52,8 @@ def create_application(
 
     `get_health` returns additional `/healthz` fields, or raises `RefusedError` when the node is
     unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`. Above the
-    high-water mark, a response closes its connection unless `has_priority(request)` is true.
+    high-water mark, a response closes its connection unless `has_priority(request)` is true;
+    `overloaded` always closes it.
     """
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
@@ -95,7 +96,8 @@ def _create_middleware(
         except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
             message = f"no endpoint matches {request.method} {request.path[:100]!a}"
             response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
-        if is_above_high_water_mark() and not has_priority(request):
+        is_shed = response.status == ErrorCode.OVERLOADED.http_status
+        if is_above_high_water_mark() and (is_shed or not has_priority(request)):
             response.force_close()
         route = request.match_info.route.resource
         histogram = get_histogram(route.canonical if route else "unmatched", response.status)
