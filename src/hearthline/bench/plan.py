@@ -200,7 +200,8 @@ class MachineContext:
     def create_key_directory(self, name: str) -> Path:
         """Return the directory of validator or reference worker `name`, with its key in it."""
         key_path = self.data_directory / name / "key"
-        write_atomically(key_path, bytes(self.plan.derive_key(name)).hex().encode(), mode=0o600)
+        if not key_path.exists():  # like a real node, one that restarts on a full disk has its key
+            write_atomically(key_path, bytes(self.plan.derive_key(name)).hex().encode(), mode=0o600)
         return key_path.parent
 
     def get_estimate_path(self, generator_index: int) -> Path:
