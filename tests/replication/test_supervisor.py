@@ -6,6 +6,7 @@ import psutil
 import pytest
 
 from hearthline.coordinator.replication.etcd_process import find_binary
+from hearthline.coordinator.replication.inspection import SERVED_MARKER
 from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
 from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import EtcdConfig, build_local_config
@@ -129,6 +130,16 @@ def test_recovery_ignores_a_learner_and_a_member_with_incomplete_files(cluster):
     cluster.kill(learner)
     wal_name = f"{0:016}-{0:016}.wal"
     write_atomically(cluster.directory / learner / "etcd-0/member/wal" / wal_name, bytes(4096))
+    cluster.start_members(cluster.member_names)
+    cluster.wait_for_appends(cluster.member_names)
+
+
+def test_recovery_ignores_a_restored_directory_whose_data_never_reached_the_disk(cluster):
+    name = cluster.member_names[0]
+    wait_until(lambda: any((cluster.directory / name).glob(f"etcd-*/{SERVED_MARKER}")))
+    cluster.kill_members(cluster.member_names)
+    for path in (cluster.directory / name).glob("etcd-*/member/*/*"):
+        path.write_bytes(b"")
     cluster.start_members(cluster.member_names)
     cluster.wait_for_appends(cluster.member_names)
 

@@ -53,9 +53,15 @@ class VoterDisk(NamedTuple):
     members: list[Member]
 
 
+def _has_records(wal_path: Path) -> bool:
+    """Return False for a file whose data a power loss dropped; a record starts with its length."""
+    with wal_path.open("rb") as file:
+        return any(file.read(8))
+
+
 async def inspect_directory(launcher: EtcdLauncher, directory: Path) -> VoterDisk | None:
-    """Return the state in `directory`, or None if its member had not finished joining."""
-    if not any(directory.glob("member/wal/*.wal")):
+    """Return the state in `directory`, or None if it is empty or its member was still joining."""
+    if not any(map(_has_records, directory.glob("member/wal/*.wal"))):
         return None
     output = b""
     with tempfile.TemporaryDirectory() as name:
