@@ -25,10 +25,9 @@ The tolerance is now the larger of 1e-4 and the rounding term of the scores: 7e-
 The first version of the TLS check broke the fault runs on virtual hosts, which rewrite the node
 URLs after `init`.
 
-Left as it is: a validator signs for whatever pool its URL serves. An operator who serves another
-pool's genesis record could collect wrong reports from a validator that uses one key in both pools,
-and replay them there. Pinning the pool ID would not help, since the genesis record is public; the
-coordinators would have to sign their URLs with the pool key.
+Still optional: without `--pool-id`, a validator signs for whatever pool its URL serves. An operator
+who serves another pool's public genesis record could collect wrong reports from a validator that
+uses one key in both pools, and replay them there. Pinning each pool's ID prevents that.
 
 ## The test run
 
