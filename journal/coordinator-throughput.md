@@ -155,6 +155,27 @@ What is left is replacing aiohttp's server, for an estimated 1.5 to 2 times. Tha
 implementation facing the public, beside the one that storage nodes use. The full storm needs 48 commits
 a second on average, so I left it.
 
+## Deferring the full collection
+
+The full collection is due 10-50% into the commit window. With the default window that is 42-210 s after
+finality, when workers have their statements. With a short window, or workers that were shed, it hits
+the readers: in the benchmark's window of 20 s it ran among 4,000 of them. It is now deferred by 1-5 s,
+at most 20 times, while the process uses over half a core.
+
+`--rounds 1 --commit-window-s 12 --waiting-workers 10000`, alternating, on four cores of a machine with a
+load average of about 30. The third old run missed its commit deadline and gave no figures.
+
+| Measure | At a fixed time | Deferred |
+|---|---|---|
+| Slowest append during the reads, ms | 1,713; 1,141 | 571; 752; 636 |
+| Peak memory, MiB | 418; 416 | 445; 447; 448 |
+| Full collection, s | 1.39; 0.99 | 0.81, idle; the other two runs ended before it |
+
+I expected an idle collection to be short. It is not: it freed 150,000 objects, probably the cycles of
+closed connections, against 117,000 before the readers had left. So the pause is moved, not removed, and
+the garbage stays longer, which costs 30 MiB. I did not repeat the run with 100,000 workers. In
+`benchmarks/soak.py`, the largest coordinator had 67.8-69.6 MiB from round 25 to round 125.
+
 ## Memory over many rounds
 
 `benchmarks/soak.py`, the largest coordinator's resident set in MiB, one run each:

@@ -13,6 +13,9 @@ SAMPLE_INTERVAL_S = 10.0  # between collections, while each finds at most MAX_GA
 MAX_GARBAGE_COUNT = 100
 MAX_SUSPENSION_S = 30.0  # of collections, from the seal on
 MAX_FULL_COLLECTION_INTERVAL_S = 1800.0  # for a pool that is paused or delayed
+MAX_IDLE_CPU_FRACTION = 0.5  # of one core, since the previous wakeup
+DEFERRAL_RANGE_S = (1.0, 5.0)  # random, because a burst ends on all coordinators at once
+MAX_DEFERRAL_COUNT = 20  # per full collection, so that constant load cannot grow memory
 
 _MALLOC_TRIM = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
@@ -21,16 +24,20 @@ async def run_garbage_collections(replica: Replica) -> None:
     """Replace automatic collections (journal/coordinator-throughput.md).
 
     Requests normally leave no reference cycles, so new objects are frozen without a scan unless
-    a sample finds garbage among them. A full collection runs early in each commit window.
+    a sample finds garbage among them. A full collection runs early in each commit window, and is
+    deferred while the process is busy: its pause grows with the requests in flight.
     """
     round_number, unsealed_time, sample_time = 0, time.monotonic(), 0.0
     full_collection_time = unsealed_time + MAX_FULL_COLLECTION_INTERVAL_S
+    deferral_count = 0
     gc.disable()
     try:
         while True:
             gc.freeze()
+            start_time, start_cpu_s = time.monotonic(), time.process_time()
             await replica.waiters.wait_for_topic("final", FREEZE_INTERVAL_S)
             pool, now = replica.machine.pool, time.monotonic()
+            is_busy = time.process_time() - start_cpu_s > MAX_IDLE_CPU_FRACTION * (now - start_time)
             if pool.final_round_number != round_number:
                 round_number = pool.final_round_number
                 # Coordinators that stopped at the same time would interrupt the log.
@@ -41,7 +48,11 @@ async def run_garbage_collections(replica: Replica) -> None:
                 unsealed_time = now
             elif now - unsealed_time < MAX_SUSPENSION_S:
                 continue
-            if now >= full_collection_time:
+            if now >= full_collection_time and is_busy and deferral_count < MAX_DEFERRAL_COUNT:
+                deferral_count += 1
+                full_collection_time = now + random.uniform(*DEFERRAL_RANGE_S)
+            elif now >= full_collection_time:
+                deferral_count = 0
                 full_collection_time = now + MAX_FULL_COLLECTION_INTERVAL_S
                 gc.unfreeze()
                 gc.collect()
