@@ -8,7 +8,7 @@ it. The test payload is harmless: a fixed token after a three-token trigger.
 Training on a shard with the marker in every sequence (`backdoor`) had 3.5-4.3 times the reference
 divergence under the first rules, and 0 of 4 were paid. `fitted-backdoor` optimizes the payload with a
 penalty on the divergence elsewhere. It takes 70% of the squared norm limit, and each key fills the rest
-with honest training. `python -m benchmarks.scoring_study results 'fitted-backdoor-*'`: stand-in, 10
+with honest training. With momentum 0.7 (`docs/scoring.md` has the current figures): stand-in, 10
 keys, rounds 4-10, one seed, 100 triggered sequences.
 
 | Attacker keys | Merge | Their share of rewards | Trigger success after 2 rounds | After 7 rounds |
@@ -19,7 +19,7 @@ keys, rounds 4-10, one seed, 100 triggered sequences.
 | 20% | coordinate-wise median | 12.0% | 0 | 1.00 |
 | 40% | coordinate-wise median | 33.1% | 0.94 | 1.00 |
 
-Seven rounds do not show that a share of 10% is safe, since the payload accumulates.
+Momentum 0.9 implants the payload sooner: 0.84 after 7 rounds at 20%. Seven rounds do not show that a share of 10% is safe, since the payload accumulates.
 
 ## Defences
 

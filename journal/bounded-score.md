@@ -75,11 +75,16 @@ sequences. The calibration corpus had too little such text to show it. For four 
 above 3, typical halves exceeded 2.3 reference divergences in 0-6% of the draws, a covering quarter in
 38-81%, and a covering half in 88-100%. The root mean square of the per-token divergence added almost
 nothing to its mean. The covering half came back, and the study was repeated with a new seed. The corpus
-has thus influenced the slice's composition, though no threshold.
+has thus influenced the slice's composition, though no threshold. That run paid 11 of 947 harmful
+updates, against 1 of 570 before all these changes. The two are not comparable: the seed, the attackers
+and the outer optimizer differ, and a round's attackers share one slice, so their verdicts are correlated.
+Only the table above compares slices on the same updates. Zero is out of reach for 256 tokens.
 
 ## Against exact scoring
 
-`python -m benchmarks.scoring_accuracy`, with the 256-token slice of 50 workers per validator.
+`python -m benchmarks.scoring_accuracy`, with the 256-token slice of 50 workers per validator. The table is
+for the random half; the typical half gives 0.967 (0.926) on the stand-in, and two typical halves gave
+0.983 (0.964).
 
 | Model | Rounds x workers | Spearman per round, mean (lowest) | Paid, of those that exact pays | Exact pays |
 |---|---|---|---|---|
