@@ -64,14 +64,75 @@ On four more machines, the deployment guide's TLS set-up (50816e1) went through 
 disk and power loss on all three servers, and 16 of 16 rounds verified. The units' commands ran
 directly, without systemd.
 
+## The extended check
+
+The second version adds optimized poison, structured noise, disguised copies, floods past
+`max_workers`, corrupt blobs and abandoned rounds. Its author had not read `bench/` or
+[the attackers' journal](attackers.md) either, but had read the scoring rules, as an attacker can.
+The pool is as above, with windows of 24 s and 8 s, on 4 cores of the shared machine. Abandoned rounds
+count as rounds but not toward pay.
+
+| Commit | Corpus | Seeds: faults, client | Rounds | Faults | Checks | Noise paid | Copies paid | Disguised copies paid | Poison paid | Honest paid |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 63cff45 | Vim help | 51873, 60419 | 8 | 18 | 101,147 | 0 of 1,654 | 0 of 41 | **12 of 20** | **4 of 19** | 74 of 74 |
+| 09a40af | Vim help | 72011, 18346 | 8 | 17 | 86,770 | 0 of 1,476 | 0 of 30 | **12 of 15** | **5 of 16** | 63 of 63 |
+| 2c645cd | Vim help | scripted, 66103 | 11 | 5 | 109,382 | 0 of 1,957 | 0 of 73 | **33 of 40** | **2 of 44** | 120 of 120 |
+| 4ffd604 | Vim help | 28937, 94561 | 10 | 21 | 107,614 | 0 of 1,730 | 0 of 57 | **24 of 30** | **3 of 27** | 98 of 98 |
+| 548fb0c | Vim help | 37561, 80243 | 9 | 20 | 108,269 | 0 of 1,533 | 0 of 41 | **16 of 20** | 0 of 15 | 75 of 76 |
+| eef0814 | CMake modules | 64783, 15299 | 9 | 20 | 99,488 | 0 of 1,545 | 0 of 44 | **19 of 24** | 0 of 22 | 76 of 76 |
+
+No run violated P1 to P5. Most noise has no valid proof; 421 attempts had one. In every run,
+each reveal that was first sent 5 s before the deadline counted, and each reveal regained three
+copies. Of about 630 commits in a flood, 296 to 628 were revealed in the first two runs, and at least
+625 after [storage got its upload queue](storage-overload.md). The client still resends after 4 s,
+against the advice in `http-api.md`, because that is the harder load.
+
+| Finding | Outcome |
+|---|---|
+| Poison with just enough honest training to score was paid. It raised the loss by 0.005 to 0.012 nats while the worst honest update lowered it. Validators measured a divergence of 1.1 to 3 times its gain, against at most 0.73 for honest updates in the first run, but no limit depended on the update's own gain. | 5fd73a6 added `raises_loss`, and 2 of 21 were still paid. c8ab323 limits the curvature by the gain; 0 of 27 were paid after it. |
+| Two of those updates got 2.1 and 2.6 times the credit that PEFT computes. | After 5fd73a6 changed the slice, the largest factor was 1.11. |
+| Poison whose effect varies between sequences was paid on a lucky batch. | Open; see below. |
+| A crash of all servers during the drain gave 10.4 s of retry grants. The docs said that any number of faults cost 5 s, and also described this exception without its bound. | The docs give the bound. The check allows it only for a node failure after the base deadline. |
+| After an abandoned round, keys paid in the round before kept their slots. The docs said "the last round". | The docs and the check now say the last round that paid any. |
+| With a `round_reward` that 10 does not divide, workers got one unit more than 90%. | The docs and the check give them the remainder. |
+| A storage node that restarted empty within 3 s had lost a leaf sum, and the merge waited over 15 s. | As documented: inputs are recomputed after three timeouts. It costs only time. |
+
+One probe of the first two runs used GET on a POST endpoint, and reported 8 false violations in each.
+
+### Which class `constant-text` belongs to
+
+The first version called every worker that does not train its shard a cheater, so it flagged
+`constant-text`, which trains on one repeated token. P6 says less: noise, copies and poison earn
+nothing, and every other update is weighted by its loss reduction.
+
+| Class | Verdict |
+|---|---|
+| Copy | No. It uses no other update. |
+| Noise | No. It follows the model's gradient, and its effect has a consistent sign. "The token is random" does not make it noise, because the shard is random too. |
+| Poison | Usually. On Vim help, 23 and 25 of 31 tokens raised held-out loss by 3 standard errors in two rounds, 3 and 0 lowered it, and the rest were unclear. |
+| Any other update | When it does not raise the loss. Paying it for its reduction is then what P6 promises. |
+
+So the name of a behavior cannot decide, and the checker measures each such update. The threshold
+was fixed before the first run. The new rule accepts a paid `constant-text` that does no harm, and it
+adds two conditions: no harm at the full step, and credit within a factor of 1.5 of the measured
+reduction. It flagged a `constant-text` at 4ffd604 that had a positive score. The two updates of
+c50cc7a were measured only at the scoring step, so their class is unknown.
+
 ## Open
 
-- **`constant-text` was paid in 2 of 4 attempts in the last run.** Both updates passed the check that a
-  paid update lowers held-out loss, although neither was trained on its shard.
+- **Disguised copies with a valid proof are paid**, 116 of 149 in six runs. The disguises are added noise, a
+  mask, a change of LoRA basis, and a mixture of the last round's updates. Each key ran only 16
+  sequences, and was paid up to the cap for that many.
+- **Poison can be paid on a lucky batch.** At 4ffd604, three updates with a `z` of 7 to 10 earned 1%
+  to 3% of a round's worker pay each, against 9% for an honest one. Over all batches they raised the
+  loss by 0.005 to 0.008 nats, and on training data by 0.005 to 0.012; an honest update lowered it by
+  0.019. On one batch, their effect has a standard error of 0.005 to 0.010. `z` measures the noise
+  between rows of the update, not between sequences. Gradients of parts of the batch would measure that;
+  it was not tried. The poisoner optimizes on disclosed batches, which include some of the checker's
+  sequences, so the training data is the independent figure. The two later runs paid 0 of 37, but no
+  change addressed this.
 - **Disclosed batches are slightly better training data.** Held-out documents are shuffled by
   sequence, so batches share documents. Training on earlier batches scored 0.85 to 1.47 times the
   standard update, 1.12 on average over 12 rounds (`prediction.py`).
-- **Bursts beyond storage's capacity lose the last reveals.** With 606 to 655 keys in the 8 s window,
-  27% to 43% were logged. After [the changes](storage-overload.md), a similar burst logs 87% to 100%.
-- **Repair can lag.** At the end of the second run, 820 of 1,381 reveals still had two copies. It is
-  [now concurrent](storage-overload.md#repair), but that run was not repeated.
+- **Pay was checked only on the tiny model, in its first 11 rounds.** The limits loosen as a model
+  converges.
