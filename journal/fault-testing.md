@@ -33,3 +33,15 @@ It grew from 69 to 88 MiB between rounds 25 and 600. With the SQLite cache and t
 nearly disabled, rounds 25 to 250 added 3.7 MiB instead of 8.5. `tracemalloc` showed about 4 KiB per
 round of Python objects at most, in the signature cache and the bounded sketch history. The rest is outside
 Python's heap, and was [traced later](coordinator-throughput.md#memory-over-many-rounds).
+
+## Two hundred runs on separate machines
+
+Seeds 0-199 passed at 90aee7c on one overloaded machine, with 145 of 18,440 honest reveals late. After the
+changes to extensions, storage and etcd recovery, seeds 1000-1199 had three failures at 9a66af2:
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 1064 | The log stayed down. | A coordinator returned with an old copy of its disk, and all three lost power 12 s later. The copy had never been synced, so its write-ahead log was empty, and recovery waited for the operator to delete the "corrupt" directory. | A log without records counts as an empty disk. Syncing the copy in the harness would have hidden a case that an operator's `cp` produces too. |
+| 1069, 1181 | A validator exited at its restart. | The harness rewrote the key file on a full disk, which a real node does not do. | The harness writes the key once. The disk is still full when the node starts. |
+
+The same seeds then passed at c7fda3a.
