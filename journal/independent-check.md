@@ -59,10 +59,17 @@ three, two-way, one-way and total partitions, a pause and a wiped disk. `verify`
 |---|---|---|---|---|
 | 50816e1 | 77113 | 10 | 40 of 40 | none |
 | c50cc7a | 90217 | 9 | 36 of 36 | 2 of P6; none of P1-P5 |
+| c88d4c1 | 83527 | 12 | 129 of 132 | 38 of P6; none of P1-P5 |
+
+The last row is [the extended check](#the-extended-check), with 133,083 checks, JavaScript as the corpus
+and also an old disk. Of its violations, 35 are paid disguised copies, of 44. The other three are honest
+updates that the limits on poison refused, which is [their known price](scoring-limits.md#poison-inside-the-divergence-limit)
+on the tiny model. It paid none of 2,596 noise submitters, 79 plain copies and 44 poisoned updates.
 
 On four more machines, the deployment guide's TLS set-up (50816e1) went through a node restart, an empty
-disk and power loss on all three servers, and 16 of 16 rounds verified. The units' commands ran
-directly, without systemd.
+disk and power loss on all three servers, and 16 of 16 rounds verified. At 6da42f5, the units ran
+under systemd on four machines, in a container without journald: a rolling restart and SIGKILL of eight
+units cost no round, and 7 of 7 verified.
 
 ## The extended check
 
@@ -120,6 +127,7 @@ c50cc7a were measured only at the scoring step, so their class is unknown.
 
 ## Open
 
+- **The limits on poison refuse some useful honest updates**, 3 of 132 in the last run.
 - **Disguised copies with a valid proof are paid**, 116 of 149 in six runs. The disguises are added noise, a
   mask, a change of LoRA basis, and a mixture of the last round's updates. Each key ran only 16
   sequences, and was paid up to the cap for that many.

@@ -208,3 +208,24 @@ the simulation's constants, and a test keeps the two together: 8.2 s for the sto
 simulated plus 2.1 s. For the 40 MB run it gives 215 s against a measured 226 s, when given that
 scenario's 4 s evaluations and 80 MB/s. The term that matters there, grace at twice the backlog when
 over a tenth of the seats stay silent, was added after seeing the miss, so this is no independent check.
+
+## Real machines again, within the budget
+
+The budget for this work had about 100 core-hours left, and a full-size round with its start-up costs
+about 190. About 70 went to two smaller runs, which `docs/performance.md` reports.
+
+**A tenth of the storm** was final after 4.7 s and 3.3 s: seal 0.4 and 0.1 s, last lock 2.9 and 1.0 s, sums
+0.6 and 0.7 s, step votes 1.1 and 1.5 s, storing the model 0.2 s. The rehearsal of that size had taken
+9.5 s on the first protocol, on other machines, so this is no controlled comparison. The power loss was
+meant for 2 s before the deadline and came 2 s after it, so it did not test acknowledgements.
+
+**100,000 workers** reached finality for the first time. Commits were no problem: 63,000 arrived in the
+first 37 s. Waiting workers were. They held every descriptor that the coordinators would give, and
+their reconnections competed with storage nodes and validators, which get no priority at accept. A
+separate port for the operator's own nodes would protect those; it is not built, because the example
+units' limit of 262,144 avoids the condition, though that was not tested. Wrong guess: the bench's
+`late-reveal` workers were paid, which looked like a violation of P1. They sent 3-7 s after the original
+deadline, inside an extension of about 25 s.
+
+Twice the roofline is 4 s. In the simulation, the coordinators' queue and the grace period alone take 3.5 s,
+so that target needs a faster coordinator than one Python process, or a weaker rule for locking.

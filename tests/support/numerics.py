@@ -11,7 +11,7 @@ import numpy as np
 
 from hearthline.model.adapter import quantize_update
 from hearthline.model.network import set_thread_count
-from hearthline.protocol.scoring import LOSS_TOLERANCE, Measurement
+from hearthline.protocol.scoring import Measurement, compute_loss_tolerance
 from tests.support.scoring import build_key
 
 # (thread count, instruction set limits of PyTorch, oneDNN and MKL)
@@ -73,7 +73,8 @@ def measure_spread(scoring_round, rule_sets):
     tolerances = np.maximum(1, [rules.tolerance for rules in rule_sets])
     shares = (np.ptp(rows, axis=0).max(axis=1) / tolerances).max(axis=0).tolist()
     spread = dict(zip(Measurement._fields, shares, strict=True))
-    return spread | {"loss": int(np.ptp(losses)) / LOSS_TOLERANCE}
+    loss_tolerance = compute_loss_tolerance(scoring_round.reference, scoring_round.batch.size)
+    return spread | {"loss": int(np.ptp(losses)) / loss_tolerance}
 
 
 if __name__ == "__main__":
