@@ -25,7 +25,7 @@ from hearthline.protocol.entries import (
     RevealEntry,
     StorageEntry,
 )
-from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, Refusal, RefusedError
 from hearthline.protocol.ledger import Account
 from hearthline.protocol.machine import Outcome
 from hearthline.protocol.messages import (
@@ -40,7 +40,6 @@ from hearthline.protocol.messages import (
 from hearthline.protocol.records import UpdateResult
 
 MAX_PENDING_PROPOSALS = 10_000  # beyond this, commits are refused; other entries are not
-_PERMANENT_CODES = (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED)  # these need no barrier
 
 
 class Intake:
@@ -157,7 +156,7 @@ class Intake:
     async def _precheck_message(self, message: Signed[Any], since: float | None = None) -> Outcome:
         """Check `message`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
         outcome = self._replica.machine.check_message(message)
-        if isinstance(outcome, Refusal) and outcome.code not in _PERMANENT_CODES:
+        if isinstance(outcome, Refusal) and outcome.code not in OBSOLETE_ANSWER_CODES:
             await self._follower.wait_for_barrier(since)
             outcome = self._replica.machine.check_message(message)
         if isinstance(outcome, Refusal):

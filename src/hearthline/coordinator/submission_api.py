@@ -10,7 +10,7 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.crypto import Signed
-from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Receipt, Report
 
 MAX_REPORT_SIZE = MAX_PROPOSAL_SIZE // 2
@@ -40,7 +40,7 @@ async def submit_reports(coordinator: Coordinator, message: Reports) -> Accepted
     for error in filter(None, results):
         if not isinstance(error, RefusedError) or error.code.is_retryable:
             raise error
-        if error.code not in (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED):
+        if error.code not in OBSOLETE_ANSWER_CODES:
             final_error = final_error or error
     if final_error:
         raise final_error

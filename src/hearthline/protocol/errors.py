@@ -44,6 +44,10 @@ class ErrorCode(StrEnum):
         return self.http_status in (408, 429, 503, 507)
 
 
+# The task needs no further answer from this validator, and no later log entry changes that.
+OBSOLETE_ANSWER_CODES = (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED)
+
+
 _HTTP_STATUSES = {
     ErrorCode.MALFORMED: 400,
     ErrorCode.UNAUTHORIZED: 401,

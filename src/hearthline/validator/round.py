@@ -12,7 +12,7 @@ from hearthline.model.scorer import RoundScorer
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol import tasks
 from hearthline.protocol.crypto import compute_digest, sign_message
-from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.merge import apply_momentum, apply_step, compute_weighted_sum
 from hearthline.protocol.messages import Report, SumClaim
@@ -213,5 +213,5 @@ async def _log_refusal(task_id: int, submission: Awaitable[object]) -> None:
     try:
         await submission
     except RefusedError as error:
-        if error.code not in (ErrorCode.TASK_CLOSED, ErrorCode.ALREADY_REPORTED):
+        if error.code not in OBSOLETE_ANSWER_CODES:
             _logger.warning("the answer to task %d was refused: %s", task_id, error)

@@ -11,6 +11,7 @@ from hearthline.bench.simulation import world
 from hearthline.bench.simulation.events import EventQueue
 from hearthline.bench.simulation.timing import Timing
 from hearthline.bench.simulation.validator import RoundContext, SimulatedValidator
+from hearthline.operations.plan import BURST_SHARE
 from hearthline.protocol import entries
 from hearthline.protocol.assignment import Assignment
 from hearthline.protocol.crypto import PublicKey
@@ -20,7 +21,6 @@ from hearthline.protocol.records import RoundRecord
 
 BATCH_INTERVAL_MS = 20
 MAX_BATCH_TIME_MS = 70  # a batch ends with the proposal that reaches this processor time
-BURST_SHARE = 0.7
 
 
 class SimulatedPool:
