@@ -11,23 +11,80 @@ import asyncio
 import contextlib
 import os
 import random
+import resource
 import tempfile
 import time
 from pathlib import Path
 
 import numpy as np
 import psutil
+from yarl import URL
 
+from hearthline.client.coordinator import MAX_WAIT_MS, CoordinatorClient
+from hearthline.client.sessions import create_session
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
+from hearthline.service.application import raise_open_file_limit
 from tests.support.storage_cluster import PARAMETERS, run_cluster
 
 DOWNLOADS_PER_READER = 8  # as in a validator
+WAITING_PROCESS_COUNT = 3
 
 
 def get_loopback_size():
     return psutil.net_io_counters(pernic=True)["lo"].bytes_sent
+
+
+async def run_waiting_workers(urls, round_number, worker_count):
+    """Wait for the round's end with the standard client, and the polls of a large pool."""
+    raise_open_file_limit()
+
+    async def wait_for_statement(client):
+        client.choose_wait_ms = lambda polls_per_s: MAX_WAIT_MS
+        await asyncio.sleep(random.random())
+        await client.wait_for_statement(round_number, "0" * 64)
+
+    async with create_session() as session:
+        clients = [CoordinatorClient(urls, session=session) for _ in range(worker_count)]
+        await asyncio.gather(*map(wait_for_statement, clients))
+
+
+async def hold_idle_connections(urls, connection_count):
+    """Keep `connection_count` silent connections to each URL; reopen one 0.5 s after its close."""
+    raise_open_file_limit()
+
+    async def hold_connection(url):
+        while True:
+            with contextlib.suppress(OSError):
+                reader, writer = await asyncio.open_connection(url.host, url.port)
+                with contextlib.closing(writer):
+                    await reader.read()
+            await asyncio.sleep(0.5)
+
+    await asyncio.gather(*map(hold_connection, [*map(URL, urls)] * connection_count))
+
+
+def pin_nodes(cluster, names, cores):
+    for name in names if cores else []:
+        for thread in psutil.Process(cluster.processes.get_pid(name)).threads():
+            os.sched_setaffinity(thread.id, cores)
+
+
+def overload_coordinators(cluster, options):
+    processes, module = cluster.processes, __spec__.name
+    names = [node.name for node in cluster.pool.config.coordinators]
+    pin_nodes(cluster, names, sorted(os.sched_getaffinity(0))[::-1][: options.coordinator_cores])
+    for name in names if options.open_file_limit else []:
+        limits = (options.open_file_limit, options.open_file_limit)
+        resource.prlimit(processes.get_pid(name), resource.RLIMIT_NOFILE, limits)
+    if options.idle_connections:
+        arguments = {"urls": processes.urls, "connection_count": options.idle_connections}
+        processes.start("idle", f"{module}:hold_idle_connections", arguments)
+    for index in range(WAITING_PROCESS_COUNT if options.waiting_workers else 0):
+        arguments = {"urls": processes.urls, "round_number": cluster.round_number}
+        arguments["worker_count"] = options.waiting_workers // WAITING_PROCESS_COUNT
+        processes.start(f"waiting-{index}", f"{module}:run_waiting_workers", arguments)
 
 
 class Burst:
@@ -82,15 +139,14 @@ async def run_once(directory, options, seed):
     config = build_local_config(options.coordinators, options.nodes, PARAMETERS)
     value_count = int(options.update_mb * 500_000)
     async with run_cluster(directory, value_count=value_count, config=config) as cluster:
-        for name in cluster.names if options.storage_cores else []:
-            for thread in psutil.Process(cluster.processes.get_pid(name)).threads():
-                os.sched_setaffinity(thread.id, cores[: options.storage_cores])
+        pin_nodes(cluster, cluster.names, cores[: options.storage_cores])
         updates = await asyncio.to_thread(cluster.build_distinct_updates, options.workers)
         submissions = await cluster.open_reveal_window(
             updates, commit_window_ms=3000, reveal_window_ms=int(1000 * options.burst_s) + 1000
         )
         status = await cluster.coordinator.get_status()
         deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
+        overload_coordinators(cluster, options)
         burst, initial_size = Burst(cluster, options), get_loopback_size()
         # The arrival rate rises linearly until `margin_s` before the deadline.
         leads_s = [
@@ -125,7 +181,11 @@ def main():
     parser.add_argument("--readers", type=int, default=0, help="each reads every logged reveal")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--coordinators", type=int, default=1)
-    parser.add_argument("--storage-cores", type=int, help="cores that all storage nodes share")
+    parser.add_argument("--storage-cores", type=int, default=0, help="shared by all storage nodes")
+    parser.add_argument("--coordinator-cores", type=int, default=0, help="shared, without etcd")
+    parser.add_argument("--open-file-limit", type=int, help="of each coordinator")
+    parser.add_argument("--waiting-workers", type=int, default=0, help="that poll for statements")
+    parser.add_argument("--idle-connections", type=int, default=0, help="to each coordinator")
     parser.add_argument(
         "--pause",
         nargs="*",

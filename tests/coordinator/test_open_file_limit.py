@@ -11,16 +11,23 @@ from aiohttp import web
 
 from hearthline.client import coordinator as client_module
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.sessions import create_session
+from hearthline.client.sessions import build_authorization_headers, create_session
 from hearthline.coordinator.round_api import MAX_POLLS_PER_FEED
 from hearthline.protocol.crypto import get_public_key
 from hearthline.service import RetryAfterError, create_application, serve_application
 from hearthline.service.application import raise_open_file_limit
-from hearthline.service.connections import ACCEPTS_PER_ITERATION, bind_listeners
+from hearthline.service.connections import (
+    ACCEPTS_PER_ITERATION,
+    HIGH_WATER_FRACTION,
+    bind_listeners,
+)
+from tests.support.storage_cluster import read_raw_response
 
 NAME = "coordinator-0"
 OPEN_FILE_LIMIT = 256
 CLIENT_COUNT = 800
+LONG_POLL = b"GET /v1/rounds/9?wait_ms=30000 HTTP/1.1\r\nHost: test\r\n\r\n"
+STALLED_COMMIT = b"POST /v1/commits HTTP/1.1\r\nHost: test\r\nContent-Length: 9\r\n\r\n"
 
 
 def lower_open_file_limit(cluster):
@@ -29,14 +36,26 @@ def lower_open_file_limit(cluster):
     resource.prlimit(cluster.processes.get_pid(NAME), resource.RLIMIT_NOFILE, limits)
 
 
-async def open_idle_connections(cluster, stack, connection_count):
+async def open_connections(cluster, stack, connection_count, data=b""):
+    """Send `data` on each new connection, and return their streams."""
     host, _, port = cluster.pool.config.coordinators[0].listen.rpartition(":")
-    readers = []
+    connections = []
     for _ in range(connection_count):
         reader, writer = await asyncio.open_connection(host, port)
         stack.callback(writer.close)
-        readers.append(reader)
-    return readers
+        writer.write(data)
+        connections.append((reader, writer))
+    return connections
+
+
+async def exceed_high_water_mark(cluster, stack):
+    connections = await open_connections(cluster, stack, 170, LONG_POLL)
+    reads = [asyncio.ensure_future(reader.readline()) for reader, _ in connections]
+    for read in reads:
+        stack.callback(read.cancel)
+    excess_count = len(reads) - int(HIGH_WATER_FRACTION * OPEN_FILE_LIMIT)
+    for read in islice(asyncio.as_completed(reads), excess_count):
+        assert b" 429 " in await read
 
 
 async def test_round_finishes_and_every_client_gets_its_statement(cluster):
@@ -61,28 +80,23 @@ async def test_round_finishes_and_every_client_gets_its_statement(cluster):
     assert await cluster.read_metric(f"hearthline_request_duration_seconds_count{labels}") > 0
 
 
-@pytest.mark.parametrize(
-    ("connection_count", "path", "has_token", "expected"),
-    [
-        (50, "/v1/rounds/1?wait_ms=1", False, (200, None, None)),
-        (170, "/v1/rounds/1?wait_ms=1", False, (429, "1", "close")),
-        (170, "/v1/rounds/1?wait_ms=1", True, (200, None, None)),
-        (170, "/v1/status?after_version=999&wait_ms=1", False, (200, None, "close")),
-        (170, "/v1/rounds/1/challenge", False, (404, None, None)),
-    ],
-)
-async def test_high_water_mark(cluster, connection_count, path, has_token, expected):
+async def test_only_public_long_polls_count_and_are_refused_at_the_high_water_mark(cluster):
     lower_open_file_limit(cluster)
-    headers = {"Authorization": f"Bearer {cluster.pool.operator_token}"} if has_token else {}
-    with contextlib.ExitStack() as stack:
-        await open_idle_connections(cluster, stack, connection_count)
-        # Connections are accepted in order, so a new one arrives after all of the idle ones.
-        async with (
-            create_session() as session,
-            session.get(cluster.urls[NAME] + path, headers=headers) as response,
-        ):
-            values = map(response.headers.get, ("Retry-After", "Connection"))
-            assert (response.status, *values) == expected
+
+    async def send_request(path, headers=None):
+        async with session.get(cluster.urls[NAME] + path, headers=headers) as response:
+            return response.status, response.headers.get("Retry-After")
+
+    async with create_session() as session:
+        with contextlib.ExitStack() as stack:
+            await open_connections(cluster, stack, CLIENT_COUNT)
+            assert await send_request("/v1/rounds/1?wait_ms=1") == (200, None)
+            await exceed_high_water_mark(cluster, stack)
+            assert await send_request("/v1/rounds/1?wait_ms=1") == (429, "1")
+            headers = build_authorization_headers(cluster.pool.operator_token)
+            assert await send_request("/v1/rounds/1?wait_ms=1", headers) == (200, None)
+            assert await send_request("/v1/status?after_version=999&wait_ms=1") == (200, None)
+            assert await send_request("/v1/rounds/1/challenge") == (404, None)
 
 
 async def test_feed_polls_are_bounded_and_the_validator_still_reads_its_feed(cluster):
@@ -91,14 +105,14 @@ async def test_feed_polls_are_bounded_and_the_validator_still_reads_its_feed(clu
     url = f"{cluster.urls[NAME]}/v1/rounds/{number + 1}/feeds/{key}?wait_ms=30000"
     lower_open_file_limit(cluster)
     with contextlib.ExitStack() as stack:
-        await open_idle_connections(cluster, stack, 170)
+        await exceed_high_water_mark(cluster, stack)
         async with create_session() as session, CoordinatorClient(cluster.urls[NAME]) as client:
             polls = [asyncio.ensure_future(session.get(url)) for _ in range(20)]
             for poll in polls:
                 stack.callback(poll.cancel)
             for poll in islice(asyncio.as_completed(polls), len(polls) - MAX_POLLS_PER_FEED):
                 async with await poll as response:
-                    assert (response.status, response.headers.get("Connection")) == (429, "close")
+                    assert response.status == 429
             feed = asyncio.create_task(client.get_feed(number, key, 0))
             await cluster.client.append_entries([item.build_entry() for item in submissions])
             assert (await feed).events
@@ -108,14 +122,25 @@ async def test_feed_polls_are_bounded_and_the_validator_still_reads_its_feed(clu
             assert sum(not poll.done() for poll in polls) == MAX_POLLS_PER_FEED
 
 
-async def test_excess_connections_are_closed_at_accept(cluster):
+@pytest.mark.parametrize(
+    "data",
+    [b"", b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n", STALLED_COMMIT],
+    ids=["silent", "keep-alive", "stalled-body"],
+)
+async def test_flood_evicts_its_own_connections_and_locks_nobody_out(cluster, data):
     lower_open_file_limit(cluster)
+    token = cluster.pool.operator_token
+    request = f"GET /v1/status HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\r\n"
     with contextlib.ExitStack() as stack:
-        readers = await open_idle_connections(cluster, stack, CLIENT_COUNT)
-        for reader in readers[OPEN_FILE_LIMIT:]:
-            assert await reader.read() == b""
-            assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()
-    await cluster.wait_for_health(NAME)
+        ((reader, writer),) = await open_connections(cluster, stack, 1, request.encode())
+        assert "phase" in await read_raw_response(reader)
+        flood = await open_connections(cluster, stack, CLIENT_COUNT, data)
+        ((new_reader, _),) = await open_connections(cluster, stack, 1, request.encode())
+        assert "phase" in await read_raw_response(new_reader)
+        writer.write(request.encode())
+        assert "phase" in await read_raw_response(reader)
+        assert b"request_timeout" not in await flood[0][0].read()
+    assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()
 
 
 async def test_burst_of_connections_is_accepted_over_several_iterations():

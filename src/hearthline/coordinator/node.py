@@ -27,7 +27,13 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.service import METRICS_REGISTRY, create_application, is_operator, serve_application
+from hearthline.service import (
+    METRICS_REGISTRY,
+    Priority,
+    create_application,
+    is_operator,
+    serve_application,
+)
 
 ENDPOINTS = [
     *submission_api.ENDPOINTS,
@@ -71,12 +77,13 @@ def build_application(coordinator: Coordinator) -> web.Application:
     """Return the application with every route of `coordinator`."""
     validator_paths = {endpoint.path for endpoint in ENDPOINTS if endpoint.caller == "validator"}
 
-    def has_priority(request: web.Request) -> bool:
+    def get_priority(request: web.Request) -> Priority:
+        if is_operator(request, coordinator.pool.operator_token):
+            return Priority.OPERATOR
         route = request.match_info.route.resource
-        is_validator_route = route is not None and route.canonical in validator_paths
-        return is_validator_route or is_operator(request, coordinator.pool.operator_token)
+        return Priority.ROUND if route and route.canonical in validator_paths else Priority.PUBLIC
 
-    application = create_application("coordinator", partial(get_health, coordinator), has_priority)
+    application = create_application("coordinator", partial(get_health, coordinator), get_priority)
     application[METRICS_REGISTRY].register(CoordinatorCollector(coordinator))
     for endpoint in ENDPOINTS:
         handler = partial(endpoint.handle_request, coordinator)

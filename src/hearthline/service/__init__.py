@@ -6,6 +6,7 @@ from hearthline.service.application import (
     create_application,
     serve_application,
 )
+from hearthline.service.connections import Priority
 from hearthline.service.logs import configure_logging
 from hearthline.service.requests import (
     decode_message,
@@ -18,6 +19,7 @@ from hearthline.service.requests import (
 
 __all__ = [
     "METRICS_REGISTRY",
+    "Priority",
     "RetryAfterError",
     "configure_logging",
     "create_application",

@@ -15,7 +15,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.service.connections import bind_listeners, is_above_high_water_mark
+from hearthline.service.connections import Priority, bind_listeners, find_connection
 from hearthline.service.requests import encode_response
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
@@ -46,14 +46,13 @@ class RetryAfterError(RefusedError):
 def create_application(
     role: str,
     get_health: Callable[[], Mapping[str, object]] = dict,
-    has_priority: Callable[[web.Request], bool] = lambda request: False,
+    get_priority: Callable[[web.Request], Priority] = lambda request: Priority.PUBLIC,
 ) -> web.Application:
     """Return an application with `/healthz`, `/metrics` and `Refusal` bodies for errors.
 
     `get_health` returns additional `/healthz` fields, or raises `RefusedError` when the node is
-    unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`. Above the
-    high-water mark, a response closes its connection unless `has_priority(request)` is true;
-    `overloaded` always closes it.
+    unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`.
+    `get_priority(request)` decides how soon the connection of `request` is evicted.
     """
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
@@ -65,7 +64,7 @@ def create_application(
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=generate_latest(registry), headers=headers)
 
-    application = web.Application(middlewares=[_create_middleware(registry, has_priority)])
+    application = web.Application(middlewares=[_create_middleware(registry, get_priority)])
     application[METRICS_REGISTRY] = registry
     application.router.add_get("/healthz", handle_health)
     application.router.add_get("/metrics", handle_metrics)
@@ -73,7 +72,7 @@ def create_application(
 
 
 def _create_middleware(
-    registry: CollectorRegistry, has_priority: Callable[[web.Request], bool]
+    registry: CollectorRegistry, get_priority: Callable[[web.Request], Priority]
 ) -> Middleware:
     durations = Histogram(
         "hearthline_request_duration_seconds",
@@ -87,6 +86,8 @@ def _create_middleware(
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         start_time = time.monotonic()
+        if connection := find_connection(request.transport):
+            connection.set_priority(get_priority(request))
         try:
             response = await handler(request)
         except RefusedError as error:
@@ -96,9 +97,9 @@ def _create_middleware(
         except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
             message = f"no endpoint matches {request.method} {request.path[:100]!a}"
             response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
-        is_shed = response.status == ErrorCode.OVERLOADED.http_status
-        if is_above_high_water_mark() and (is_shed or not has_priority(request)):
-            response.force_close()
+        finally:
+            if connection:
+                connection.set_priority(Priority.IDLE)
         route = request.match_info.route.resource
         histogram = get_histogram(route.canonical if route else "unmatched", response.status)
         histogram.observe(time.monotonic() - start_time)

@@ -1,20 +1,71 @@
 """Keeps inbound connections from exhausting the file descriptors of the process."""
 
 import asyncio
+import contextlib
 import os
 import resource
 import socket
 import sys
-from contextlib import closing
+from collections import OrderedDict
+from enum import IntEnum
 from typing import Any
-from weakref import WeakSet
 
 HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
 ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
+RESERVED_FRACTION = 0.15  # per priority; a new connection is idle until its request is parsed
 SEND_TIMEOUT_MS = 60_000  # aiohttp itself waits forever for a client that has stopped reading
 ACCEPTS_PER_ITERATION = 32  # of the event loop, so that a burst cannot stall open connections
 
-_open_connections: WeakSet[socket.socket] = WeakSet()  # of all listeners in this process
+_DESCRIPTORS_PER_EVICTION = 128  # a low limit evicts fewer connections per iteration
+
+
+class Priority(IntEnum):
+    """At the accept limit, connections of a lower priority are evicted first."""
+
+    IDLE = 0  # without a request in progress
+    PUBLIC = 1
+    ROUND = 2  # the round's result or its latency depends on the request
+    OPERATOR = 3  # has shown the operator token; the only priority that outlasts its request
+
+
+class Connection(socket.socket):
+    """An accepted socket that can be evicted."""
+
+    priority: Priority | None = None  # None once it is evicted or closed
+
+    def set_priority(self, priority: Priority) -> None:
+        """Make this the newest connection of `priority`, or of `OPERATOR` if it has that."""
+        if (previous := self.priority) is not None:
+            del _queues[previous][self]
+            self.priority = previous if previous is Priority.OPERATOR else priority
+            _queues[self.priority][self] = None
+
+    def evict(self) -> None:
+        """End both directions. The transport then closes the descriptor, which it owns."""
+        self._leave_queue()
+        with contextlib.suppress(OSError):
+            self.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        """Unregister and close the socket."""
+        self._leave_queue()
+        _connections.pop(self.fileno(), None)
+        super().close()
+
+    def _leave_queue(self) -> None:
+        if self.priority is not None:
+            del _queues[self.priority][self]
+            self.priority = None
+
+
+_connections: dict[int, Connection] = {}  # by descriptor, of all listeners in this process
+_queues: list[OrderedDict[Connection, None]] = [OrderedDict() for _ in Priority]  # oldest first
+
+
+def find_connection(transport: asyncio.BaseTransport | None) -> Connection | None:
+    """Return the connection of `transport`, unless it is closed."""
+    transport_socket = transport and transport.get_extra_info("socket")
+    return _connections.get(transport_socket.fileno()) if transport_socket else None
 
 
 def get_open_file_limit() -> int:
@@ -23,14 +74,19 @@ def get_open_file_limit() -> int:
 
 
 def is_above_high_water_mark() -> bool:
-    """Return whether inbound connections exceed `HIGH_WATER_FRACTION` of the open file limit."""
-    return len(_open_connections) > HIGH_WATER_FRACTION * get_open_file_limit()
+    """Return whether connections that are not idle exceed `HIGH_WATER_FRACTION` of the limit."""
+    busy_count = len(_connections) - len(_queues[Priority.IDLE])
+    return busy_count > HIGH_WATER_FRACTION * get_open_file_limit()
 
 
-class _Connection(socket.socket):
-    def close(self) -> None:
-        _open_connections.discard(self)
-        super().close()
+def _evict_connections(limit: int) -> bool:
+    """Evict the oldest of the lowest priority that exceeds its reserve; return whether one does."""
+    queue = next((queue for queue in _queues if len(queue) > RESERVED_FRACTION * limit), None)
+    if queue is None:
+        return False
+    for _ in range(min(ACCEPTS_PER_ITERATION, 1 + limit // _DESCRIPTORS_PER_EVICTION)):
+        next(iter(queue)).evict()
+    return True
 
 
 class _Listener(socket.socket):
@@ -39,12 +95,15 @@ class _Listener(socket.socket):
     _accept_count = 0  # since the last error, which ends asyncio's loop for one iteration
 
     def accept(self) -> tuple[socket.socket, Any]:
+        limit = get_open_file_limit()
         try:
             while self._accept_count < ACCEPTS_PER_ITERATION:
                 self._accept_count += 1
+                is_full = not self._has_free_descriptor(limit)
+                if is_full and _evict_connections(limit):
+                    break  # new connections stay in the backlog until the evicted ones are closed
                 accepted, address = super().accept()
-                # POSIX allocates the lowest free descriptor, so every lower one is in use.
-                if accepted.fileno() < ACCEPT_LIMIT_FRACTION * get_open_file_limit():
+                if not is_full:
                     return _register_connection(accepted), address
                 accepted.close()
             raise BlockingIOError
@@ -52,12 +111,22 @@ class _Listener(socket.socket):
             self._accept_count = 0
             raise
 
+    def _has_free_descriptor(self, limit: int) -> bool:
+        """POSIX allocates the lowest free descriptor, so every lower one is in use."""
+        try:
+            os.close(descriptor := os.dup(self.fileno()))
+        except OSError:
+            return False
+        return descriptor < ACCEPT_LIMIT_FRACTION * limit
+
 
 def _register_connection(accepted: socket.socket) -> socket.socket:
-    connection = _Connection(accepted.family, accepted.type, accepted.proto, accepted.detach())
+    connection = Connection(accepted.family, accepted.type, accepted.proto, accepted.detach())
     if sys.platform == "linux":
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
-    _open_connections.add(connection)
+    connection.priority = Priority.IDLE
+    _connections[connection.fileno()] = connection
+    _queues[Priority.IDLE][connection] = None
     return connection
 
 
@@ -65,7 +134,7 @@ async def bind_listeners(host: str, port: int) -> list[socket.socket]:
     """Return a socket for each address of `host` that counts and limits its connections."""
     loop = asyncio.get_running_loop()
     server = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
-    with closing(server):
+    with contextlib.closing(server):
         return [
             _Listener(bound.family, bound.type, bound.proto, os.dup(bound.fileno()))
             for bound in server.sockets

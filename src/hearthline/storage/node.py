@@ -92,7 +92,7 @@ class StorageServer:
 
     def create_application(self) -> web.Application:
         """Return the node's HTTP application."""
-        application = service.create_application("storage", self._get_health)
+        application = service.create_application("storage", self._get_health, self._get_priority)
         application.add_routes(
             [
                 web.put("/v1/reveals", self._put_reveal),
@@ -141,6 +141,12 @@ class StorageServer:
                 self._scrubber.scrub_all_blobs,
             ):
                 tasks.create_task(_restart_after_refusals(run_loop))
+
+    def _get_priority(self, request: web.Request) -> service.Priority:
+        if service.is_operator(request, self._context.operator_token):
+            return service.Priority.OPERATOR
+        is_upload = request.path in ("/v1/reveals", "/v1/sums")
+        return service.Priority.ROUND if is_upload else service.Priority.PUBLIC
 
     def _get_health(self) -> dict[str, object]:
         store = self._context.store
