@@ -1,19 +1,27 @@
-"""Install etcd from conda-forge next to this interpreter, unless it is already on PATH."""
+"""Install etcd from conda-forge next to this interpreter, unless a supported one exists."""
 
 import argparse
 import asyncio
 import shutil
 import sys
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import rattler
 
+from hearthline.coordinator.replication.etcd_process import MIN_PATCH_VERSIONS, find_binary
+from hearthline.protocol.errors import HearthlineError
+
 
 async def install_etcd(output_directory: Path) -> None:
     """Copy the statically linked etcd binary of conda-forge to `output_directory`."""
+    versions = "|".join(
+        f">={major}.{minor}.{patch},<{major}.{minor + 1}"
+        for (major, minor), patch in MIN_PATCH_VERSIONS.items()
+    )
     records = await rattler.solve(
-        ["conda-forge"], ["etcd >=3.4.16,<3.6"], virtual_packages=rattler.VirtualPackage.detect()
+        ["conda-forge"], [f"etcd {versions}"], virtual_packages=rattler.VirtualPackage.detect()
     )
     output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as prefix:
@@ -27,8 +35,8 @@ def main() -> None:
     output_directory = parser.parse_args().output_directory
     if output_directory is None:
         output_directory = Path(sys.executable).parent
-        if existing := shutil.which("etcd") or shutil.which("etcd", path=output_directory):
-            print(existing)
+        with suppress(HearthlineError):
+            print(find_binary("etcd"))
             return
     asyncio.run(install_etcd(output_directory))
     print(output_directory / "etcd")

@@ -202,3 +202,11 @@ async def test_missing_or_unsupported_etcd_binary_is_explained(tmp_path, version
     config = msgspec.structs.replace(build_local_config(3), etcd=EtcdConfig(str(path)))
     with pytest.raises(HearthlineError, match="install etcd"):
         await open_configured_log(config, SECRET, "coordinator-0", tmp_path).__aenter__()
+
+
+def test_unsupported_etcd_on_the_path_does_not_hide_a_supported_one(tmp_path, monkeypatch):
+    expected, path = etcd_process.find_binary("etcd"), tmp_path / "etcd"
+    path.write_text("#!/bin/sh\necho etcd Version: 3.6.0\n")
+    path.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    assert etcd_process.find_binary("etcd") == expected

@@ -24,7 +24,7 @@ QUOTA_SIZE = 8 * 2**30
 _PR_SET_PDEATHSIG = 1
 # A recovery depends on how etcd starts, which differs between minor versions. A mismatch would
 # show only after a loss of the quorum, so versions without a test run are refused.
-_MIN_PATCH_VERSIONS = {(3, 4): 16, (3, 5): 16}
+MIN_PATCH_VERSIONS = {(3, 4): 16, (3, 5): 16}
 _INSTALL_HINT = (
     "install etcd 3.5.16 or a later 3.5, or 3.4.16 or a later 3.4, or set etcd.binary in pool.toml"
 )
@@ -37,7 +37,6 @@ class EtcdLauncher:
         self, config: EtcdConfig, coordinator: CoordinatorConfig, credentials: Credentials
     ) -> None:
         self._binary = find_binary(config.binary)
-        check_version(self._binary)
         self._options: dict[str, object] = {
             "name": coordinator.name,
             "advertise-client-urls": coordinator.etcd_client_url,
@@ -122,25 +121,27 @@ def _build_environment() -> dict[str, str]:
 
 
 def find_binary(binary: str) -> str:
-    """Return the absolute path of `binary`, from PATH or from the interpreter's directory."""
-    path = shutil.which(binary) or shutil.which(binary, path=Path(sys.executable).parent)
-    if path is None:
-        raise HearthlineError(
-            f"a pool with several coordinators needs etcd, but {binary!r} is not on PATH: "
-            f"{_INSTALL_HINT}"
-        )
-    return os.path.abspath(path)
+    """Return the first supported `binary` on PATH or in the interpreter's directory."""
+    directories = [*os.get_exec_path(), os.path.dirname(sys.executable)]
+    paths = filter(None, (shutil.which(binary, path=directory) for directory in directories))
+    problems = []
+    for path in dict.fromkeys(paths):
+        if (problem := _describe_version_problem(path)) is None:
+            return os.path.abspath(path)
+        problems.append(problem)
+    cause = " and ".join(problems) or f"{binary!r} is not on PATH"
+    raise HearthlineError(f"several coordinators need etcd, but {cause}: {_INSTALL_HINT}")
 
 
-def check_version(path: str) -> None:
-    """Raise unless the etcd binary at `path` has a supported version."""
+def _describe_version_problem(path: str) -> str | None:
     result = subprocess.run([path, "--version"], capture_output=True, env=_build_environment())
     if not (match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", result.stdout)):
         output = (result.stdout + result.stderr)[:200]
-        raise HearthlineError(f"{path} --version printed {output!r}: {_INSTALL_HINT}")
+        return f"{path} --version printed {output!r}"
     major, minor, patch = map(int, match.groups())
-    if (major, minor) not in _MIN_PATCH_VERSIONS or patch < _MIN_PATCH_VERSIONS[major, minor]:
-        raise HearthlineError(f"{path} is etcd {major}.{minor}.{patch}: {_INSTALL_HINT}")
+    if (major, minor) not in MIN_PATCH_VERSIONS or patch < MIN_PATCH_VERSIONS[major, minor]:
+        return f"{path} is etcd {major}.{minor}.{patch}"
+    return None
 
 
 def get_listen_url(url: str) -> URL:
