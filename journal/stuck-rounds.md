@@ -22,6 +22,14 @@ restore, which loses every reward since the backup.
   commit window. Abandoning during the commit phase would break that bound and could reissue a round.
   The limit uses the lesser of the round's and the current parameters, so a mistyped window is not
   final either.
+- **Overdue means stalled, not long.** The first rule was both windows plus ten task timeouts. It
+  flagged the healthy round with 100,000 workers (104 s after its deadline), and any window that a
+  storage outage had extended. A longer constant fails for some model. Counting from the last answer
+  never expires, because new attempts and recomputed means repeat work forever. The clock now restarts
+  when the amount of finished work reaches a new maximum. Validators that report nothing for 30 s
+  beyond their configured work time still look dead. Colluders can postpone the limit by one report
+  at a time; lowering `task_timeout_ms` and `evaluation_time_ms` shortens it at once. The hostile
+  schedules now try to abandon in 30% of their batches instead of 15%, to abandon as many rounds.
 - **The entry pauses the pool.** Otherwise the next round opens in the next batch with the same dead
   validators, before the operator can retire them.
 - **Convictions are listed but not slashed.** With over a third lying, they may be wrong.

@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.bench.simulation import world
+from hearthline.bench.simulation.pool import SimulatedPool
+from hearthline.bench.simulation.timing import Timing
 from hearthline.protocol import entries
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.records import Phase, compute_header_digest
@@ -17,7 +19,8 @@ from tests.support.simulation import (
 )
 
 WORKERS = world.build_keys("worker", 8)
-OVERDUE_MS = 2000 + 12_000 + 10 * 3000
+OVERDUE_MS = 2000 + 12_000 + 10 * 3000  # of a round without an attempt
+STALLED_MS = OVERDUE_MS + 10_000  # includes the progress and the work time of these tests
 
 
 def abandon_round(machine, round_number, *later_entries):
@@ -35,7 +38,7 @@ def test_abandoned_round_pays_nobody_and_the_next_round_extends_it(lost_entry):
     first = pool.run_until_final().header
     pool.is_entry_lost = lambda entry: isinstance(entry, lost_entry)
     pool.start_round(WORKERS)
-    assert pool.run_until_final(timeout_ms=OVERDUE_MS) is None
+    assert pool.run_until_final(timeout_ms=STALLED_MS) is None
     assert machine.get_status().is_overdue
 
     record = abandon_round(machine, 2).record
@@ -67,7 +70,7 @@ def test_convictions_of_an_abandoned_round_are_listed_but_not_slashed():
         isinstance(entry, entries.SumEntry) and not sums.append(entry)
     )
     pool.start_round(WORKERS)
-    pool.run_until_final(timeout_ms=OVERDUE_MS)
+    pool.run_until_final(timeout_ms=STALLED_MS)
     stakes = dict(pool.machine.pool.stakes)
     wrong_sum = replace(sums[-1], checksum=sums[-1].checksum + 1)
     apply_entry(pool.machine, wrong_sum)
@@ -81,7 +84,7 @@ def test_update_revealed_in_an_abandoned_round_is_a_duplicate_in_the_next():
     machine, sketches = pool.machine, []
     pool.is_entry_lost = lambda entry: isinstance(entry, entries.ReportEntry)
     pool.start_round(WORKERS)
-    pool.run_until_final(timeout_ms=OVERDUE_MS)
+    pool.run_until_final(timeout_ms=STALLED_MS)
     for batch in pool.log:
         sketches += [item.sketch for item in batch.entries if isinstance(item, entries.RevealEntry)]
     abandon_round(machine, 1, entries.SetPaused(False))
@@ -121,3 +124,29 @@ def test_round_with_a_mistaken_window_can_be_abandoned_after_its_correction():
     assert abandon_round(machine, 1).record is None
     apply_entry(machine, entries.SetParameters(build_parameters()))
     assert abandon_round(machine, 1).record.header.abandon_reason == "test"
+
+
+@pytest.mark.parametrize(
+    ("overrides", "timing"),
+    [
+        ({"evaluation_time_ms": 20_000}, Timing()),  # as slow as configured
+        ({}, Timing(proposal_ms=400)),  # coordinators are saturated
+    ],
+)
+def test_slow_round_is_never_overdue(overrides, timing):
+    pool = SimulatedPool(20, build_parameters(**overrides), timing=timing)
+    pool.start_round(world.build_keys("worker", 100))
+    while pool.run_until_final(timeout_ms=1000) is None:
+        assert not pool.machine.get_status().is_overdue
+    assert pool.machine.time_ms > 2 * OVERDUE_MS
+
+
+def test_extended_window_is_not_overdue_once_the_write_quorum_is_back():
+    machine = open_machine()
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKERS[0])
+    apply_entry(machine, commit)
+    advance_time(machine, 2 * OVERDUE_MS, live_nodes=())
+    assert machine.get_status().is_overdue
+    advance_time(machine, machine.time_ms + 1000)
+    status = machine.get_status()
+    assert status.phase is Phase.REVEAL and not status.is_overdue

@@ -26,7 +26,9 @@ PARAMETERS = build_parameters(
     merge_fan_in=2,
     step_candidates=(1000,),
 )
-SHORT_PARAMETERS = replace(PARAMETERS, reveal_window_ms=1, task_timeout_ms=1)  # overdue at once
+SHORT_PARAMETERS = replace(  # overdue at once
+    PARAMETERS, reveal_window_ms=1, task_timeout_ms=1, evaluation_time_ms=1
+)
 
 
 class Schedule:
@@ -42,7 +44,7 @@ class Schedule:
         self.sent, self.log, self.records = [], [], []
         self.round_number, self.checkpoint = 0, (None, 0)
         self.acknowledged, self.refused = set(), set()
-        self.abandon_rate = self.rng.choice([0, 0, 0, 0.15])
+        self.abandon_rate = self.rng.choice([0, 0, 0, 0.3])
 
     def run_rounds(self, round_count):
         while len(self.records) < round_count:

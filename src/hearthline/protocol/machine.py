@@ -267,8 +267,8 @@ class StateMachine:
         if round_.overdue_ms < 0:
             return Refusal(
                 ErrorCode.WRONG_ROUND,
-                f"round {number} is not overdue; it can be abandoned in "
-                f"{-(round_.overdue_ms // 1000)} s",
+                f"round {number} is not overdue; without further progress, it can be abandoned "
+                f"in {-(round_.overdue_ms // 1000)} s",
             )
         round_.abandon(entry.reason)
         self.pool.is_paused = True

@@ -3,17 +3,20 @@
 from collections import Counter
 from typing import NamedTuple
 
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.assignment import Assignment, compute_updates_per_validator
 from hearthline.protocol.attempt import Attempt
 from hearthline.protocol.crypto import Digest, derive_seed, hash_tagged
 from hearthline.protocol.duplicates import DuplicateIndex
 from hearthline.protocol.entries import HeartbeatEntry, ModelEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.grace import CostModel
 from hearthline.protocol.messages import Receipt
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     BatchPurpose,
+    ExtensionCause,
     ModelRecipe,
     Phase,
     RoundChallenge,
@@ -30,7 +33,8 @@ from hearthline.protocol.votes import Vote
 from hearthline.protocol.windows import Windows
 
 RETRY_TIMEOUT_FACTOR = 10  # task timeouts between a mass suspension and the next attempt
-OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts beyond both windows after which a round is overdue
+OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a round is overdue
+_PROGRESS_INTERVAL_MS = 1000  # between two counts of the finished work, which take linear time
 
 
 class FinalModel(NamedTuple):
@@ -77,6 +81,7 @@ class Round:
         self._duplicates: set[int] = set()
         self._reveal_seconds: Counter[int] = Counter()
         self._retry_ms: int | None = None
+        self._finished_count = self._progress_ms = self._next_count_ms = 0
 
     @property
     def phase(self) -> Phase:
@@ -100,12 +105,8 @@ class Round:
         The pool's current parameters count too, so a window that was set far too long can be
         corrected. No round is shorter than a commit window, on which a restore relies.
         """
-        return self.registry.clock_ms - min(
-            parameters.commit_window_ms
-            + parameters.reveal_window_ms
-            + OVERDUE_TIMEOUT_FACTOR * parameters.task_timeout_ms
-            for parameters in (self.opening.parameters, self._pool.parameters)
-        )
+        candidates = (self.opening.parameters, self._pool.parameters)
+        return self.registry.clock_ms - min(map(self._compute_overdue_clock_ms, candidates))
 
     def abandon(self, reason: str) -> None:
         """End the round with this batch. It keeps its submissions and its model."""
@@ -164,6 +165,7 @@ class Round:
         if self.abandon_reason is not None:
             return
         now_ms = self._pool.time_ms
+        self._record_progress()
         if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
             self._seal_reveals()
         if self.evaluation_vote is not None:
@@ -212,6 +214,41 @@ class Round:
             token_counts=[conduct.token_count for conduct in self.registry.conduct],
             reveals_per_second=[seconds[index] for index in range(max(seconds, default=-1) + 1)],
         )
+
+    def _record_progress(self) -> None:
+        """Note when the finished work reaches a new maximum. Repeated work is no progress."""
+        clock_ms = self.registry.clock_ms
+        if clock_ms < self._next_count_ms:
+            return
+        self._next_count_ms = clock_ms + _PROGRESS_INTERVAL_MS
+        count = len(self.submissions.reveals)
+        if self.attempt is not None:
+            leaves = self.attempt.agreement.build_views()
+            count += sum(leaf.report_count + leaf.is_locked for leaf in leaves)
+            count += sum(map(sum, self.attempt.tree.build_view())) + len(self.attempt.step_losses)
+        if count > self._finished_count:
+            self._finished_count, self._progress_ms = count, clock_ms
+
+    def _compute_overdue_clock_ms(self, parameters: Parameters) -> int:
+        """Allow a validator's whole work after both the windows and the last progress."""
+        windows_ms = parameters.commit_window_ms + parameters.reveal_window_ms
+        if not self.windows.describe_missing_quorum():  # else the extension has no end
+            windows_ms += sum(
+                extension.duration_ms
+                for extension in self.windows.extensions
+                if extension.cause is not ExtensionCause.LOG_OUTAGE  # the clock omits these
+            )
+        timeout_ms = OVERDUE_TIMEOUT_FACTOR * parameters.task_timeout_ms
+        if self.attempt is not None and self.challenge is not None:
+            costs = CostModel(self.spec, parameters, self.challenge.rules)
+            update_count = compute_updates_per_validator(
+                len(self.submissions.commits),
+                len(self.opening.validators),
+                self.opening.parameters.committee_size,
+            )
+            timeout_ms += costs.estimate_preparation_ms(update_count)
+            timeout_ms += update_count * costs.estimate_update_ms()
+        return max(windows_ms, self._progress_ms) + timeout_ms
 
     def _is_mass_suspension(self) -> bool:
         count, validator_count = len(self.registry.suspended), len(self.opening.validators)
