@@ -26,3 +26,15 @@ stored the current log index. Every backup transfers all round records; an incre
 **What the first test found.** Restored on new addresses, the pool ran empty rounds forever: the
 list of storage nodes is part of the state, so clients still dialed the lost machines. A restore now
 takes that list from `pool.toml`.
+
+**Payout addresses.** A restore brought back addresses that their owners had since replaced, perhaps
+because they were compromised. Nothing that survives says which ones.
+
+| Option | Outcome |
+|---|---|
+| Tell the operator to ask owners to repeat their changes | The first version. One owner who misses the notice loses money. |
+| Nodes resend a saved address when they start | A stale copy of a key's directory would confirm the old address. Not built. |
+| Revoke every address with a row of the next sequence number | Chosen. A forgotten address delays a payment and loses nothing. |
+
+Revoking alone left a hole: the first thing an operator would settle after a restore is the range up
+to the backup's last round, which has the old addresses by definition. Such a range is refused.

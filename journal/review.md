@@ -25,9 +25,21 @@ The tolerance is now the larger of 1e-4 and the rounding term of the scores: 7e-
 The first version of the TLS check broke the fault runs on virtual hosts, which rewrite the node
 URLs after `init`.
 
-Still optional: without `--pool-id`, a validator signs for whatever pool its URL serves. An operator
-who serves another pool's public genesis record could collect wrong reports from a validator that
-uses one key in both pools, and replay them there. Pinning each pool's ID prevents that.
+## A server that poses as a pool
+
+Genesis records are public. A server could serve that of pool A, collect signed answers to invented
+tasks from a validator with stake in A, and replay them there to get it slashed.
+
+| Option | Outcome |
+|---|---|
+| `--pool-id` | Optional, and it passes if the attacker advertises A's ID as its own. |
+| Pin the pool ID in the key's directory on first use | The obvious fix, and useless: the directory is pinned to A, which is what the attacker serves. |
+| Pin the URLs too | The first use is unprotected, and validators stop when the operator changes coordinators. |
+| A challenge that the coordinator signs | The attacker relays it to A. |
+| Sign a digest of each task's inputs in its report | Sound even without TLS, but it changes every task and report, and leaves `leave` requests open. |
+| The pool key signs its coordinator URLs | Chosen. No state, and TLS authenticates the hosts. An alias of a coordinator is refused. |
+
+A former coordinator URL stays valid for whoever kept its signature, so keep control of old host names.
 
 ## The test run
 

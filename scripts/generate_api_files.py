@@ -49,6 +49,7 @@ def build_test_vectors() -> dict:
         messages.SumClaim(7, 4, "5" * 64, 1024, 0),
         messages.PayoutAddress('caf\u00e9 "a/b" <\\>\n\x1f', 1),
         messages.LeaveRequest(7),
+        messages.CoordinatorUrls(("https://host0:7400", "https://host1:7400")),
     ]
     payments = [(PUBLIC_KEY, "account", 5), ("a" * 64, None, 7), ("b" * 64, "other", 11)]
     return {

@@ -12,14 +12,27 @@ from tests.support.operations import call_pool, invoke_json, run_round, run_trai
 from tests.support.pools import build_test_parameters, create_tiny_pool
 
 
+def set_address(pool, address):
+    url, directory = pool.config.coordinator_urls[0], pool.get_node_directory("validator-0")
+    return invoke_json("payout-address", url, address, "--directory", directory)
+
+
+def get_settled_address(url, key, last_round, *options):
+    options = ("--first-round=1", f"--last-round={last_round}", *options)
+    payments = invoke_json("settlement", url, *options)["payments"]
+    return {payment["key"]: payment["address"] for payment in payments}[key]
+
+
 def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(tmp_path):
     pool, backup_path = create_tiny_pool(tmp_path / "old", validator_count=1), tmp_path / "backup"
     with LocalPool(pool) as nodes:
         nodes.start_all()
+        invoke_json("pool", "set", pool.path, "round_reward=12345")
+        key = set_address(pool, "compromised")["key"]
         saved = run_training_round(pool).header
         balances = invoke_json("balances", nodes.urls[0])
-        invoke_json("pool", "set", pool.path, "round_reward=12345")
         manifest = invoke_json("pool", "backup", pool.path, backup_path)
+        set_address(pool, "replacement")
         lost = run_training_round(pool)
     assert manifest["final_round_number"] == saved.round_number
     shutil.rmtree(pool.path)
@@ -33,7 +46,16 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
         call_pool(pool, lambda connection: connection.coordinator.get_status())
         url = ",".join(nodes.urls)
         assert invoke_json("balances", url) == balances
-        assert run_training_round(pool).body.opening.parameters.round_reward == 12345
+        with pytest.raises(HearthlineError, match="a restore revoked the payout addresses"):
+            get_settled_address(url, key, saved.round_number)
+        option = "--allow-revoked-addresses"
+        assert get_settled_address(url, key, saved.round_number, option) == "compromised"
+        opening = run_training_round(pool).body.opening
+        assert opening.parameters.round_reward == 12345
+        assert get_settled_address(url, key, opening.round_number) is None
+        set_address(pool, "replacement")
+        assert get_settled_address(url, key, opening.round_number) is None
+        assert get_settled_address(url, key, run_round(pool).header.round_number) == "replacement"
         body = call_pool(
             pool, lambda connection: connection.coordinator.get_record(next_round)
         ).body
@@ -54,10 +76,11 @@ def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):
     parameters = build_test_parameters(commit_window_ms=2000, reveal_window_ms=100)
     pool = create_tiny_pool(tmp_path / "pool", parameters=parameters, validator_count=1)
     backup_path, node_directory = tmp_path / "backup", pool.get_node_directory("coordinator-0")
-    command = ("pool", "restore", pool.path, backup_path)
+    command = ("pool", "restore", pool.path, backup_path, "--keep-payout-addresses")
     with LocalPool(pool) as nodes:
         nodes.start_servers()
         call_pool(pool, lambda connection: connection.coordinator.get_header(1, wait=True))
+        account = set_address(pool, "kept")
         invoke_json("pool", "backup", pool.path, backup_path)  # while a round is open
         with pytest.raises(HearthlineError, match="is running"):
             invoke_json("pool", "restore", tmp_path / "other", backup_path)
@@ -77,6 +100,8 @@ def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):
             last_round = run_round(pool).header.round_number
             verdicts = invoke_json("verify", nodes.urls[0], "--first-round=1", "--records-only")
             assert verdicts[-1]["round_number"] == last_round
+            statement = invoke_json("rewards", nodes.urls[0], "--key", account["key"])
+            assert statement["account"]["payout_address"] == account["payout_address"]
 
     (backup_path / "coordinator.db").write_bytes(b"")
     with pytest.raises(HearthlineError, match=r"coordinator\.db is missing or modified"):

@@ -49,7 +49,11 @@ def test_every_round_verifies(trained):
 
 @pytest.mark.parametrize(
     ("option", "message"),
-    [("--round=999", "999"), ("--first-round=999", "999"), (f"--pool-id={OTHER_DIGEST}", "serves")],
+    [
+        ("--round=999", "999"),
+        ("--first-round=999", "999"),
+        (f"--pool-id={OTHER_DIGEST}", "genesis has ID"),
+    ],
 )
 def test_verify_refuses_an_unknown_round_or_pool(trained, option, message):
     with pytest.raises(HearthlineError, match=message):

@@ -39,6 +39,13 @@ def export_settlement(
     output: Annotated[
         Path | None, typer.Option(dir_okay=False, help="A .csv or .json file.  [default: stdout]")
     ] = None,
+    allow_revoked_addresses: Annotated[
+        bool,
+        typer.Option(
+            "--allow-revoked-addresses",
+            help="Repeat an export from before a restore. Do not pay to its addresses.",
+        ),
+    ] = False,
     pool_id: PoolIdOption = None,
     timeout_s: TimeoutOption = BULK_TIMEOUT_S,
     as_json: Annotated[bool, typer.Option("--json", help="Write JSON instead of CSV.")] = False,
@@ -51,7 +58,10 @@ def export_settlement(
     from hearthline.pool.files import write_atomically
 
     settlement = run_connected(
-        url, pool_id, timeout_s, lambda pool: fetch_settlement(pool, first_round, last_round)
+        url,
+        pool_id,
+        timeout_s,
+        lambda pool: fetch_settlement(pool, first_round, last_round, allow_revoked_addresses),
     )
     if as_json or (output and output.suffix.lower() == ".json"):
         data = msgspec.json.encode(settlement) + b"\n"

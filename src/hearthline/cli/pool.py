@@ -259,6 +259,13 @@ def restore_pool(
             "[default: an upper bound from the age of the backup]",
         ),
     ] = None,
+    keep_addresses: Annotated[
+        bool,
+        typer.Option(
+            "--keep-payout-addresses",
+            help="Only for a planned move, in which the pool stopped right after the backup.",
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Restore a stopped pool without reissuing a round."""
@@ -266,9 +273,11 @@ def restore_pool(
 
     from hearthline.operations.restore import restore_backup
 
-    result = asyncio.run(restore_backup(backup_path, pool_path, last_opened_round))
+    result = asyncio.run(restore_backup(backup_path, pool_path, last_opened_round, keep_addresses))
     text = (
         f"Restored the pool through round {result.final_round_number}. "
         f"The next round is {result.next_round_number}."
     )
+    if not keep_addresses:
+        text += "\nAll payout addresses are revoked; ask their owners to set them again."
     print_result(result, text, as_json)

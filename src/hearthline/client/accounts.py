@@ -1,12 +1,14 @@
 """Statements, payout addresses and retirement of one key."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 import msgspec
 from nacl.signing import SigningKey
 
+from hearthline.client.authentication import fetch_authentic_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -17,6 +19,8 @@ from hearthline.protocol.records import Phase
 ResultT = TypeVar("ResultT")
 
 _CONCURRENT_REQUEST_COUNT = 16
+
+_logger = logging.getLogger(__name__)
 
 
 class Statement(msgspec.Struct, Generic[ResultT], frozen=True):
@@ -52,13 +56,19 @@ async def fetch_statement(
     return Statement(account, dict(zip(numbers, results, strict=True)))
 
 
+def warn_about_missing_address(account: Account) -> None:
+    """Log a warning if `account` has a balance that no settlement can pay."""
+    if account.balance and account.payout_address is None:
+        _logger.warning("this key has no payout address; set one with `hearthline payout-address`")
+
+
 async def change_payout_address(
     client: CoordinatorClient, signing_key: SigningKey, address: str
 ) -> Account:
     """Set the payout address of `signing_key` and return its account."""
-    pool, key = await client.get_pool(), get_public_key(signing_key)
-    current = (await client.get_account(key)).payout_address
-    fields = {"address": address, "sequence_number": current.sequence_number + 1 if current else 1}
+    pool, key = await fetch_authentic_pool(client), get_public_key(signing_key)
+    last_number = (await client.get_account(key)).address_sequence_number or 0
+    fields = {"address": address, "sequence_number": last_number + 1}
     try:
         body = msgspec.convert(fields, PayoutAddress)
     except msgspec.ValidationError as error:
@@ -71,7 +81,7 @@ async def retire_validator(
     client: CoordinatorClient, signing_key: SigningKey, wait: bool = True
 ) -> Account:
     """Retire the validator and return its account; with `wait`, after its last round is over."""
-    pool, key = await client.get_pool(), get_public_key(signing_key)
+    pool, key = await fetch_authentic_pool(client), get_public_key(signing_key)
     request = LeaveRequest((await client.get_status()).round_number)
     await client.submit_leave(sign_message(signing_key, pool.pool_id, request))
     status = await client.get_status()

@@ -276,9 +276,12 @@ class CoordinatorClient:
             balances += page
         return balances
 
-    async def get_settlement(self, first_round: int, last_round: int) -> Settlement:
+    async def get_settlement(
+        self, first_round: int, last_round: int, allow_revoked_addresses: bool = False
+    ) -> Settlement:
         """Return the payments for an inclusive range of rounds; `last_round` must be final."""
         path = f"/v1/settlement?first_round={first_round}&last_round={last_round}"
+        path += "&allow_revoked_addresses=true" if allow_revoked_addresses else ""
         return await self.send_request(path, Settlement, is_bulk=True)
 
     async def get_stakes(self) -> dict[PublicKey, Stake]:

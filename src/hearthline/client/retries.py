@@ -5,10 +5,10 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from hearthline.client.authentication import fetch_authentic_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.genesis import compute_pool_id
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import PoolInfo
 
 ResultT = TypeVar("ResultT")
@@ -36,12 +36,8 @@ async def wait_for_pool(
 ) -> tuple[PoolInfo, list[str]]:
     """Return the pool's description and the URLs of all its coordinators, once one answers.
 
-    Its genesis record must hash to its `pool_id`, and to `expected_pool_id` if that is given.
+    One of `urls` must be among them, and the pool must have the ID `expected_pool_id`, if given.
     """
     async with CoordinatorClient(urls, timeout_s=_FIRST_REQUEST_TIMEOUT_S) as client:
-        pool = await retry_request(client.get_pool)
-    actual_id = compute_pool_id(pool.genesis)
-    for expected_id in (expected_pool_id, pool.pool_id):
-        if expected_id not in (None, actual_id):
-            raise HearthlineError(f"the pool's genesis has ID {actual_id}, expected {expected_id}")
-    return pool, list(client.urls)
+        pool = await retry_request(lambda: fetch_authentic_pool(client, expected_pool_id))
+    return pool, list(pool.coordinator_urls)

@@ -54,7 +54,7 @@ class AddressChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     key: PublicKey
     sequence_number: int
-    address: str
+    address: str | None  # None: revoked by a restore
     after_round: int
 
 

@@ -82,17 +82,17 @@ class Intake:
         """Log a payout address, unless it already applies."""
         self._require_signature(message)
         account = await self.read_account(message.key)
-        current = account.payout_address
-        if current is None or current.sequence_number < message.body.sequence_number:
+        last_number = account.address_sequence_number
+        if last_number is None or last_number < message.body.sequence_number:
             is_known = account.balance > 0 or account.stake is not None
             (self._known_key_limiter if is_known else self._new_key_limiter).take_token()
             await self._writer.propose_entries([PayoutAddressEntry(message)])
-            current = (await self.read_account(message.key)).payout_address
-        if current is not None and current != message.body:
+            account = await self.read_account(message.key)
+        if account.payout_address != message.body:
             raise RefusedError(
                 ErrorCode.STALE_SEQUENCE_NUMBER,
                 f"sequence_number is {message.body.sequence_number}, "
-                f"expected more than {current.sequence_number}",
+                f"expected more than {account.address_sequence_number}",
             )
 
     async def read_account(self, key: str) -> Account:

@@ -27,6 +27,7 @@ class _BalancesQuery(msgspec.Struct):
 class _SettlementQuery(msgspec.Struct):
     first_round: Count
     last_round: Count
+    allow_revoked_addresses: bool = False
 
     def __post_init__(self) -> None:
         if not 1 <= self.first_round <= self.last_round:
@@ -67,6 +68,16 @@ async def get_settlement(coordinator: Coordinator, parameters: _SettlementQuery)
     await coordinator.follower.wait_for_barrier()
     if last_round > replica.machine.pool.final_round_number:
         raise RefusedError(ErrorCode.NOT_FOUND, f"round {last_round} is not final")
+    if not parameters.allow_revoked_addresses:
+        revocation_round = await replica.database.run_query(
+            queries.read_revocation_round, is_bulk=True
+        )
+        if last_round <= revocation_round:
+            raise RefusedError(
+                ErrorCode.WRONG_ROUND,
+                f"a restore revoked the payout addresses of rounds up to {revocation_round}; end "
+                "the range at a later round, or set allow_revoked_addresses to repeat an export",
+            )
     arguments = (coordinator.pool.pool_id, first_round, last_round)
     return await coordinator.bulk_cache.get_value(
         arguments,

@@ -91,10 +91,8 @@ def read_result(
 def read_account(connection: Connection, key: PublicKey, stake: Stake | None) -> Account:
     """Return the account of `key`. The state machine, not the database, holds `stake`."""
     balance = connection.execute("SELECT balance FROM balances WHERE key = ?", (key,)).fetchone()
-    address = connection.execute(
-        "SELECT address, sequence_number FROM address_changes WHERE key = ? "
-        "ORDER BY sequence_number DESC LIMIT 1",
-        (key,),
+    address, sequence_number = connection.execute(
+        "SELECT address, max(sequence_number) FROM address_changes WHERE key = ?", (key,)
     ).fetchone()
     entries = connection.execute(
         "SELECT round_number, worker_reward, validator_reward, slashed FROM ledger "
@@ -107,7 +105,8 @@ def read_account(connection: Connection, key: PublicKey, stake: Stake | None) ->
         key=key,
         last_round=read_last_round_number(connection),
         balance=balance[0] if balance else 0,
-        payout_address=PayoutAddress(*address) if address else None,
+        payout_address=PayoutAddress(address, sequence_number) if address else None,
+        address_sequence_number=sequence_number,
         stake=stake,
         entries=[LedgerEntry(*entry) for entry in entries],
     )
@@ -119,6 +118,12 @@ def read_balances(connection: Connection, after: str, limit: int) -> list[Balanc
         "SELECT key, balance FROM balances WHERE key > ? ORDER BY key LIMIT ?", (after, limit)
     )
     return [Balance(*row) for row in rows]
+
+
+def read_revocation_round(connection: Connection) -> int:
+    """Return the last final round before a restore revoked the payout addresses, or 0."""
+    query = "SELECT max(after_round) FROM address_changes WHERE address IS NULL"
+    return connection.execute(query).fetchone()[0] or 0
 
 
 def read_settlement(

@@ -13,12 +13,21 @@ from hearthline.coordinator.schema import Changes, write_changes
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds
 
+# A key may have replaced its address after the backup, for example because it was compromised.
+_REVOKE_ADDRESSES = """
+INSERT INTO address_changes
+SELECT key, max(sequence_number) + 1, NULL, ? FROM address_changes GROUP BY key
+"""
 
-def rebase_database(pool: PoolDirectory, path: Path, next_round_number: int) -> int:
+
+def rebase_database(
+    pool: PoolDirectory, path: Path, next_round_number: int, keep_addresses: bool
+) -> int:
     """Rewrite the database at `path` for an empty log, and return the next round's number.
 
     A round that was open is abandoned, and so is every later one below `next_round_number`.
-    Every coordinator of the restored pool starts from a copy of the result.
+    Payout addresses are revoked unless `keep_addresses`. Every coordinator of the restored pool
+    starts from a copy of the result.
     """
     with (
         closing(Database(path, pool.pool_id)) as database,
@@ -38,4 +47,6 @@ def rebase_database(pool: PoolDirectory, path: Path, next_round_number: int) -> 
         with connection:
             connection.execute("DELETE FROM records")
             write_changes(connection, Changes(checkpoint=checkpoint))
+            if not keep_addresses:
+                connection.execute(_REVOKE_ADDRESSES, (state.final_round_number,))
         return state.next_round_number

@@ -22,9 +22,10 @@ from hearthline.coordinator import queries
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable, LongPollQuery
 from hearthline.coordinator.follower import MAX_LONG_POLLS
-from hearthline.protocol.crypto import Count, PublicKey
+from hearthline.protocol.crypto import Count, PublicKey, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import DataSegment
+from hearthline.protocol.messages import CoordinatorUrls
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
     BatchPurpose,
@@ -108,7 +109,9 @@ async def get_pool(coordinator: Coordinator) -> PoolInfo:
     pool, nodes = coordinator.pool, coordinator.replica.machine.pool.storage_nodes
     if not nodes:
         raise RefusedError(ErrorCode.UNAVAILABLE, "the storage nodes are not yet in the log")
-    return PoolInfo(pool.pool_id, pool.genesis, pool.config.coordinator_urls, nodes)
+    urls = pool.config.coordinator_urls
+    signature = sign_message(pool.signing_key, pool.pool_id, CoordinatorUrls(urls)).signature
+    return PoolInfo(pool.pool_id, pool.genesis, urls, signature, nodes)
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/status", Status)

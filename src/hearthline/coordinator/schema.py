@@ -42,7 +42,7 @@ CREATE TABLE balances (key TEXT PRIMARY KEY, balance INTEGER NOT NULL) WITHOUT R
 CREATE TABLE address_changes (
     key TEXT NOT NULL,
     sequence_number INTEGER NOT NULL,
-    address TEXT NOT NULL,
+    address TEXT,  -- NULL: revoked by a restore
     after_round INTEGER NOT NULL,
     PRIMARY KEY (key, sequence_number)
 ) WITHOUT ROWID;

@@ -4,14 +4,13 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import NamedTuple
 
+from hearthline.client.authentication import check_pool_id
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import OperatorEntry
-from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import compute_pool_id
 from hearthline.protocol.records import Phase, PoolInfo
 
 DEFAULT_TIMEOUT_S = 30.0
@@ -65,10 +64,7 @@ async def connect_pool(
             urls, operator_token=operator_token, session=session, timeout_s=timeout_s
         )
         info = await coordinator.get_pool()
-        actual_id = compute_pool_id(info.genesis)
-        for expected_id in (pool_id, info.pool_id):
-            if expected_id not in (None, actual_id):
-                raise HearthlineError(f"{urls[0]} serves pool {actual_id}, expected {expected_id}")
+        check_pool_id(info, pool_id)
         storage = StorageClient(info.storage_nodes, operator_token=operator_token, session=session)
         await storage.follow_status(await coordinator.get_status(), coordinator)
         yield Connection(info, coordinator, storage)

@@ -41,12 +41,16 @@ class RestoreResult(msgspec.Struct, frozen=True):
 
 
 async def restore_backup(
-    backup_path: Path, pool_path: Path, last_opened_round: int | None = None
+    backup_path: Path,
+    pool_path: Path,
+    last_opened_round: int | None = None,
+    keep_addresses: bool = False,
 ) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
     Existing files are kept, pool.toml included. Without `last_opened_round`, rounds are assumed to
-    have opened at the highest possible rate since the backup.
+    have opened at the highest possible rate since the backup. Payout addresses are revoked unless
+    `keep_addresses`.
     """
     manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
     config_path = pool_path / CONFIG_FILE
@@ -64,7 +68,9 @@ async def restore_backup(
     # A second restore of this backup must also skip the rounds that follow this one.
     update = {"opened_round_number": last_opened_round + 1, "unix_time_ms": now_ms}
     write_manifest(backup_path, msgspec.structs.replace(manifest, **update))
-    next_round_number = _install_databases(backup_path, pool_path, config, last_opened_round + 1)
+    next_round_number = _install_databases(
+        backup_path, pool_path, config, last_opened_round + 1, keep_addresses
+    )
     copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
     return RestoreResult(manifest.final_round_number, next_round_number)
 
@@ -116,7 +122,11 @@ async def _probe_nodes(config: PoolConfig) -> int:
 
 
 def _install_databases(
-    backup_path: Path, pool_path: Path, config: PoolConfig, next_round_number: int
+    backup_path: Path,
+    pool_path: Path,
+    config: PoolConfig,
+    next_round_number: int,
+    keep_addresses: bool,
 ) -> int:
     """Give each coordinator the rebased database, and return the number of the next round."""
     with TemporaryDirectory(dir=pool_path) as name:
@@ -126,7 +136,9 @@ def _install_databases(
         for file_name in (SECRET_FILE, DATABASE_FILE_NAME):
             copy_file(backup_path / file_name, directory / file_name)
         path = directory / DATABASE_FILE_NAME
-        next_round_number = rebase_database(PoolDirectory(directory), path, next_round_number)
+        next_round_number = rebase_database(
+            PoolDirectory(directory), path, next_round_number, keep_addresses
+        )
         for node in config.coordinators:
             copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
     return next_round_number

@@ -13,9 +13,13 @@ _SHARED_COLUMNS = ("first_round", "last_round", "pool_id", "payment_count", "roo
 _CONVERTIBLE_PATTERN = re.compile(r"(?is)[^a-z0-9].*|\d[\d\s.,:/%e+-]*|true|false")
 
 
-async def fetch_settlement(connection: Connection, first_round: int, last_round: int) -> Settlement:
+async def fetch_settlement(
+    connection: Connection, first_round: int, last_round: int, allow_revoked_addresses: bool
+) -> Settlement:
     """Return the settlement of an inclusive range, after checking its total, root and proofs."""
-    settlement = await connection.coordinator.get_settlement(first_round, last_round)
+    settlement = await connection.coordinator.get_settlement(
+        first_round, last_round, allow_revoked_addresses
+    )
     rows = [(payment.key, payment.address, payment.amount) for payment in settlement.payments]
     if settlement != build_settlement(connection.info.pool_id, first_round, last_round, rows):
         raise HearthlineError("the settlement's total, root or proofs do not match its payments")

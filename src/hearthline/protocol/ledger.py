@@ -26,7 +26,8 @@ class Account(msgspec.Struct, frozen=True):
     key: PublicKey
     last_round: int
     balance: int  # the sum of all rewards; a settlement does not reduce it
-    payout_address: PayoutAddress | None
+    payout_address: PayoutAddress | None  # None also after a restore has revoked it
+    address_sequence_number: int | None  # the next `PayoutAddress` needs a higher one
     stake: Stake | None
     entries: list[LedgerEntry]  # from the latest final rounds, newest first
 

@@ -1,4 +1,4 @@
-"""Signed messages from workers and validators, and the receipts that answer them."""
+"""Signed messages from workers and validators, and those that the pool signs."""
 
 from typing import Annotated, ClassVar, Literal
 
@@ -75,6 +75,13 @@ class LeaveRequest(Signable, frozen=True):
 
     domain: ClassVar[str] = "leave"
     round_number: Count
+
+
+class CoordinatorUrls(Signable, frozen=True):
+    """The pool's statement of where its coordinators are."""
+
+    domain: ClassVar[str] = "coordinator-urls"
+    urls: tuple[str, ...]
 
 
 def compute_commitment(

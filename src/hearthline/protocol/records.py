@@ -6,7 +6,15 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
-from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed, encode_tagged, hash_tagged
+from hearthline.protocol.crypto import (
+    Digest,
+    PublicKey,
+    Seed,
+    Signature,
+    Signed,
+    encode_tagged,
+    hash_tagged,
+)
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode
 from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -51,6 +59,7 @@ class PoolInfo(msgspec.Struct, frozen=True):
     pool_id: Digest
     genesis: Genesis
     coordinator_urls: tuple[str, ...]
+    urls_signature: Signature  # of `CoordinatorUrls`, by `genesis.pool_key`
     storage_nodes: tuple[StorageNode, ...]
 
 

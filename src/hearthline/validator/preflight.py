@@ -3,6 +3,7 @@
 import logging
 import time
 
+from hearthline.client.accounts import warn_about_missing_address
 from hearthline.model.self_test import check_self_test
 from hearthline.validator.context import ValidatorContext
 
@@ -16,6 +17,7 @@ async def run_preflight(context: ValidatorContext) -> None:
     """Raise HearthlineError on wrong numerics, which risk stake; log slowness, which costs pay."""
     genesis, network = context.pool.genesis, context.network
     parameters = await context.coordinator.get_parameters()
+    warn_about_missing_address(await context.coordinator.get_account(context.key))
     adapter = await context.assets.fetch_adapter(genesis.initial_model)
     tokens = await context.assets.fetch_evaluation_tokens()
     await context.run_model(check_self_test, network, adapter, tokens, genesis)

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.client.accounts import warn_about_missing_address
 from hearthline.client.retries import RETRY_DELAY_S
 from hearthline.model.network import Network, set_thread_count
 from hearthline.model.training import train_update
@@ -48,6 +49,7 @@ async def run_worker(
         balance = account.balance
         monitor.record_balance(balance)
         _logger.info("key %s in %s has balance %s", worker.key, directory, f"{balance:,}")
+        warn_about_missing_address(account)
         if thread_count is not None:
             set_thread_count(thread_count)
         network = Network(worker.spec, worker.base_directory, device=device)
