@@ -25,6 +25,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [The cost of measuring one update](model-pass-speed.md)
 - [Open file limit](open-file-limit.md)
 - [Keeping the coordinators' pool clocks together](pool-clock.md)
+- [Agreeing with PEFT on which layers an adapter has](peft.md)
 - [Private shards](private-shards.md)
 - [Review of defaults, tolerances and the test run](review.md)
 - [The limits that an update must meet](scoring-limits.md)

@@ -1,5 +1,6 @@
 """The model boundary against PEFT, on several architectures; conversions; bad options."""
 
+import json
 import math
 from unittest import mock
 
@@ -15,6 +16,7 @@ from hearthline.model.adapter import (
     compute_update_norm,
     flatten_adapter,
     quantize_update,
+    set_peft_adapter,
     unflatten_adapter,
 )
 from hearthline.model.network import MAX_LOSS, Network, load_base_model
@@ -35,6 +37,14 @@ ARCHITECTURES = {
     "bloom": {},
     "phi": {"intermediate_size": 64},
 }
+EXPERTS = {"intermediate_size": 16, "num_key_value_heads": 2, "num_experts_per_tok": 2}
+QWEN_EXPERTS = {"num_experts": 4, "moe_intermediate_size": 8, "shared_expert_intermediate_size": 8}
+
+
+def save_model(directory, architecture, **fields):
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(architecture, **SIZES, **fields)
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(directory)
 
 
 def check_loss_and_gradient(scoring_round):
@@ -57,14 +67,61 @@ def check_loss_and_gradient(scoring_round):
 @pytest.mark.filterwarnings("ignore:fan_in_fan_out")
 @pytest.mark.parametrize("architecture", ARCHITECTURES)
 def test_architecture_matches_peft_and_pays_honest_work(tmp_path, architecture):
-    torch.manual_seed(0)
-    config = transformers.AutoConfig.for_model(architecture, **SIZES, **ARCHITECTURES[architecture])
-    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(tmp_path)
+    save_model(tmp_path, architecture, **ARCHITECTURES[architecture])
     options = ModelOptions(rank=8, alpha=24, sequence_length=32, shard_sequence_count=32)
     scoring_round, key = calibrate_round(tmp_path, options), build_key(0)
     check_loss_and_gradient(scoring_round)
     update = scoring_round.build_update(key, *scoring_round.train_shard(key))
     assert scoring_round.judge_updates([update], update_count=84) == [None]
+
+
+@pytest.mark.parametrize(
+    ("architecture", "fields"), [("qwen2_moe", EXPERTS | QWEN_EXPERTS), ("ctrl", {"dff": 64})]
+)
+def test_default_targets_select_the_same_layers_in_peft(tmp_path, architecture, fields):
+    save_model(tmp_path, architecture, **fields)
+    options = ModelOptions(sequence_length=32, batch_sequence_count=8, shard_sequence_count=8)
+    check_loss_and_gradient(calibrate_round(tmp_path, options))
+
+
+@pytest.mark.parametrize(
+    ("architecture", "fields", "targets", "message"),
+    [
+        ("qwen2_moe", EXPERTS | QWEN_EXPERTS, ("down_proj",), "absent in the pool"),
+        ("mamba", {}, ("out_proj",), "incompatible with Mamba"),
+        ("mamba", {}, ("dt_proj", "in_proj"), "reads the weight of .*dt_proj without its adapter"),
+        ("phimoe", EXPERTS, ("router",), "select fewer layers with --target-modules"),
+    ],
+)
+def test_targets_that_peft_treats_differently_are_refused(
+    tmp_path, architecture, fields, targets, message
+):
+    save_model(tmp_path, architecture, **fields)
+    with pytest.raises(HearthlineError, match=message):
+        calibrate_round(tmp_path, ModelOptions(sequence_length=32, target_modules=targets))
+
+
+def test_tensor_that_peft_skips_is_an_error():
+    tiny = get_tiny_round()
+    config = build_lora_config(replace(tiny.spec, target_modules=("q_proj",)))
+    model = peft.get_peft_model(load_base_model(tiny.base_directory), config)
+    with pytest.raises(HearthlineError, match="PEFT does not load the adapter tensor"):
+        set_peft_adapter(model, tiny.spec, tiny.adapter)
+
+
+def test_base_files_cannot_name_a_pickle_an_adapter_or_a_quantizer(tmp_path):
+    model = load_base_model(get_preset_directory("tiny"))
+    model.config.save_pretrained(tmp_path)
+    torch.save(model.state_dict(), tmp_path / "weights.model")
+    index = {"metadata": {}, "weight_map": dict.fromkeys(model.state_dict(), "weights.model")}
+    for name, content, message in [
+        ("model.safetensors.index.json", index, r"names 'weights\.model'"),
+        ("config.json", {"text_config": {"quantization_config": {}}}, "is quantized"),
+        ("adapter_config.json", {}, r"has an adapter_config\.json"),
+    ]:
+        (tmp_path / name).write_text(json.dumps(content))
+        with pytest.raises(HearthlineError, match=message):
+            load_base_model(tmp_path)
 
 
 def test_stand_in_matches_peft_and_has_updates_of_two_megabytes():

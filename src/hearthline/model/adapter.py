@@ -13,7 +13,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
 
 if TYPE_CHECKING:
-    from peft import LoraConfig
+    from peft import LoraConfig, PeftModel
 
 Adapter = NDArray[np.float32]
 _NORM_BLOCK_SIZE = 2**13  # fits the cache, and its sum of squares is exact in float64
@@ -43,6 +43,17 @@ def split_vector(spec: ModelSpec, vector: Tensor) -> dict[str, Tensor]:
         tensor.name: part.view(tensor.shape)
         for tensor, part in zip(spec.layout, parts, strict=True)
     }
+
+
+def set_peft_adapter(model: "PeftModel", spec: ModelSpec, adapter: Adapter) -> None:
+    """Copy `adapter` into the active adapter of `model`."""
+    from peft import set_peft_model_state_dict
+
+    # PEFT renames the tensors of some architectures, and skips those that then match no layer.
+    tensors = unflatten_adapter(spec, adapter)
+    result = set_peft_model_state_dict(model, tensors, adapter_name=model.active_adapters[0])
+    if result.unexpected_keys:
+        raise HearthlineError(f"PEFT does not load the adapter tensor {result.unexpected_keys[0]}")
 
 
 def unflatten_adapter(spec: ModelSpec, adapter: Adapter) -> dict[str, Tensor]:

@@ -19,9 +19,9 @@ from hearthline.model.adapter import (
     quantize_update,
 )
 from hearthline.model.challenges import record_passes
-from hearthline.model.compatibility import check_model
+from hearthline.model.compatibility import check_model, check_network, compute_peft_logits
 from hearthline.model.effects import EffectEstimator
-from hearthline.model.layers import find_target_layers, get_weight_matrix
+from hearthline.model.layers import choose_default_targets, find_target_layers, get_weight_matrix
 from hearthline.model.network import (
     Network,
     Tokens,
@@ -72,13 +72,12 @@ class Calibration(NamedTuple):
 def _build_spec(
     model: Any, options: ModelOptions, name: str, base_files: dict[str, BlobRef]
 ) -> ModelSpec:
-    layers = find_target_layers(model, options.target_modules)
+    targets = options.target_modules or choose_default_targets(model)
     layout = []
-    for path, layer in layers.items():
+    for path, layer in find_target_layers(model, targets).items():
         output_size, input_size = get_weight_matrix(layer).shape
         layout.append(TensorSpec(build_tensor_name(path, "A"), (options.rank, input_size)))
         layout.append(TensorSpec(build_tensor_name(path, "B"), (output_size, options.rank)))
-    targets = options.target_modules or {path.rpartition(".")[2] for path in layers}
     fields: dict[str, Any] = msgspec.structs.asdict(options)
     fields["target_modules"] = tuple(sorted(targets))
     # Adam moves a value by at most about the learning rate per step.
@@ -227,8 +226,10 @@ def calibrate_model(
     model = load_base_model(base_directory)
     check_model(model, training_tokens)
     spec = _build_spec(model, options, name, base_files)
+    expected_logits = compute_peft_logits(model, spec, training_tokens)
     del model  # the network loads its own copy
     network, adapter = Network(spec, base_directory), _build_initial_adapter(spec, rng)
+    check_network(network, training_tokens, expected_logits)
     row_count = options.batch_sequence_count + _TRIAL_COUNT * options.shard_sequence_count
     rows = rng.choice(len(training_tokens), row_count, replace=row_count > len(training_tokens))
     batch, shards = np.split(training_tokens[rows], [options.batch_sequence_count])

@@ -1,14 +1,23 @@
-"""Refuses base models that load without an error but cannot be trained or scored."""
+"""Refuses base models that load without an error but cannot be trained, scored or exported."""
 
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
 import torch
+from torch import Tensor
 
-from hearthline.model.network import Tokens
+from hearthline.model.adapter import Adapter, build_lora_config, flatten_adapter, set_peft_adapter
+from hearthline.model.layers import LoraLinear
+from hearthline.model.network import Network, Tokens
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import ModelSpec
 
 _PROBE_LENGTH = 4
-_MAX_LEAK = 1e-3  # relative to the largest logit; expert routing changes rounding
+_PROBE_ADAPTER_SCALE = 0.05
+_MAX_LOGIT_ERROR = 1e-3  # relative to the largest logit; expert routing changes rounding
 
 
 @torch.inference_mode()
@@ -28,8 +37,57 @@ def check_model(model: Any, tokens: Tokens) -> None:
     prefix = torch.arange(embedding_count // 2, embedding_count // 2 + _PROBE_LENGTH - 1)
     inputs = [torch.cat([prefix, token[None]])[None] for token in prefix[:2]]
     first, second = (model(input_ids=row, use_cache=False).logits[:, :-1] for row in inputs)
-    if (first - second).abs().max() > _MAX_LEAK * first.abs().max():
+    if (first - second).abs().max() > _MAX_LOGIT_ERROR * first.abs().max():
         raise HearthlineError(
             f"the model ({config.model_type}) is not causal: its predictions depend on later "
             "tokens; use a decoder-only language model"
         )
+
+
+def compute_peft_logits(model: Any, spec: ModelSpec, tokens: Tokens) -> Tensor:
+    """Add PEFT layers with a random adapter to `model`, and return its logits on a prefix."""
+    from peft import PeftModelForCausalLM, get_peft_model_state_dict
+
+    input_ids = torch.tensor(tokens[:1, :_PROBE_LENGTH], dtype=torch.int64)
+    with _refuse_targets(spec), torch.no_grad(), warnings.catch_warnings(action="ignore"):
+        peft_model = PeftModelForCausalLM(model, build_lora_config(spec)).eval()
+        flatten_adapter(spec, get_peft_model_state_dict(peft_model, save_embedding_layers=False))
+        set_peft_adapter(peft_model, spec, _build_probe_adapter(spec))
+        logits: Tensor = peft_model(input_ids=input_ids, use_cache=False).logits
+    return logits
+
+
+def check_network(network: Network, tokens: Tokens, peft_logits: Tensor) -> None:
+    """Raise HearthlineError unless validators score the model that PEFT loads and merges."""
+    weights = {
+        path: layer.weight.requires_grad_()
+        for path, layer in network.model.named_modules()
+        if isinstance(layer, LoraLinear)
+    }
+    adapter = network.load_vector(_build_probe_adapter(network.spec))
+    with _refuse_targets(network.spec):
+        logits = network.compute_logits(network.split_adapter(adapter), tokens[:1, :_PROBE_LENGTH])
+        error = (logits - peft_logits).abs().max().item()
+        if not error <= _MAX_LOGIT_ERROR * peft_logits.abs().max():
+            raise HearthlineError(f"the adapted logits differ from PEFT's by {error:.3g}")
+        if logits.requires_grad:  # a LoraLinear itself gives its weight no gradient
+            torch.autograd.backward(logits.sum())
+            path = next(path for path, weight in weights.items() if weight.grad is not None)
+            raise HearthlineError(f"the model reads the weight of {path} without its adapter")
+    network.model.requires_grad_(False)
+
+
+def _build_probe_adapter(spec: ModelSpec) -> Adapter:
+    values = np.random.default_rng(0).standard_normal(spec.value_count, np.float32)
+    return np.multiply(values, _PROBE_ADAPTER_SCALE, dtype=np.float32)
+
+
+@contextmanager
+def _refuse_targets(spec: ModelSpec) -> Iterator[None]:
+    try:
+        yield
+    except (HearthlineError, AttributeError, RuntimeError, TypeError, ValueError) as error:
+        raise HearthlineError(
+            f"this model does not support LoRA on all of {','.join(spec.target_modules)}: "
+            f"{str(error).splitlines()[0].rstrip('.')}; select fewer layers with --target-modules"
+        ) from error

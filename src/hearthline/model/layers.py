@@ -71,6 +71,7 @@ class LoraLinear(nn.Module):
     def __init__(self, base: nn.Linear | Conv1D, scale: float) -> None:
         super().__init__()
         self.weight = nn.Parameter(get_weight_matrix(base), requires_grad=False)
+        self.out_features, self.in_features = self.weight.shape  # some models read these
         self.bias = base.bias
         self.scale = scale
         self.factors: list[Tensor] = []
@@ -106,3 +107,18 @@ def find_target_layers(model: Any, targets: tuple[str, ...]) -> dict[str, nn.Lin
             raise HearthlineError(f"target module {target!r} not found; the model has {names}")
         selected |= {path: layers[path] for path in paths}
     return selected or layers
+
+
+def choose_default_targets(model: Any) -> tuple[str, ...]:
+    """Return names that select all linear layers, and nothing else, in PEFT too.
+
+    PEFT also applies a bare `up_proj` to fused expert weights, and a bare `0` to whole blocks.
+    """
+    has_experts = any(
+        value.ndim == 3 and "experts" in name for name, value in model.named_parameters()
+    )
+    targets = set()
+    for path in find_target_layers(model, ()):
+        parts = path.split(".")
+        targets.add(".".join(parts[-2:]) if has_experts or parts[-1].isdigit() else parts[-1])
+    return tuple(targets)

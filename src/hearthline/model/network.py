@@ -1,5 +1,6 @@
 """The model boundary: every pass through the base model starts here and is counted here."""
 
+import json
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -43,10 +44,28 @@ def limit_thread_count(max_thread_count: int) -> Iterator[None]:
         torch.set_num_threads(thread_count)
 
 
+def _check_base_files(directory: Path) -> None:
+    """Refuse the files and settings with which transformers ignores `use_safetensors`."""
+    if (directory / "adapter_config.json").exists():
+        raise ValueError("it has an adapter_config.json")
+    if "quantization_config" in repr(_read_json(directory / "config.json")):  # at any depth
+        raise ValueError("it is quantized")  # quantizers download and run kernels
+    file_names = [path.name for path in directory.glob("*.safetensors")]
+    for path in directory.glob("*.safetensors.index.json"):
+        for name in dict(_read_json(path).get("weight_map", {})).values():
+            if name not in file_names:  # any other suffix is unpickled
+                raise ValueError(f"{path.name} names {name!r}, expected a *.safetensors file")
+
+
+def _read_json(path: Path) -> dict[str, Any]:
+    return dict(json.loads(path.read_bytes()))
+
+
 def load_base_model(base_directory: Path) -> Any:
     """Load a frozen causal language model in float32 with eager attention."""
     disable_progress_bar()  # type: ignore[no-untyped-call]
     try:
+        _check_base_files(base_directory)
         loaded: Any = AutoModelForCausalLM.from_pretrained(
             base_directory,
             dtype=torch.float32,
@@ -56,7 +75,7 @@ def load_base_model(base_directory: Path) -> Any:
             trust_remote_code=False,
             output_loading_info=True,
         )
-    except (OSError, ValueError, RuntimeError, ImportError, SafetensorError) as error:
+    except (OSError, TypeError, ValueError, RuntimeError, ImportError, SafetensorError) as error:
         raise HearthlineError(
             f"cannot load a causal language model from {base_directory}: {error}"
         ) from error

@@ -11,7 +11,12 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from hearthline.model.adapter import flatten_adapter, quantize_update, unflatten_adapter
+from hearthline.model.adapter import (
+    flatten_adapter,
+    quantize_update,
+    set_peft_adapter,
+    unflatten_adapter,
+)
 from hearthline.model.proof import ProofRecorder
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import HearthlineError
@@ -60,11 +65,8 @@ class TrainingRound:
 
     def load_adapter(self, model: "PeftModel") -> None:
         """Copy the round's adapter into the active adapter of `model`."""
-        from peft import set_peft_model_state_dict
-
         read_adapter(self.spec, model)
-        tensors = unflatten_adapter(self.spec, self.adapter)
-        set_peft_model_state_dict(model, tensors, adapter_name=model.active_adapters[0])
+        set_peft_adapter(model, self.spec, self.adapter)
 
     def iterate_batches(self, batch_size: int | None = None) -> Iterator[Tensor]:
         """Yield the shard in batches until it ends or another step would miss the deadline."""
