@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hearthline.protocol.merge import CHECKSUM_MODULUS
-from hearthline.protocol.scoring import LOSS_TOLERANCE
+from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
 from hearthline.validator.node import run_validator
 from hearthline.validator.round import ValidatorRound
 

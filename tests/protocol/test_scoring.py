@@ -4,16 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hearthline.protocol.scoring import (
-    Measurement,
-    ScoringConfig,
-    ZeroReason,
-    advance_reference,
-    build_reference,
-    compute_rules,
-    explain_zero,
-    judge_update,
-)
+from hearthline.protocol.credit import explain_zero, judge_update
+from hearthline.protocol.reference import advance_reference, build_reference
+from hearthline.protocol.scoring import Measurement, ScoringConfig, ZeroReason
+from hearthline.protocol.scoring_rules import compute_rules
 
 CONFIG = ScoringConfig(mode="bounded")
 REFERENCE = build_reference(
@@ -129,7 +123,7 @@ def test_splitting_a_shard_among_keys_cannot_exceed_the_cap(key_count):
     st.integers(1, 64),
 )
 def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, sequence_count):
-    advanced = build_rules(reference=advance_reference(CONFIG, REFERENCE, RULES, [measurement]))
+    advanced = build_rules(reference=advance_reference(REFERENCE, RULES, [measurement]))
     for rules in (RULES, advanced):
         credit, reason = judge_update(rules, measurement, sequence_count, False)
         assert 0 <= credit <= rules.max_credit
@@ -140,16 +134,15 @@ def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, se
 
 
 def test_reference_stands_without_usable_measurements():
-    assert advance_reference(CONFIG, REFERENCE, RULES, []) == REFERENCE
+    assert advance_reference(REFERENCE, RULES, []) == REFERENCE
     rows = [Measurement(-1), Measurement(0), HONEST._replace(agreement=0)]
-    assert advance_reference(CONFIG, REFERENCE, RULES, rows) == REFERENCE
+    assert advance_reference(REFERENCE, RULES, rows) == REFERENCE
 
 
 def test_reference_follows_the_median():
     outlier = HONEST._replace(gain=10**12, divergence=10**12)
-    assert advance_reference(CONFIG, REFERENCE, RULES, [HONEST, outlier, HONEST]) == REFERENCE
+    assert advance_reference(REFERENCE, RULES, [HONEST, outlier, HONEST]) == REFERENCE
     lower = advance_reference(
-        CONFIG,
         REFERENCE,
         RULES,
         [HONEST._replace(gain=HONEST.gain // 2, divergence=3 * HONEST.divergence)],

@@ -13,11 +13,13 @@ from hearthline.model.scorer import RoundScorer
 from hearthline.model.standard_library import list_pool_files
 from hearthline.model.training import compute_proof, train_update
 from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.credit import judge_update
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import compute_shard
-from hearthline.protocol.scoring import Reference, ScoringConfig, compute_rules, judge_update
+from hearthline.protocol.scoring import Reference, ScoringConfig
+from hearthline.protocol.scoring_rules import compute_rules
 from hearthline.protocol.tensors import encode_update
 
 SHARD_SEED = hash_tagged("test-shard")

@@ -49,7 +49,8 @@ def _print_account(account: "Account") -> None:
 
 
 def _print_worker_rounds(rounds: "Mapping[int, UpdateResult | None]") -> None:
-    from hearthline.protocol.scoring import LOSS_SCALE, explain_zero
+    from hearthline.protocol.credit import explain_zero
+    from hearthline.protocol.scoring import LOSS_SCALE
 
     rows = [
         (

@@ -12,13 +12,8 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis, ModelSpec
 from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import draw_integers
-from hearthline.protocol.scoring import (
-    Measurement,
-    Reference,
-    ScoringConfig,
-    ScoringRules,
-    compute_rules,
-)
+from hearthline.protocol.scoring import Measurement, Reference, ScoringConfig, ScoringRules
+from hearthline.protocol.scoring_rules import compute_rules
 from hearthline.protocol.tensors import encode_update
 
 _SEED = hash_tagged("self-test")

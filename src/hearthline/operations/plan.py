@@ -9,8 +9,10 @@ from hearthline.protocol.agreement import SPARE_PART_COUNT
 from hearthline.protocol.assignment import compute_updates_per_validator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
+from hearthline.protocol.reference import build_reference
 from hearthline.protocol.sampling import compute_leaf_count
-from hearthline.protocol.scoring import ScoringRules, build_reference, compute_rules
+from hearthline.protocol.scoring import ScoringRules
+from hearthline.protocol.scoring_rules import compute_rules
 from hearthline.protocol.step_search import compute_step_part_count
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate

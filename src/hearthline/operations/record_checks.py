@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from hearthline.protocol.assignment import compute_round_rules
+from hearthline.protocol.credit import judge_update
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.finality import compute_next_reference
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id
@@ -22,7 +23,7 @@ from hearthline.protocol.rewards import (
     compute_weight,
     split_reward,
 )
-from hearthline.protocol.scoring import ZeroReason, judge_update
+from hearthline.protocol.scoring import ZeroReason
 
 
 def find_record_problems(

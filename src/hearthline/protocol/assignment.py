@@ -5,7 +5,8 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.grace import Backlog, CostModel
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import compute_leaf_count, deal_committees, deal_leaves
-from hearthline.protocol.scoring import ScoringRules, compute_rules
+from hearthline.protocol.scoring import ScoringRules
+from hearthline.protocol.scoring_rules import compute_rules
 
 
 def compute_updates_per_validator(

@@ -4,12 +4,13 @@ from typing import NamedTuple
 
 from hearthline.protocol.agreement import ScoreAgreement
 from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.credit import judge_update
 from hearthline.protocol.grace import compute_backoff_ms
 from hearthline.protocol.leaves import Leaf
 from hearthline.protocol.merge_tree import MergeTree
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rewards import compute_weight
-from hearthline.protocol.scoring import Measurement, ZeroReason, judge_update
+from hearthline.protocol.scoring import Measurement, ZeroReason
 from hearthline.protocol.step_search import StepSearch
 from hearthline.protocol.submissions import RevealedUpdate
 from hearthline.protocol.task_registry import TaskRegistry

@@ -16,9 +16,10 @@ from hearthline.protocol.records import (
     compute_body_digest,
     compute_header_digest,
 )
+from hearthline.protocol.reference import advance_reference
 from hearthline.protocol.rewards import choose_step, compute_reward_pools, split_reward
 from hearthline.protocol.round import Round
-from hearthline.protocol.scoring import Reference, ZeroReason, advance_reference
+from hearthline.protocol.scoring import Reference, ZeroReason
 
 UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
 MEAN_HISTORY_ROUNDS = 1024  # the same for means, model differences and velocities
@@ -148,7 +149,7 @@ def compute_next_reference(body: RoundBody) -> Reference:
         and update.commit.key in parameters.reference_workers
         and update.commit.body.sequence_count == rules.shard_sequence_count
     ]
-    return advance_reference(parameters.scoring, body.opening.reference, rules, measurements)
+    return advance_reference(body.opening.reference, rules, measurements)
 
 
 def _record_history(pool: PoolState, round_: Round, body: RoundBody) -> None:

@@ -6,7 +6,8 @@ import numpy as np
 
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import Reference, compute_loss_tolerance
+from hearthline.protocol.scoring import Reference
+from hearthline.protocol.scoring_rules import compute_loss_tolerance
 from hearthline.protocol.task_registry import Rows, TaskRegistry
 from hearthline.protocol.tasks import EvaluationTask, Event, StepTask
 from hearthline.protocol.votes import Vote

@@ -1,15 +1,17 @@
 """The measured values and limits behind a zero reward."""
 
+from hearthline.protocol.credit import (
+    compute_max_divergence,
+    compute_max_loss_increase,
+    compute_min_score,
+    estimate_loss_increase,
+)
 from hearthline.protocol.scoring import (
     LOSS_SCALE,
     RATIO_SCALE,
     Measurement,
     ScoringRules,
     ZeroReason,
-    compute_max_divergence,
-    compute_max_loss_increase,
-    compute_min_score,
-    estimate_loss_increase,
 )
 
 

@@ -10,13 +10,8 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import compute_score_quorum
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.scoring import (
-    LOSS_TOLERANCE,
-    RATIO_SCALE,
-    Measurement,
-    Reference,
-    ScoringRules,
-)
+from hearthline.protocol.scoring import RATIO_SCALE, Measurement, Reference, ScoringRules
+from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
 from hearthline.protocol.tasks import EvaluationTask, ScoreTask, SumTask, Task
 
 

@@ -7,7 +7,7 @@ from hearthline.protocol.merge import combine_checksums
 from hearthline.protocol.parameters import compute_score_quorum
 from hearthline.protocol.records import RoundRecord, build_recipe
 from hearthline.protocol.rewards import choose_step
-from hearthline.protocol.scoring import LOSS_TOLERANCE
+from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
 
 
 def count_wrong_scores(record: RoundRecord) -> int:

@@ -22,7 +22,9 @@ from hearthline.protocol.merge import CHECKSUM_MODULUS, combine_checksums
 from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelRecipe, RoundOpening
-from hearthline.protocol.scoring import LOSS_TOLERANCE, Measurement, ScoringRules, build_reference
+from hearthline.protocol.reference import build_reference
+from hearthline.protocol.scoring import Measurement, ScoringRules
+from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
 from hearthline.protocol.tasks import EvaluationTask, StepTask, SumTask
 from hearthline.protocol.tensors import build_update_header
 

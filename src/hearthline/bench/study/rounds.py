@@ -14,19 +14,21 @@ from hearthline.bench.study.settings import Cohort, StudySettings, WeightedUpdat
 from hearthline.bench.workers.behavior import BehaviorContext, PastRound, Submission, load_behavior
 from hearthline.model.adapter import dequantize_update
 from hearthline.model.scorer import RoundScorer
+from hearthline.protocol.credit import judge_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.duplicates import DuplicateIndex
 from hearthline.protocol.finality import MEAN_HISTORY_ROUNDS, UPDATE_HISTORY_ROUNDS
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.merge import apply_momentum, apply_step
 from hearthline.protocol.records import RoundChallenge, RoundOpening
+from hearthline.protocol.reference import advance_reference
 from hearthline.protocol.rewards import (
     choose_step,
     compute_reward_pools,
     compute_weight,
     split_reward,
 )
-from hearthline.protocol.scoring import advance_reference, compute_rules, judge_update
+from hearthline.protocol.scoring_rules import compute_rules
 from hearthline.protocol.sketch import Block, SketchBuilder
 from hearthline.protocol.tensors import decode_update
 
@@ -197,9 +199,7 @@ class StudyRound:
         return replace(
             advanced,
             round_number=state.round_number + 1,
-            reference=advance_reference(
-                settings.parameters.scoring, state.reference, self.rules, references
-            ),
+            reference=advance_reference(state.reference, self.rules, references),
             history=(*state.history, public)[-_PUBLIC_ROUND_COUNT:],
             update_sketches=(*state.update_sketches, sketches)[-UPDATE_HISTORY_ROUNDS:],
             mean_sketches=advanced.mean_sketches[-MEAN_HISTORY_ROUNDS:],
