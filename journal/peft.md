@@ -34,3 +34,7 @@ was loaded that way (with `weights_only`). The index is now checked first.
 **No mismatch.** Header padding and alignment, the header size limit, dtypes, `Conv1D`, and the
 refusal of `rank_pattern`, `alpha_pattern`, rsLoRA, DoRA and `modules_to_save`. Nothing reads the
 `format` entry that PEFT writes into a file's metadata.
+
+**Version ranges.** The tests were run once on the lowest declared versions. With typer 0.15 no
+command started, and PEFT 0.22 could not load a mixture of experts under transformers 5.0. Both lower
+bounds were raised; versions of transformers between 5.0 and 5.27 were not tried.

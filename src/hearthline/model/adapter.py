@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import torch
@@ -51,7 +51,7 @@ def set_peft_adapter(model: "PeftModel", spec: ModelSpec, adapter: Adapter) -> N
 
     # PEFT renames the tensors of some architectures, and skips those that then match no layer.
     tensors = unflatten_adapter(spec, adapter)
-    result = set_peft_model_state_dict(model, tensors, adapter_name=model.active_adapters[0])
+    result: Any = set_peft_model_state_dict(model, tensors, adapter_name=model.active_adapters[0])
     if result.unexpected_keys:
         raise HearthlineError(f"PEFT does not load the adapter tensor {result.unexpected_keys[0]}")
 
