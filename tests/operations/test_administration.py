@@ -1,5 +1,6 @@
 """The `hearthline pool` commands on running pools."""
 
+import json
 import shutil
 
 import pytest
@@ -114,6 +115,17 @@ def test_interrupted_addition_is_completed_and_its_data_is_used(nodes):
     (pool.path / "corpus" / f"{segment['held_out_digest']}.json").unlink()
     with pytest.raises(HearthlineError, match="no record of data segment 2"):
         invoke_json(*command, *FILES)
+
+
+def test_known_files_are_split_as_before_and_so_add_nothing(nodes):
+    command = ("pool", "add-data", nodes.pool.path)
+    (path,) = (nodes.pool.path / "corpus").glob("*.json")
+    assert invoke_json(*command, *FILES[20:60], "--text-unit=paragraph")["document_count"] > 40
+    with pytest.raises(HearthlineError, match="different values of --text-unit"):
+        invoke_json(*command, *FILES[20:60])
+
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"text_unit": "paragraph"}))
+    assert invoke_json(*command, *FILES[20:60])["segments"] == []
 
 
 def test_rounds_verify_after_the_only_storage_node_is_replaced(nodes):

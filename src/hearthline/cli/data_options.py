@@ -1,7 +1,7 @@
 """Options that `init` and `pool add-data` share."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
@@ -20,11 +20,12 @@ FieldOption = Annotated[
     typer.Option(
         "--field",
         help="JSON field or Parquet column with text or chat messages. Repeat it to join several "
-        "text fields.  [default: text]",
+        "text fields.  [default: as before, or text]",
     ),
 ]
 TextUnitOption = Annotated[
-    Literal["file", "paragraph", "line"], typer.Option(help="What one document of a text file is.")
+    Literal["file", "paragraph", "line"] | None,
+    typer.Option(help="What one document of a text file is.  [default: as before, or file]"),
 ]
 HeldOutOption = Annotated[
     int, typer.Option(min=1, max=90, help="Share of the tokens that is held out for scoring.")
@@ -35,6 +36,18 @@ ChatTemplateOption = Annotated[
         exists=True, dir_okay=False, help="Jinja file that replaces the model's template."
     ),
 ]
+
+
+def collect_overrides(
+    fields: list[str] | None, text_unit: str | None, held_out_percent: int
+) -> dict[str, Any]:
+    """Return the fields of `CorpusOptions` that have a value."""
+    values = {
+        "fields": tuple(fields or ()),
+        "text_unit": text_unit,
+        "held_out_percent": held_out_percent,
+    }
+    return {name: value for name, value in values.items() if value}
 
 
 def read_chat_template(path: Path | None) -> str | None:

@@ -34,7 +34,7 @@ def initialize_pool(
         ),
     ] = None,
     fields: data_options.FieldOption = None,
-    text_unit: data_options.TextUnitOption = "file",
+    text_unit: data_options.TextUnitOption = None,
     chat_template: data_options.ChatTemplateOption = None,
     held_out_percent: data_options.HeldOutOption = 10,
     rank: Annotated[int | None, typer.Option(min=1, help="LoRA rank.")] = None,
@@ -122,7 +122,7 @@ def initialize_pool(
         reference_keys=reference_keys,
         model_options={name: value for name, value in overrides.items() if value is not None},
         corpus_options=CorpusOptions(
-            fields=tuple(fields or ["text"]), text_unit=text_unit, held_out_percent=held_out_percent
+            **data_options.collect_overrides(fields, text_unit, held_out_percent)
         ),
         evaluation_time_ms=(
             config.parameters.evaluation_time_ms

@@ -45,7 +45,7 @@ def add_pool_data(
         list[Path] | None, typer.Argument(metavar="DATA...", help="Data files or directories.")
     ] = None,
     fields: data_options.FieldOption = None,
-    text_unit: data_options.TextUnitOption = "file",
+    text_unit: data_options.TextUnitOption = None,
     chat_template: data_options.ChatTemplateOption = None,
     held_out_percent: data_options.HeldOutOption = 10,
     as_json: JsonOption = False,
@@ -56,12 +56,9 @@ def add_pool_data(
     """
     typer.echo(data_options.PUBLICITY_NOTICE, err=True)
 
-    from hearthline.model.corpus_files import CorpusOptions
     from hearthline.operations.add_data import add_data
 
-    options = CorpusOptions(
-        fields=tuple(fields or ["text"]), text_unit=text_unit, held_out_percent=held_out_percent
-    )
+    options = data_options.collect_overrides(fields, text_unit, held_out_percent)
     arguments = (paths or [], options, data_options.read_chat_template(chat_template), print_note)
     result = run_as_operator(
         pool_path, lambda connection, pool: add_data(connection, pool, *arguments)

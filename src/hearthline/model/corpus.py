@@ -26,6 +26,7 @@ from hearthline.model.corpus_tokenizer import CorpusTokenizer
 from hearthline.pool.directory import HELD_OUT_DIRECTORY, PUBLIC_DIRECTORY
 from hearthline.pool.files import create_temporary_file, move_to_store
 from hearthline.pool.held_out import write_held_out_file
+from hearthline.pool.segments import SegmentRecord
 from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment
@@ -49,6 +50,13 @@ class BuiltSegment(msgspec.Struct, frozen=True):
     fingerprints: NDArray[np.uint64]  # one per distinct new document
     duplicate_count: int
     evaluation_batches: list[NDArray[np.int32]]
+
+    def build_record(self, segment_index: int, options: CorpusOptions) -> SegmentRecord:
+        """Return the operator's record of this segment, which was built with `options`."""
+        fingerprints = self.fingerprints.tobytes()
+        return SegmentRecord(
+            self.segment, fingerprints, segment_index, options.fields, options.text_unit
+        )
 
 
 class _Spool(NamedTuple):

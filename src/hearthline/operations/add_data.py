@@ -2,8 +2,9 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -18,6 +19,7 @@ from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDi
 from hearthline.pool.files import check_stored_file, lock_file
 from hearthline.pool.segments import SegmentRecord, read_segment_records, write_segment_record
 from hearthline.protocol.entries import AddData
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
 
 
@@ -34,12 +36,13 @@ async def add_data(
     connection: Connection,
     pool: PoolDirectory,
     paths: Sequence[Path],
-    options: CorpusOptions,
+    overrides: Mapping[str, Any],
     chat_template: str | None = None,
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> DataAddition:
     """Publish the documents in `paths` that are new to the pool. Repeating a call adds nothing.
 
+    `overrides` holds the fields of `CorpusOptions` that the operator has set.
     A segment that was built but is not in the log, after an interruption or a restore, is
     published first: its training file may already be public, so it is never split again.
     """
@@ -48,6 +51,7 @@ async def add_data(
         logged = await connection.coordinator.get_segments()
         records = read_segment_records(pool.path, logged)
         segments = [record.segment for record in records if record.segment not in logged]
+        options = _choose_options(records if files else (), overrides)
         try:
             built = await asyncio.to_thread(
                 _build_segment, pool, records, files, options, chat_template, report_progress
@@ -61,6 +65,23 @@ async def add_data(
         for segment in segments:
             await _publish_segment(connection, pool, segment)
     return DataAddition(segments, document_count, duplicate_count, await fetch_forecast(connection))
+
+
+def _choose_options(
+    records: Sequence[SegmentRecord], overrides: Mapping[str, Any]
+) -> CorpusOptions:
+    """Split files as before: otherwise known held-out text would count as new training text."""
+    values = dict(overrides)
+    for name, option in (("fields", "--field"), ("text_unit", "--text-unit")):
+        earlier = sorted({getattr(record, name) for record in records})
+        if earlier and name not in values:
+            if len(earlier) > 1:
+                raise HearthlineError(
+                    f"earlier data was added with different values of {option}, {earlier}; "
+                    "give the one that applies to these files"
+                )
+            values[name] = earlier[0]
+    return CorpusOptions(**values)
 
 
 def _build_segment(
@@ -80,8 +101,7 @@ def _build_segment(
     report_share = ProgressReporter("Tokenizing", report_progress).report_share
     builder = SegmentBuilder(pool.path, pool.secret, tokenizer, batch_shape, known, report_share)
     built = builder.build_segment(files, options)
-    record = SegmentRecord(built.segment, built.fingerprints.tobytes(), len(records))
-    write_segment_record(pool.path, record)
+    write_segment_record(pool.path, built.build_record(len(records), options))
     return built
 
 

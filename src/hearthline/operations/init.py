@@ -24,7 +24,7 @@ from hearthline.pool.config import PoolConfig, write_config
 from hearthline.pool.directory import PoolDirectory, derive_signing_key
 from hearthline.pool.files import fill_empty_directory, write_atomically, write_to_store
 from hearthline.pool.keys import load_or_create_key
-from hearthline.pool.segments import SegmentRecord, write_segment_record
+from hearthline.pool.segments import write_segment_record
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.crypto import PublicKey, get_public_key
 from hearthline.protocol.genesis import Genesis
@@ -153,8 +153,7 @@ class _GenesisBuilder:
         report_share = ProgressReporter("Tokenizing", self._report_progress).report_share
         builder = SegmentBuilder(self._path, self._secret, tokenizer, batch_shape, (), report_share)
         built = builder.build_segment(files, options, evaluation_batch_count=1)
-        record = SegmentRecord(built.segment, built.fingerprints.tobytes(), segment_index=0)
-        write_segment_record(self._path, record)
+        write_segment_record(self._path, built.build_record(0, options))
         return built
 
     def build_genesis(

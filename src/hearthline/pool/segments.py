@@ -19,6 +19,8 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     segment: DataSegment
     fingerprints: bytes  # little-endian 64-bit integers
     segment_index: int
+    fields: tuple[str, ...]  # with `text_unit`, how its files were split into documents
+    text_unit: str
     format_version: Literal[1] = 1
 
     def list_fingerprints(self) -> list[int]:
