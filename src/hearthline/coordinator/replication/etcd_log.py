@@ -12,11 +12,14 @@ import aiohttp
 import msgspec
 
 from hearthline.coordinator.replication.etcd_client import (
+    REQUEST_TIMEOUT_S,
     EtcdClient,
     KeyValue,
     Request,
     TransactionResponse,
 )
+from hearthline.coordinator.replication.etcd_protobuf import decode_response, encode_request
+from hearthline.coordinator.replication.grpc import GrpcClient
 from hearthline.coordinator.replication.log import (
     LOG_START,
     LogPosition,
@@ -26,6 +29,8 @@ from hearthline.coordinator.replication.log import (
     check_page,
 )
 
+_TRANSACTION_PATH = "/etcdserverpb.KV/Txn"
+_COMPARE_VERSION, _COMPARE_VALUE = 0, 3
 _HEAD_KEY = b"hearthline/1/head"
 _RECORD_PREFIX = b"hearthline/1/records/"
 _DIGEST_SIZE = 32
@@ -44,7 +49,8 @@ _BARRIER: Request = {"request_delete_range": {"key": b"hearthline/1/barrier"}}
 class EtcdLog:
     """Implements `Log`. Calls fail until the supervisor reports a leader with `set_leader`."""
 
-    def __init__(self, client: EtcdClient, election_ms: int) -> None:
+    def __init__(self, client: EtcdClient, grpc: GrpcClient, election_ms: int) -> None:
+        self._grpc = grpc
         self._client = client
         self._max_election_s = 3 * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
@@ -143,10 +149,21 @@ class EtcdLog:
                 async with asyncio.timeout(None) as timeout:
                     self._request_timeouts.add(timeout)
                     try:
-                        return await self._client.run_transaction({**branches})
+                        return await self._send_transaction({**branches})
                     finally:
                         self._request_timeouts.discard(timeout)
         raise LogUnavailableError(f"the leader changed {_MAX_ATTEMPT_COUNT} times during a request")
+
+    async def _send_transaction(self, transaction: Request) -> TransactionResponse:
+        """Use gRPC, since the gateway parses JSON at about 10 MB/s (journal/etcd-recovery.md)."""
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                data = await self._grpc.call_method(_TRANSACTION_PATH, encode_request(transaction))
+        except (OSError, EOFError) as error:
+            raise LogUnavailableError(f"{self._client.url} failed: {error!r}") from error
+        if data is None:  # only the gateway's response has the reason in plain text
+            return await self._client.run_transaction(transaction)
+        return decode_response(data)
 
     async def _wait_for_leader(self) -> None:
         try:
@@ -177,19 +194,13 @@ class EtcdLog:
     async def _read_range(self, first: int, count: int, *extra: Request) -> TransactionResponse:
         key_range = {"key": _encode_key(first), "range_end": _encode_key(first + count)}
         read_range: Request = {"request_range": {**key_range, "serializable": True}}
-        try:
-            return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
-        except LogUnavailableError as error:
-            # The gateway of etcd 3.4.16 rejects responses over 4 MiB.
-            if count == 1 or "larger than max" not in str(error):
-                raise
-        return await self._read_range(first, count // 4, *extra)
+        return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
 
 
 def _compare_head(expected: LogPosition) -> Request:
     if expected == LOG_START:
-        return {"key": _HEAD_KEY, "target": "VERSION", "version": 0}
-    return {"key": _HEAD_KEY, "target": "VALUE", "value": msgspec.json.encode(expected)}
+        return {"key": _HEAD_KEY, "target": _COMPARE_VERSION, "version": 0}
+    return {"key": _HEAD_KEY, "target": _COMPARE_VALUE, "value": msgspec.json.encode(expected)}
 
 
 def _decode_head(response: TransactionResponse) -> LogPosition:

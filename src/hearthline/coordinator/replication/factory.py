@@ -12,6 +12,7 @@ from yarl import URL
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.etcd_log import EtcdLog
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
+from hearthline.coordinator.replication.grpc import GrpcClient
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.replication.peers import PeerGroup
 from hearthline.coordinator.replication.sqlite_log import SqliteLog
@@ -63,7 +64,8 @@ async def _open_etcd_log(
     connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
     async with aiohttp.ClientSession(connector=connector) as session:
         peers = PeerGroup(session, config.coordinators, own)
-        log = EtcdLog(peers.get_client(name), config.etcd.election_ms)
+        grpc = GrpcClient(own.etcd_client_url, credentials.create_context(ssl.Purpose.SERVER_AUTH))
+        log = EtcdLog(peers.get_client(name), grpc, config.etcd.election_ms)
         supervisor = MemberSupervisor(peers, launcher, log, directory, config.etcd.election_ms)
         try:
             async with (
@@ -76,3 +78,5 @@ async def _open_etcd_log(
                     task.cancel()
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
+        finally:
+            grpc.close()
