@@ -45,7 +45,7 @@ def build_test_vectors() -> dict:
         messages.Commit(7, commitment, 2, SHARD_NONCE, nonce),
         reveal,
         messages.Receipt("commit", 7, PUBLIC_KEY, commitment, 41),
-        messages.Report(7, 3, ((1, -2), (3, 4)), 8192),
+        messages.Report(7, 3, messages.encode_rows([(1, -2), (3, 4)]), 8192),
         messages.SumClaim(7, 4, "5" * 64, 1024, 0),
         messages.PayoutAddress('caf\u00e9 "a/b" <\\>\n\x1f', 1),
         messages.LeaveRequest(7),

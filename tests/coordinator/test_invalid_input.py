@@ -64,7 +64,7 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
     claim = sign_message(key, pool.pool_id, SumClaim(number, 0, "0" * 64, 1, 0))
     messages = {
         "/v1/commits": submissions[0].commit,
-        "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, ((1,),), 0))],
+        "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, bytes(4), 0))],
         "/v1/payout-addresses": sign_message(key, pool.pool_id, PayoutAddress("account", 1)),
         "/v1/leave-requests": sign_message(key, pool.pool_id, LeaveRequest(number)),
         "/internal/v1/reveal-checks": [submissions[0].reveal],
@@ -119,7 +119,7 @@ async def test_bad_signatures_are_refused_before_the_log(cluster):
     for request in (
         client.submit_commit(submission.commit),
         client.submit_commit(identity_point),
-        client.submit_reports([sign_message(key, other_pool_id, Report(1, 0, (), 0))]),
+        client.submit_reports([sign_message(key, other_pool_id, Report(1, 0, b"", 0))]),
         client.submit_leave(sign_message(key, other_pool_id, LeaveRequest(1))),
         client.submit_payout_address(sign_message(key, other_pool_id, PayoutAddress("a", 1))),
     ):
@@ -130,7 +130,7 @@ async def test_bad_signatures_are_refused_before_the_log(cluster):
 async def test_flood_from_one_key_logs_one_entry(cluster):
     pool_id, opening = cluster.pool.pool_id, await cluster.open_round()
     entry_count = await cluster.read_metric(ENTRY_COUNT)
-    report = sign_message(derive_key("worker"), pool_id, Report(1, 0, (), 0))
+    report = sign_message(derive_key("worker"), pool_id, Report(1, 0, b"", 0))
     requests = [("/v1/reports", [report])] * 100 + [
         ("/v1/commits", build_submission(pool_id, opening, 0, f"update {index % 4}").commit)
         for index in range(400)

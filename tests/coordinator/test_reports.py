@@ -5,14 +5,13 @@ import asyncio
 import msgspec
 
 from hearthline.client.coordinator import (
-    MAX_BATCHED_ROW_COUNT,
+    MAX_BATCHED_REPORT_SIZE,
     MAX_REPORTS_PER_REQUEST,
     CoordinatorClient,
 )
 from hearthline.coordinator.submission_api import MAX_REPORT_SIZE
 from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.messages import Report
-from hearthline.protocol.scoring import Measurement
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import derive_key
 
@@ -22,8 +21,8 @@ async def test_valid_report_is_logged_once_beside_a_refused_one(cluster):
     key, pool_id = cluster.validator_keys[0], cluster.pool.pool_id
     number = (await cluster.client.get_status()).round_number
     task = (await cluster.client.get_feed(number, get_public_key(key), 0)).events[-1]
-    valid = sign_message(key, pool_id, Report(number, task.task_id, ((1,),), 0))
-    unassigned = sign_message(key, pool_id, Report(number, 999, ((1,),), 0))
+    valid = sign_message(key, pool_id, Report(number, task.task_id, bytes(4), 0))
+    unassigned = sign_message(key, pool_id, Report(number, 999, bytes(4), 0))
     entry_count = await cluster.read_metric("hearthline_log_entries_total")
 
     request = cluster.client.submit_reports([unassigned, valid, valid])
@@ -42,9 +41,8 @@ async def test_concurrent_reports_share_requests_within_the_body_limit():
             assert len(msgspec.json.encode(messages)) <= MAX_REPORT_SIZE
             requests.append([message.body.task_id for message in messages])
 
-    row = (-(2**53),) * len(Measurement._fields)
     reports = [
-        Report(1, task_id, (row,) * (MAX_BATCHED_ROW_COUNT + (task_id == 0)), 0)
+        Report(1, task_id, bytes(MAX_BATCHED_REPORT_SIZE + (task_id == 0)), 0)
         for task_id in range(limit + 2)
     ]
     async with RecordingClient("http://127.0.0.1") as client:

@@ -10,7 +10,7 @@ from hearthline.bench.simulation.audit import find_violations
 from hearthline.protocol import entries, tasks
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.machine import StateMachine
-from hearthline.protocol.messages import Receipt, compute_commitment
+from hearthline.protocol.messages import Receipt, compute_commitment, encode_rows
 from hearthline.protocol.records import compute_header_digest
 from tests.support.simulation import SECRET, build_parameters
 
@@ -137,7 +137,9 @@ class Schedule:
         value = {
             int: rng.choice([0, 1, 2, 3, 2**53]),
             str: "f" * 64,
-            tuple: ((rng.choice([-(2**53), 2**53]),) * rng.randrange(9),) * rng.randrange(3),
+            bytes: encode_rows(
+                ((rng.choice([-(2**53), 2**53]),) * rng.randrange(9),) * rng.randrange(3)
+            ),
         }[type(getattr(body, name))]
         is_worker = isinstance(entry, entries.CommitEntry | entries.RevealEntry)
         key = rng.choice([WORKERS[0]] if is_worker else ["e" * 64, *sorted(self.colluders)])

@@ -31,7 +31,14 @@ from hearthline.protocol.crypto import Signed, compute_digest, get_public_key, s
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, TensorSpec
 from hearthline.protocol.merge import compute_weighted_sum
-from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
+from hearthline.protocol.messages import (
+    Commit,
+    Report,
+    Reveal,
+    SumClaim,
+    compute_commitment,
+    encode_rows,
+)
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 from tests.support.tcp_proxy import TcpProxy
@@ -321,7 +328,7 @@ class StorageCluster:
                         yield event
 
     async def _submit_report(self, task, rows):
-        report = Report(self.round_number, task.task_id, rows, 0)
+        report = Report(self.round_number, task.task_id, encode_rows(rows), 0)
         message = sign_message(VALIDATOR_KEY, self.pool.pool_id, report)
         await self.coordinator.submit_reports([message])
 

@@ -22,7 +22,7 @@ from hearthline.protocol import entries, tasks
 from hearthline.protocol.crypto import get_public_key, hash_tagged, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, DataSegment
-from hearthline.protocol.messages import Report
+from hearthline.protocol.messages import Report, encode_rows
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring import Measurement
@@ -110,7 +110,7 @@ async def answer_task(client, pool_id, key, number, task):
             rows = tuple(tuple(measure_update(index)) for index in task.update_indexes)
         else:
             rows = ((world.compute_true_loss(task),),)
-        report = Report(number, task.task_id, rows, 10 * SPEC.batch_token_count)
+        report = Report(number, task.task_id, encode_rows(rows), 10 * SPEC.batch_token_count)
         await client.submit_report(sign_message(key, pool_id, report))
 
 

@@ -59,7 +59,7 @@ STATEMENT_POLLS_PER_S = 1000
 MAX_ENTRIES_PER_REQUEST = 500
 HEARTBEAT_INTERVAL_S = MAX_SILENCE_S - 1.5  # the margin is for a busy coordinator
 MAX_REPORTS_PER_REQUEST = 16
-MAX_BATCHED_ROW_COUNT = 200  # per report, which keeps a full batch under the body limit
+MAX_BATCHED_REPORT_SIZE = 2**14  # of `Report.values`, which keeps a full batch under the body limit
 
 _HEDGE_DELAY_S = 0.5
 _OPERATOR_BUSY_DELAY_S = 0.5  # storage nodes are few, and each gets an answer every 0.4 s
@@ -302,7 +302,7 @@ class CoordinatorClient:
 
     async def submit_report(self, message: Signed[Report]) -> None:
         """Log a report. It shares its request, and any refusal, with concurrent small reports."""
-        if len(message.body.rows) > MAX_BATCHED_ROW_COUNT:
+        if len(message.body.values) > MAX_BATCHED_REPORT_SIZE:
             await self.submit_reports([message])
         else:
             await self._reports.submit_item(message)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.entries import SumEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.messages import Report, SumClaim
+from hearthline.protocol.messages import Report, SumClaim, decode_rows
 from hearthline.protocol.sampling import compute_shuffle
 from hearthline.protocol.tasks import Event, TaskClosed
 
@@ -152,12 +152,13 @@ class TaskRegistry:
         else:
             is_valid = (
                 isinstance(task, OpenReportTask)
-                and len(body.rows) == task.shape[0]
-                and set(map(len, body.rows)) <= {task.shape[1]}
+                and decode_rows(body.values, task.shape) is not None
             )
         if not is_valid:
             return Refusal(
-                ErrorCode.MALFORMED, "the answer's type, shape or divisor differs from the task's"
+                ErrorCode.MALFORMED,
+                "the answer's type, size or divisor differs from the task's, "
+                "or a value exceeds 2^53 in magnitude",
             )
         return None
 
@@ -167,7 +168,9 @@ class TaskRegistry:
         assert isinstance(task, OpenReportTask)
         conduct = self.conduct[validator]
         conduct.token_count = max(conduct.token_count, message.body.token_count)
-        task.handle_report(validator, np.array(message.body.rows, np.int64).reshape(task.shape))
+        rows = decode_rows(message.body.values, task.shape)
+        assert rows is not None
+        task.handle_report(validator, rows)
 
     def process_sum(self, entry: SumEntry) -> None:
         """Deliver a sum whose claim `check_answer` passed."""

@@ -15,7 +15,7 @@ from hearthline.protocol.crypto import compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.merge import apply_momentum, apply_step, compute_weighted_sum
-from hearthline.protocol.messages import Report, SumClaim
+from hearthline.protocol.messages import Report, SumClaim, encode_rows
 from hearthline.protocol.records import BatchPurpose, RoundOpening
 from hearthline.protocol.tensors import (
     build_update_header,
@@ -165,7 +165,7 @@ class ValidatorRound:
         """Sign and submit `rows` as the answer to `task_id`."""
         context = self.context
         token_count = context.network.token_count - self._initial_token_count
-        report = Report(self.opening.round_number, task_id, tuple(rows), token_count)
+        report = Report(self.opening.round_number, task_id, encode_rows(rows), token_count)
         message = sign_message(context.signing_key, context.pool.pool_id, report)
         await _log_refusal(task_id, context.coordinator.submit_report(message))
 

@@ -15,7 +15,7 @@ from hearthline.protocol import tasks
 from hearthline.protocol.assignment import Assignment
 from hearthline.protocol.crypto import PublicKey, sign_message
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.messages import Report
+from hearthline.protocol.messages import Report, encode_rows
 from hearthline.protocol.records import RoundOpening
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.round import ReportRows, ValidatorRound
@@ -68,7 +68,7 @@ class ColludingRound(ValidatorRound):
         await self.submit_report(task.task_id, rows)
         if action.is_equivocation:
             number = self.opening.round_number
-            self._sent_reports.append(Report(number, task.task_id, tuple(honest_rows), 0))
+            self._sent_reports.append(Report(number, task.task_id, encode_rows(honest_rows), 0))
             await self._replay_reports()
 
     async def _answer_sum(self, task: tasks.SumTask, action: Action) -> None:

@@ -4,6 +4,9 @@ from dataclasses import dataclass
 
 from hearthline.operations import plan
 from hearthline.protocol.entries import Entry, ReportEntry
+from hearthline.protocol.scoring import Measurement
+
+_ROW_SIZE = 4 * len(Measurement._fields)
 
 
 @dataclass(frozen=True)
@@ -26,7 +29,7 @@ class Timing:
     def estimate_proposal_ms(self, entries: list[Entry]) -> float:
         """Return the coordinators' time for one request with `entries`."""
         reports = (entry.message.body for entry in entries if isinstance(entry, ReportEntry))
-        row_count = sum(len(report.rows) for report in reports)
+        row_count = sum(-(-len(report.values) // _ROW_SIZE) for report in reports)
         return self.proposal_ms + len(entries) * self.entry_ms + row_count * self.row_ms
 
     def estimate_transfer_ms(self, byte_count: int) -> float:

@@ -19,7 +19,14 @@ from hearthline.protocol.genesis import (
     TensorSpec,
 )
 from hearthline.protocol.merge import CHECKSUM_MODULUS, combine_checksums
-from hearthline.protocol.messages import Commit, Report, Reveal, SumClaim, compute_commitment
+from hearthline.protocol.messages import (
+    Commit,
+    Report,
+    Reveal,
+    SumClaim,
+    compute_commitment,
+    encode_rows,
+)
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelRecipe, RoundOpening
 from hearthline.protocol.reference import build_reference
@@ -138,7 +145,9 @@ def build_report(
     key: PublicKey, round_number: int, task_id: int, rows: list[tuple[int, ...]]
 ) -> entries.ReportEntry:
     """Return the entry of a report of `rows`."""
-    return entries.ReportEntry(wrap_message(key, Report(round_number, task_id, tuple(rows), 0)))
+    return entries.ReportEntry(
+        wrap_message(key, Report(round_number, task_id, encode_rows(rows), 0))
+    )
 
 
 def build_sum(key: PublicKey, round_number: int, task: SumTask, error: int = 0) -> entries.SumEntry:
