@@ -1,11 +1,10 @@
 """The log of a pool with several coordinators, stored through the coordinator's own etcd member.
 
-One key holds the head position, and one key per index holds a digest and a compressed record.
+One key holds the head position, and one key per index holds a digest and a record.
 """
 
 import asyncio
 import math
-import zlib
 from contextlib import suppress
 
 import aiohttp
@@ -35,7 +34,6 @@ _HEAD_KEY = b"hearthline/1/head"
 _RECORD_PREFIX = b"hearthline/1/records/"
 _DIGEST_SIZE = 32
 _PAGE_RECORD_COUNT = 64
-_MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
 _POLL_INTERVAL_S = 0.5  # bounds the delay when the watch loses an event
 _WATCH_RETRY_S = 0.1
 _MAX_ATTEMPT_COUNT = 3
@@ -78,10 +76,7 @@ class EtcdLog:
 
     async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
-        if len(data) < _MIN_THREAD_SIZE:
-            value = _encode_record(record)
-        else:
-            value = await asyncio.to_thread(_encode_record, record)
+        value = bytes.fromhex(record.position.digest) + data
         key = _encode_key(record.position.index)
         head_value = msgspec.json.encode(record.position)
         response = await self._run_transaction(
@@ -212,11 +207,7 @@ def _encode_key(index: int) -> bytes:
     return b"%s%020d" % (_RECORD_PREFIX, index)
 
 
-def _encode_record(record: LogRecord) -> bytes:
-    return bytes.fromhex(record.position.digest) + zlib.compress(record.data, level=1)
-
-
 def _decode_record(item: KeyValue) -> LogRecord:
     index = int(item.key.removeprefix(_RECORD_PREFIX))
     position = LogPosition(index, item.value[:_DIGEST_SIZE].hex())
-    return LogRecord(position, zlib.decompress(item.value[_DIGEST_SIZE:]))
+    return LogRecord(position, item.value[_DIGEST_SIZE:])
