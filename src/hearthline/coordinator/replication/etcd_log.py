@@ -55,6 +55,7 @@ class EtcdLog:
         self._leader: tuple[str | None, int] = (None, 0)
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._changed = asyncio.Event()
+        self._last_read: tuple[LogPosition, asyncio.Event] | None = None  # head, and `_changed`
         self._head_lock = asyncio.Lock()
         self._next_head_read: asyncio.Task[LogPosition | str] | None = None
 
@@ -105,13 +106,13 @@ class EtcdLog:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_s
         while True:
-            changed = self._changed
+            if self._last_read == (after, self._changed):
+                with suppress(TimeoutError):
+                    async with asyncio.timeout_at(min(deadline, loop.time() + _POLL_INTERVAL_S)):
+                        await self._changed.wait()
             records = await self._read_page(after)
             if records or loop.time() >= deadline:
                 return records
-            with suppress(TimeoutError):
-                async with asyncio.timeout_at(min(deadline, loop.time() + _POLL_INTERVAL_S)):
-                    await changed.wait()
 
     async def trim(self, index: int) -> None:
         key_range = {"key": _encode_key(0), "range_end": _encode_key(index + 1)}
@@ -178,12 +179,15 @@ class EtcdLog:
                 return str(error)
 
     async def _read_page(self, after: LogPosition) -> list[LogRecord]:
+        changed = self._changed
         response = await self._read_range(after.index + 1, _PAGE_RECORD_COUNT)
         if _decode_head(response).index < after.index:
             # Only a linearizable read distinguishes a lagging member from a rollback.
             response = await self._read_range(after.index + 1, 1, _BARRIER)
         records = [_decode_record(item) for item in response.responses[1].response_range.kvs]
-        check_page(after, records, _decode_head(response))
+        head = _decode_head(response)
+        check_page(after, records, head)
+        self._last_read = (head, changed)
         return records
 
     async def _read_range(self, first: int, count: int, *extra: Request) -> TransactionResponse:
