@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.protocol.messages import MAX_REPORT_VALUE
 from hearthline.protocol.task_registry import Rows
 from hearthline.protocol.votes import Verdict
 
@@ -43,16 +44,23 @@ class Leaf:
         self.spare_deadline_ms = 0
         self.no_quorum_ms = 0  # the last time at which its spares had not yet completed a quorum
         self._tolerance = tolerance
+        # The extremes of all reported values, voided ones included.
+        shape = (len(update_indexes), len(tolerance))
+        self._minimums = np.full(shape, MAX_REPORT_VALUE)
+        self._maximums = np.full(shape, -MAX_REPORT_VALUE)
 
     def add_report(self, validator: int, positions: list[int] | slice, rows: Rows) -> None:
         """Record `rows` as `validator`'s measurements at `positions`."""
-        update_count = len(self.update_indexes)
-        empty_rows = np.zeros((update_count, len(self._tolerance)), np.int64)
-        report = self.reports.pop(validator, LeafReport(empty_rows, np.zeros(update_count, bool)))
+        report = self.reports.pop(validator, None) or LeafReport(
+            np.zeros(self._minimums.shape, np.int64), np.zeros(len(self.update_indexes), bool)
+        )
         report.rows[positions] = rows
         report.mask[positions] = True
         self.coverage[positions] += 1
-        self.conflicts += self._find_conflicts(validator, report)
+        minimums = self._minimums[positions] = np.minimum(self._minimums[positions], rows)
+        maximums = self._maximums[positions] = np.maximum(self._maximums[positions], rows)
+        if np.count_nonzero(maximums - minimums > self._tolerance):
+            self.conflicts += self._find_conflicts(validator, report)
         self.reports[validator] = report
 
     def void_reports(self, validators: set[int]) -> None:
