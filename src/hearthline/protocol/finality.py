@@ -5,7 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from hearthline.protocol.attempt import Attempt, ScoredUpdate
-from hearthline.protocol.crypto import Digest
+from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     RoundBody,
@@ -26,17 +26,26 @@ MEAN_HISTORY_ROUNDS = 1024  # the same for means, model differences and velociti
 
 
 class WorkerResults(NamedTuple):
-    """The results of all commitments according to `attempt`, and their JSON encoding."""
+    """The results of all commitments according to `attempt`, and what is derived from them."""
 
     attempt: Attempt | None
     updates: list[UpdateResult]
-    encoded: bytes
+    encoded: bytes  # the JSON of `updates`
+    paid_workers: list[PublicKey]  # by descending credit
+    sketches: bytes  # of the revealed updates
 
 
 def build_worker_results(round_: Round) -> WorkerResults:
     """Return the costly part of the record of `round_`, which is fixed once its scores are."""
     updates = _pay_workers(round_)
-    return WorkerResults(round_.attempt, updates, msgspec.json.encode(updates))
+    paid = sorted((item for item in updates if item.credit), key=lambda item: -item.credit)
+    return WorkerResults(
+        round_.attempt,
+        updates,
+        msgspec.json.encode(updates),
+        [update.commit.key for update in paid],
+        b"".join(update.entry.sketch for update in round_.submissions.reveals.values()),
+    )
 
 
 def finalize_round(pool: PoolState, round_: Round, results: WorkerResults | None) -> RoundRecord:
@@ -62,7 +71,7 @@ def finalize_round(pool: PoolState, round_: Round, results: WorkerResults | None
     pool.final_round_number = round_.number
     pool.previous_digest = compute_header_digest(header)
     pool.model, pool.velocity = header.model, header.velocity
-    _record_history(pool, round_, body)
+    _record_history(pool, round_, body, results)
     return RoundRecord(header, body)
 
 
@@ -152,16 +161,15 @@ def compute_next_reference(body: RoundBody) -> Reference:
     return advance_reference(body.opening.reference, rules, measurements)
 
 
-def _record_history(pool: PoolState, round_: Round, body: RoundBody) -> None:
+def _record_history(
+    pool: PoolState, round_: Round, body: RoundBody, results: WorkerResults
+) -> None:
     """Keep what later rounds need: the reference, the paid keys and the sketches."""
-    submissions = round_.submissions
-    if not submissions.reveals:
+    if not round_.submissions.reveals:
         return
     pool.reference = compute_next_reference(body)
-    paid = sorted((item for item in body.updates if item.credit), key=lambda item: -item.credit)
-    pool.paid_workers = [update.commit.key for update in paid] or pool.paid_workers
-    sketches = b"".join(update.entry.sketch for update in submissions.reveals.values())
-    pool.update_sketches = [*pool.update_sketches, sketches][-UPDATE_HISTORY_ROUNDS:]
+    pool.paid_workers = results.paid_workers or pool.paid_workers
+    pool.update_sketches = [*pool.update_sketches, results.sketches][-UPDATE_HISTORY_ROUNDS:]
     assert round_.final_model is not None
     mean_sketch = round_.attempt.tree.mean_sketch if round_.attempt else b""
     published = b"".join([mean_sketch, *round_.final_model.sketches])
