@@ -31,6 +31,8 @@ FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's
 FORWARDER_COUNT = 2  # concurrent requests to the writer
 # Every append and forward has a fixed cost, so a busy coordinator collects proposals this long.
 MIN_BATCH_INTERVAL_S = 0.02
+# From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
+FINALIZING_BATCH_INTERVAL_S = 0.005
 
 
 class Writer:
@@ -116,12 +118,16 @@ class Writer:
                 self._forwarded[proposal_id] = (self._queued.pop(proposal_id), now)
             self._forward_tasks.add(tasks.create_task(self._forward_proposals(target, proposals)))
 
+    def _get_batch_interval_s(self) -> float:
+        is_finalizing = self._replica.machine.is_finalizing
+        return FINALIZING_BATCH_INTERVAL_S if is_finalizing else MIN_BATCH_INTERVAL_S
+
     def _compute_append_time(self) -> float:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
         tick_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
         if self._forward_target is None:
-            return self._append_time + MIN_BATCH_INTERVAL_S if self._queued else tick_time
+            return self._append_time + self._get_batch_interval_s() if self._queued else tick_time
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
@@ -161,7 +167,7 @@ class Writer:
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))
-        end_time = time.monotonic() + FORWARDER_COUNT * MIN_BATCH_INTERVAL_S
+        end_time = time.monotonic() + FORWARDER_COUNT * self._get_batch_interval_s()
         try:
             await self._peers.send_request(
                 target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body

@@ -68,6 +68,13 @@ class StateMachine:
         """The value of `Status.version`."""
         return self.pool.status_version
 
+    @property
+    def is_finalizing(self) -> bool:
+        """Whether the open round's reveal deadline passed in the last FAST_TICK_DURATION_MS."""
+        if self._round is None:
+            return False
+        return 0 < self.time_ms - self._round.windows.reveal_deadline_ms <= FAST_TICK_DURATION_MS
+
     def apply_batch(self, batch: entries.Batch) -> BatchResult:
         """Apply the next batch of the log."""
         pool, previous_key = self.pool, self._get_status_key()
