@@ -102,6 +102,26 @@ async def test_long_polls_return_when_the_round_opens_and_ends(cluster):
     assert await asyncio.gather(*header_polls) == 50 * [await cluster.client.get_header(1)]
 
 
+async def test_each_commit_of_a_burst_gets_its_own_outcome(cluster):
+    client, pool_id, opening = cluster.client, cluster.pool.pool_id, await cluster.open_round()
+
+    async def submit_variants(index):
+        first, second = (build_submission(pool_id, opening, index, text).commit for text in "ab")
+        messages = [replace(second, signature=first.signature), first, first, second]
+        return await asyncio.gather(*map(client.submit_commit, messages), return_exceptions=True)
+
+    entry_count = await cluster.read_metric("hearthline_log_entries_total")
+    answers = await asyncio.gather(*map(submit_variants, range(100)))
+    for index, (forged, first, repeated, second) in enumerate(answers):
+        assert forged.code == "bad_signature"
+        receipt, error = (second, first) if isinstance(first, Exception) else (first, second)
+        assert error.code == "commit_conflict"
+        assert repeated == first or repeated.code == first.code
+        assert receipt.body.worker == get_public_key(derive_key("worker", index))
+        assert is_signature_valid(pool_id, receipt)
+    assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 100
+
+
 async def test_late_commit_is_refused(cluster):
     (submission,), _ = await cluster.commit_round(1)
     opening = await cluster.client.get_opening(submission.commit.body.round_number)

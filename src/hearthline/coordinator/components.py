@@ -40,10 +40,10 @@ class Coordinator:
         self.bulk_cache = TaskCache[bytes](capacity=2)
         self.bulk_response_count = 0
         self.feed_poll_counts = Counter[PublicKey]()  # in progress, without the operator token
+        # Commits have no queue here: `Intake` admits them in batches.
         self.admission_queues: dict[Caller, AdmissionQueue] = {
             "operator": AdmissionQueue(requests_per_iteration=16),
             "validator": AdmissionQueue(requests_per_iteration=16),
-            "committer": AdmissionQueue(requests_per_iteration=64),  # larger appends cost less
             "public": AdmissionQueue(requests_per_iteration=8),
         }
 

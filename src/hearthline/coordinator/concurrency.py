@@ -1,14 +1,21 @@
-"""Event-loop primitives for long polls, shared work and rate limits."""
+"""Event-loop primitives for long polls, shared work, rate limits and parallel calls."""
 
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Callable, Coroutine, Hashable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Generic, TypeVar
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 T = TypeVar("T")
+ItemT = TypeVar("ItemT")
+
+HELPER_THREAD_COUNT = 2  # more threads lose their gain to contention for the GIL
+MIN_ITEMS_PER_THREAD = 8
+
+_helper_threads = ThreadPoolExecutor(HELPER_THREAD_COUNT, "helper")
 
 
 class Waiters:
@@ -154,3 +161,25 @@ class AdmissionQueue:
             _resolve_future(self._queue.popleft())
         if self._admitted_count:
             asyncio.get_running_loop().call_soon(self._start_iteration)
+
+
+def map_in_threads(function: Callable[[ItemT], T], items: Sequence[ItemT]) -> list[T]:
+    """Return `function(item)` for each of `items`, computed by this thread and a few others.
+
+    `function` must release the GIL. The event loop is blocked on purpose: beside a running loop,
+    a thread waits longer for the GIL than one signature takes (journal/coordinator-throughput.md).
+    """
+    results: dict[int, T] = {}
+    pending = enumerate(items)
+
+    def process_items() -> None:
+        for index, item in pending:
+            results[index] = function(item)
+
+    helper_count = min(HELPER_THREAD_COUNT, len(items) // MIN_ITEMS_PER_THREAD - 1)
+    futures = [_helper_threads.submit(process_items) for _ in range(helper_count)]
+    process_items()
+    for future in futures:
+        if not future.cancel():
+            future.result()
+    return [results[index] for index in range(len(items))]

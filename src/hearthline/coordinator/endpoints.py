@@ -83,8 +83,8 @@ class Endpoint:
         self, coordinator: Coordinator, request: web.Request, parameters: object
     ) -> object:
         has_token = self.is_internal or is_operator(request, coordinator.pool.operator_token)
-        queue = coordinator.admission_queues["operator" if has_token else self.caller]
-        await queue.wait_for_admission()
+        if queue := coordinator.admission_queues.get("operator" if has_token else self.caller):
+            await queue.wait_for_admission()
         if request.transport is None:
             raise RefusedError(ErrorCode.REQUEST_TIMEOUT, "the client closed the connection")
         types = self.argument_types

@@ -1,16 +1,16 @@
 """Checks messages before they reach the log, and turns outcomes into answers."""
 
 import asyncio
-import time
 from collections.abc import Hashable, Sequence
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.coordinator import queries
-from hearthline.coordinator.concurrency import RateLimiter
+from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter, map_in_threads
 from hearthline.coordinator.follower import Follower
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.writer import Writer
@@ -18,6 +18,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
 from hearthline.protocol.entries import (
     CommitEntry,
+    Entry,
     LeaveEntry,
     OperatorEntry,
     PayoutAddressEntry,
@@ -39,7 +40,11 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.records import UpdateResult
 
-MAX_PENDING_PROPOSALS = 10_000  # beyond this, commits are refused; other entries are not
+MAX_PENDING_COMMITS = 40_000
+COMMIT_BATCH_SIZE = 64  # at most one batch starts per event-loop iteration
+MAX_COMMIT_BATCHES = 32  # that wait for the log at once
+
+_SubmittedEntry = CommitEntry | ReportEntry | LeaveEntry
 
 
 class Intake:
@@ -56,19 +61,35 @@ class Intake:
         self._follower = follower
         self._writer = writer
         self._in_flight: dict[Hashable, asyncio.Future[list[Outcome]]] = {}
+        self._commit_batcher = RequestBatcher(
+            self._submit_commit_batch, MAX_COMMIT_BATCHES, COMMIT_BATCH_SIZE
+        )
+        self._commit_batch_queue = AdmissionQueue(requests_per_iteration=1)
+        self._pending_commit_count = 0
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
         self._new_key_limiter = RateLimiter("payout addresses of keys without a reward", 2, 200)
 
     async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
         """Log a commit and return its receipt."""
-        receipt = await self._submit_entry(CommitEntry(message), message.key)
-        assert receipt is not None
-        return sign_message(self._pool.signing_key, self._pool.pool_id, receipt)
+        if self._pending_commit_count >= MAX_PENDING_COMMITS:
+            raise RefusedError(ErrorCode.OVERLOADED, f"{MAX_PENDING_COMMITS} commits are pending")
+        self._pending_commit_count += 1
+        try:
+            outcome = await self._commit_batcher.submit_item(CommitEntry(message))
+        finally:
+            self._pending_commit_count -= 1
+        if outcome.refusal is not None:
+            outcome = self._sign_outcome(await self._consult_archive(message, outcome.refusal))
+        if outcome.refusal is not None:
+            raise RefusedError.from_refusal(outcome.refusal)
+        assert outcome.receipt is not None
+        return outcome.receipt
 
-    async def submit_report(self, message: Signed[Report]) -> None:
-        """Log a report."""
-        await self._submit_entry(ReportEntry(message), (message.key, message.body.task_id))
+    async def submit_reports(self, messages: Sequence[Signed[Report]]) -> list[Refusal]:
+        """Log the valid reports among `messages`, and return the refusals of the others."""
+        outcomes = await self._submit_entries([ReportEntry(message) for message in messages])
+        return [outcome for outcome in outcomes if isinstance(outcome, Refusal)]
 
     async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
         """Log a leave request, unless the validator has already retired."""
@@ -76,7 +97,9 @@ class Intake:
         await self._follower.wait_for_barrier()
         stake = self._replica.machine.pool.stakes.get(message.key)
         if stake is None or stake.release_round is None:
-            await self._submit_entry(LeaveEntry(message), (message.key, "leave"))
+            (outcome,) = await self._submit_entries([LeaveEntry(message)])
+            if isinstance(outcome, Refusal):
+                raise RefusedError.from_refusal(outcome)
 
     async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
         """Log a payout address, unless it already applies."""
@@ -106,11 +129,11 @@ class Intake:
     ) -> list[SignedOutcome]:
         """Tell a storage node whether to read the body that accompanies each of `messages`."""
         self._follower.require_available()
-        arrival_time = time.monotonic()  # so that all refusals share one barrier
-        return [
-            self._sign_outcome(await self._precheck_message(message, arrival_time))
-            for message in messages
-        ]
+        outcomes = await self._precheck_messages(messages)
+        for index, outcome in enumerate(outcomes):
+            if isinstance(outcome, Refusal):
+                outcomes[index] = await self._consult_archive(messages[index], outcome)
+        return [self._sign_outcome(outcome) for outcome in outcomes]
 
     async def append_entries(
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
@@ -121,74 +144,100 @@ class Intake:
             raise RefusedError(ErrorCode.MALFORMED, "idempotency_key was used for other entries")
         for index, (entry, outcome) in enumerate(zip(entries, outcomes, strict=True)):
             if isinstance(entry, RevealEntry) and isinstance(outcome, Refusal):
-                outcomes[index] = await self._find_archived_receipt(entry.message) or outcome
+                outcomes[index] = await self._consult_archive(entry.message, outcome)
         return [self._sign_outcome(outcome) for outcome in outcomes]
 
-    async def _submit_entry(
-        self, entry: CommitEntry | ReportEntry | LeaveEntry, slot: Hashable
-    ) -> Receipt | None:
-        """Log `entry`. Entries with an equal `slot` are serialized, so only one is logged."""
-        message: Signed[Any] = entry.message
-        self._require_signature(message)
-        while (outcome := await self._precheck_message(message)) is None:
-            if slot not in self._in_flight:
-                outcome = await self._log_entry(entry, slot)
-                break
-            await asyncio.wait([self._in_flight[slot]])
-        if isinstance(outcome, Refusal):
-            raise RefusedError.from_refusal(outcome)
-        return outcome
+    async def _submit_commit_batch(self, entries: list[CommitEntry]) -> list[SignedOutcome]:
+        await self._commit_batch_queue.wait_for_admission()
+        return [self._sign_outcome(outcome) for outcome in await self._submit_entries(entries)]
 
-    async def _log_entry(
-        self, entry: CommitEntry | ReportEntry | LeaveEntry, slot: Hashable
-    ) -> Outcome:
-        if isinstance(entry, CommitEntry) and self._writer.pending_count >= MAX_PENDING_PROPOSALS:
-            return Refusal(ErrorCode.OVERLOADED, f"{MAX_PENDING_PROPOSALS} entries are pending")
-        future = self._in_flight[slot] = self._writer.propose_entries([entry])
+    async def _submit_entries(self, entries: Sequence[_SubmittedEntry]) -> list[Outcome]:
+        """Log those of `entries` that are validly signed and would change the state.
+
+        Entries with an equal slot are serialized, so only one of them is logged.
+        """
+        messages: list[Signed[Any]] = [entry.message for entry in entries]
+        slots = [_get_slot(message) for message in messages]
+        outcomes: list[Outcome] = map_in_threads(self._check_signature, messages)
+        indexes = [index for index, outcome in enumerate(outcomes) if outcome is None]
+        while indexes:
+            prechecks = await self._precheck_messages([messages[index] for index in indexes])
+            index_by_slot: dict[Hashable, int] = {}
+            blocked_indexes = []
+            for index, outcome in zip(indexes, prechecks, strict=True):
+                if outcome is not None:
+                    outcomes[index] = outcome
+                elif slots[index] in self._in_flight or slots[index] in index_by_slot:
+                    blocked_indexes.append(index)
+                else:
+                    index_by_slot[slots[index]] = index
+            if index_by_slot:
+                logged = await self._log_entries(
+                    {slot: entries[index] for slot, index in index_by_slot.items()}
+                )
+                for index, outcome in zip(index_by_slot.values(), logged, strict=True):
+                    outcomes[index] = outcome
+            elif blocked_indexes:
+                await asyncio.wait([self._in_flight[slots[blocked_indexes[0]]]])
+            indexes = blocked_indexes
+        return outcomes
+
+    async def _log_entries(self, entry_by_slot: dict[Hashable, Entry]) -> list[Outcome]:
+        future = self._writer.propose_entries(list(entry_by_slot.values()))
+        self._in_flight.update(dict.fromkeys(entry_by_slot, future))
         try:
-            (outcome,) = await future
+            return await future
         finally:
-            del self._in_flight[slot]
-        if isinstance(outcome, Refusal):
-            return await self._find_archived_receipt(entry.message) or outcome
-        return outcome
+            for slot in entry_by_slot:
+                del self._in_flight[slot]
 
-    async def _precheck_message(self, message: Signed[Any], since: float | None = None) -> Outcome:
-        """Check `message`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
-        outcome = self._replica.machine.check_message(message)
-        if isinstance(outcome, Refusal) and outcome.code not in OBSOLETE_ANSWER_CODES:
-            await self._follower.wait_for_barrier(since)
-            outcome = self._replica.machine.check_message(message)
-        if isinstance(outcome, Refusal):
-            return await self._find_archived_receipt(message) or outcome
-        return outcome
+    async def _precheck_messages(self, messages: Sequence[Signed[Any]]) -> list[Outcome]:
+        """Check `messages`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
+        outcomes = list(map(self._replica.machine.check_message, messages))
+        if all(
+            not isinstance(outcome, Refusal) or outcome.code in OBSOLETE_ANSWER_CODES
+            for outcome in outcomes
+        ):
+            return outcomes
+        await self._follower.wait_for_barrier()
+        return list(map(self._replica.machine.check_message, messages))
 
-    async def _find_archived_receipt(self, message: Signed[Any]) -> Receipt | None:
-        """Return the receipt of a commit or reveal that is part of a final round."""
+    async def _consult_archive(self, message: Signed[Any], refusal: Refusal) -> Receipt | Refusal:
+        """Return the receipt of a commit or reveal that is part of a final round, or `refusal`."""
         body, key = message.body, message.key
         if not (
             isinstance(body, Commit | Reveal) and self._replica.is_round_over(body.round_number)
         ):
-            return None
+            return refusal
         found = await self._replica.archive.find_result(body.round_number, "updates", key)
         if found is None:
-            return None
+            return refusal
         result = msgspec.json.decode(found.result, type=UpdateResult)
         commit = result.commit.body
         if body == result.reveal:
             return Receipt("reveal", body.round_number, key, commit.commitment, found.result_index)
         if isinstance(body, Commit) and commit == replace(body, ticket_nonce=commit.ticket_nonce):
             return Receipt("commit", body.round_number, key, commit.commitment, found.result_index)
-        return None
+        return refusal
+
+    def _check_signature(self, message: Signed[Any]) -> Refusal | None:
+        if is_signature_valid(self._pool.pool_id, message):
+            return None
+        return Refusal(
+            ErrorCode.BAD_SIGNATURE,
+            f"the signature is not valid for key {message.key} in this pool",
+        )
 
     def _require_signature(self, message: Signed[Any]) -> None:
-        if not is_signature_valid(self._pool.pool_id, message):
-            raise RefusedError(
-                ErrorCode.BAD_SIGNATURE,
-                f"the signature is not valid for key {message.key} in this pool",
-            )
+        if refusal := self._check_signature(message):
+            raise RefusedError.from_refusal(refusal)
 
     def _sign_outcome(self, outcome: Outcome) -> SignedOutcome:
         if isinstance(outcome, Receipt):
             return SignedOutcome(sign_message(self._pool.signing_key, self._pool.pool_id, outcome))
         return SignedOutcome(refusal=outcome)
+
+
+def _get_slot(message: Signed[Any]) -> Hashable:
+    body = message.body
+    return message.key, body.task_id if isinstance(body, Report) else body.domain

@@ -1,6 +1,5 @@
 """Public writes: the signed messages of workers and validators."""
 
-import asyncio
 from typing import Annotated
 
 from msgspec import Meta
@@ -33,17 +32,9 @@ async def submit_reports(coordinator: Coordinator, message: Reports) -> Accepted
 
     A report for a closed or already answered task is ignored, so a retry can repeat the request.
     """
-    results = await asyncio.gather(
-        *map(coordinator.intake.submit_report, message), return_exceptions=True
-    )
-    final_error = None
-    for error in filter(None, results):
-        if not isinstance(error, RefusedError) or error.code.is_retryable:
-            raise error
-        if error.code not in OBSOLETE_ANSWER_CODES:
-            final_error = final_error or error
-    if final_error:
-        raise final_error
+    refusals = await coordinator.intake.submit_reports(message)
+    if errors := [item for item in refusals if item.code not in OBSOLETE_ANSWER_CODES]:
+        raise RefusedError.from_refusal(max(errors, key=lambda item: item.code.is_retryable))
     return Accepted()
 
 
