@@ -146,7 +146,7 @@ async def test_restored_database_skips_rounds_and_reaches_an_empty_peer(replicat
     for name in cluster.urls:
         cluster.processes.kill(name)
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
-    assert rebase_database(pool, path, 20) == 20
+    assert rebase_database(pool, path, 20, keep_addresses=False) == 20
     backup = path.rename(pool.path / "backup")
     for name in cluster.urls:
         shutil.rmtree(pool.get_node_directory(name))
