@@ -1,9 +1,12 @@
 """Windows, refusals, admission and the operator's entries."""
 
+import gc
+
 import pytest
 from msgspec.structs import replace
 
 from hearthline.bench.simulation import world
+from hearthline.bench.simulation.pool import start_hostile_round
 from hearthline.protocol import entries
 from hearthline.protocol.admission import solve_ticket
 from hearthline.protocol.errors import ErrorCode
@@ -246,3 +249,21 @@ def test_drain_times_out_only_when_storage_stops_logging_timely_reveals(machine)
         outcomes.append(apply_entry(machine, replace(reveal, arrival_ms=REVEAL_DEADLINE_MS)))
     assert [isinstance(outcome, Receipt) for outcome in outcomes] == [True, True, True, False]
     assert outcomes[-1].code is ErrorCode.REVEAL_LATE
+
+
+def test_final_round_is_freed_without_a_garbage_collection():
+    pool = create_pool(30)
+    gc.freeze()
+    gc.set_debug(gc.DEBUG_SAVEALL)
+    try:
+        start_hostile_round(
+            pool, "lie_always", worker_count=300, colluding_share=0.15, paused_share=0.05
+        )
+        assert pool.run_until_final().header.jury_count
+        gc.collect()
+        garbage_types = set(map(type, gc.garbage))
+    finally:
+        gc.set_debug(0)
+        gc.garbage.clear()
+        gc.unfreeze()
+    assert not [item for item in garbage_types if "hearthline.protocol" in item.__module__]

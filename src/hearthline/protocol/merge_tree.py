@@ -22,7 +22,6 @@ LATE_LEAF_DIVISOR = 10  # the last tenth of the leaves to lock start like inner 
 class _Node:
     level: int
     children: list["_Node"]
-    parent: "_Node | None" = None
     updates: list[tuple[RevealedUpdate, int]] = field(default_factory=list)  # with weights
     holders: list[int] = field(default_factory=list)  # validators that have the updates already
     seats: dict[int, int] = field(default_factory=dict)  # with the time of their assignment
@@ -60,6 +59,7 @@ class MergeTree:
         self._root = self._leaves[0] if leaf_count == 1 else _Node(1, [])
         self._unlocked_count = leaf_count
         self._pending_count = leaf_count  # nodes below the root that are not done
+        self._parents: dict[_Node, _Node] = {}  # a field of `_Node` would form reference cycles
         self._unmerged: list[_Node] = []  # nodes that have a sum and no parent
 
     @property
@@ -131,8 +131,7 @@ class MergeTree:
     def _adopt_sums(self, parent: _Node) -> None:
         parent.children = self._unmerged[: self._parameters.merge_fan_in]
         del self._unmerged[: len(parent.children)]
-        for child in parent.children:
-            child.parent = parent
+        self._parents |= dict.fromkeys(parent.children, parent)
         parent.level = 1 + max(child.level for child in parent.children)
         parent.weight = sum(child.weight for child in parent.children)
         parent.checksum = combine_checksums((child.checksum, 1) for child in parent.children)
@@ -232,7 +231,7 @@ class MergeTree:
             self._unmerged += [node] if blob else []
         node.is_done, node.blob, node.is_blob_suspect = True, blob, False
         self._close_subtree(node)
-        parent = node.parent  # is set only if this node has been recomputed
+        parent = self._parents.get(node)  # is set only if this node has been recomputed
         if parent is None or parent.task_id is None:
             return
         if all(child.task_id is None for child in parent.children):

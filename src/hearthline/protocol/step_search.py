@@ -1,6 +1,7 @@
 """The choice of the step size, by votes on the loss of each candidate."""
 
 import functools
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -42,6 +43,17 @@ def compute_step_part_count(
     return max((count for count in counts if batch_sequence_count % count == 0), default=1)
 
 
+@dataclass
+class _StepTasks:
+    """Builds the votes' tasks. A method of `StepSearch` would form a reference cycle."""
+
+    part_count: int
+    mean: BlobRef | None = None
+
+    def build_events(self, step: int, part_index: int, task_id: int) -> list[Event]:
+        return [StepTask(task_id, self.mean if step else None, step, part_index, self.part_count)]
+
+
 class StepSearch:
     """Measures step 0 while the tree is summed, and then every candidate step side by side.
 
@@ -54,10 +66,10 @@ class StepSearch:
         validator_count = len(registry.keys)
         self._registry = registry
         self._parameters = parameters
-        self._mean: BlobRef | None = None
         self._part_count = compute_step_part_count(
             parameters, validator_count, spec.batch_sequence_count
         )
+        self._tasks = _StepTasks(self._part_count)
         self._tolerance = _build_tolerance(reference, spec.batch_token_count // self._part_count)
         # In a small pool, one validator sits in several votes and measures them in sequence.
         step_count = 1 + len(parameters.step_candidates)
@@ -72,7 +84,7 @@ class StepSearch:
 
         `mean` is None until the tree is summed, and has another holder after it is recomputed.
         """
-        previous_mean, self._mean = self._mean, mean
+        previous_mean, self._tasks.mean = self._tasks.mean, mean
         if mean and not previous_mean:
             steps = sorted(set(self._parameters.step_candidates))
             self._votes |= {step: self._open_votes(step) for step in steps}
@@ -96,13 +108,10 @@ class StepSearch:
             Vote(
                 self._registry,
                 f"the loss at step {step} on part {part_index + 1} of {self._part_count}",
-                functools.partial(self._build_events, step, part_index),
+                functools.partial(self._tasks.build_events, step, part_index),
                 tolerance=self._tolerance,
                 seat_count=self._parameters.jury_size,
                 timeout_ms=self.timeout_ms,
             )
             for part_index in range(self._part_count)
         ]
-
-    def _build_events(self, step: int, part_index: int, task_id: int) -> list[Event]:
-        return [StepTask(task_id, self._mean if step else None, step, part_index, self._part_count)]
