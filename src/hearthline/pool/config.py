@@ -105,10 +105,10 @@ class EtcdConfig(_Section, frozen=True):
     """Settings of the etcd members that replicated coordinators supervise."""
 
     binary: Annotated[str, Meta(description="Name on PATH, or path, of etcd.")] = "etcd"
-    heartbeat_ms: Annotated[int, Meta(description="Leader heartbeat interval.", ge=1)] = 75
+    heartbeat_ms: Annotated[int, Meta(description="Leader heartbeat interval.", ge=1)] = 40
     election_ms: Annotated[
         int, Meta(description="Election timeout; at least 5 times heartbeat_ms.", le=50_000)
-    ] = 750
+    ] = 400
 
     def __post_init__(self) -> None:
         if self.election_ms < 5 * self.heartbeat_ms:

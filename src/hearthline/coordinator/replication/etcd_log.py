@@ -28,6 +28,8 @@ from hearthline.coordinator.replication.log import (
     check_page,
 )
 
+MAX_ELECTION_TIMEOUT_COUNT = 6  # etcd waits one to two timeouts before each of three attempts
+
 _TRANSACTION_PATH = "/etcdserverpb.KV/Txn"
 _COMPARE_VERSION, _COMPARE_VALUE = 0, 3
 _HEAD_KEY = b"hearthline/1/head"
@@ -50,7 +52,7 @@ class EtcdLog:
     def __init__(self, client: EtcdClient, grpc: GrpcClient, election_ms: int) -> None:
         self._grpc = grpc
         self._client = client
-        self._max_election_s = 3 * election_ms / 1000
+        self._max_election_s = MAX_ELECTION_TIMEOUT_COUNT * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
         self._leader: tuple[str | None, int] = (None, 0)
         self._request_timeouts: set[asyncio.Timeout] = set()

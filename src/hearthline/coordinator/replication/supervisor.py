@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from hearthline.coordinator.replication import membership, recovery
-from hearthline.coordinator.replication.etcd_log import EtcdLog
+from hearthline.coordinator.replication.etcd_log import MAX_ELECTION_TIMEOUT_COUNT, EtcdLog
 from hearthline.coordinator.replication.etcd_process import QUOTA_SIZE, EtcdLauncher
 from hearthline.coordinator.replication.inspection import (
     EMPTY_POSITION,
@@ -212,7 +212,9 @@ class MemberSupervisor:
             has_quorum = any(state.stage is Stage.SERVING for state in states.values())
             can_restart = has_quorum or self._peers.is_unanimous(states)
             stalled_s = stalled_s + 2 * POLL_INTERVAL_S if can_restart else 0.0
-            timeout_s = (1 + 3 * self._election_s) * self._get_backoff_factor()
+            timeout_s = (
+                1 + MAX_ELECTION_TIMEOUT_COUNT * self._election_s
+            ) * self._get_backoff_factor()
             if has_quorum:
                 timeout_s *= 4  # a learner may be receiving a snapshot
             timeout_s += recovery.compute_startup_delay_s(self._peers, states, self._election_s)
