@@ -22,7 +22,7 @@ from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailabl
 from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.machine import Outcome
+from hearthline.protocol.machine import Outcome, StateMachine
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
@@ -118,16 +118,16 @@ class Writer:
                 self._forwarded[proposal_id] = (self._queued.pop(proposal_id), now)
             self._forward_tasks.add(tasks.create_task(self._forward_proposals(target, proposals)))
 
-    def _get_batch_interval_s(self) -> float:
-        is_finalizing = self._replica.machine.is_finalizing
-        return FINALIZING_BATCH_INTERVAL_S if is_finalizing else MIN_BATCH_INTERVAL_S
-
     def _compute_append_time(self) -> float:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
         tick_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
         if self._forward_target is None:
-            return self._append_time + self._get_batch_interval_s() if self._queued else tick_time
+            return (
+                self._append_time + get_batch_interval_s(replica.machine)
+                if self._queued
+                else tick_time
+            )
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
@@ -167,7 +167,7 @@ class Writer:
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))
-        end_time = time.monotonic() + FORWARDER_COUNT * self._get_batch_interval_s()
+        end_time = time.monotonic() + FORWARDER_COUNT * get_batch_interval_s(self._replica.machine)
         try:
             await self._peers.send_request(
                 target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body
@@ -198,6 +198,11 @@ class Writer:
         for future in futures.values():
             if not future.done():
                 future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
+
+
+def get_batch_interval_s(machine: StateMachine) -> float:
+    """Return the least time between two appends in the state of `machine`."""
+    return FINALIZING_BATCH_INTERVAL_S if machine.is_finalizing else MIN_BATCH_INTERVAL_S
 
 
 def _select_batch(proposals: Iterable[tuple[str, Raw]]) -> dict[str, Raw]:

@@ -11,6 +11,7 @@ from hearthline.bench.simulation import world
 from hearthline.bench.simulation.events import EventQueue
 from hearthline.bench.simulation.timing import Timing
 from hearthline.bench.simulation.validator import RoundContext, SimulatedValidator
+from hearthline.coordinator.writer import get_batch_interval_s
 from hearthline.operations.plan import BURST_SHARE
 from hearthline.protocol import entries
 from hearthline.protocol.assignment import Assignment
@@ -19,7 +20,6 @@ from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord
 
-BATCH_INTERVAL_MS = 20
 MAX_BATCH_TIME_MS = 70  # a batch ends with the proposal that reaches this processor time
 
 
@@ -79,7 +79,7 @@ class SimulatedPool:
         while machine.time_ms < end_ms:
             self._send_feeds(writer_ms + timing.hop_ms)
             tick_ms = machine.time_ms + machine.get_tick_interval_ms()
-            events.run_until(machine.time_ms + max(BATCH_INTERVAL_MS, writer_ms))
+            events.run_until(machine.time_ms + max(1000 * get_batch_interval_s(machine), writer_ms))
             while not self._proposals and events.now_ms < tick_ms:
                 events.run_until(min(tick_ms, events.get_next_time_ms()))
             events.run_until(now_ms := math.ceil(events.now_ms))
@@ -100,7 +100,9 @@ class SimulatedPool:
 
     def _apply_entries(self, due: list[entries.Entry], now_ms: int) -> RoundRecord | None:
         reveals = (item for item, *_ in self._proposals if isinstance(item, entries.RevealEntry))
-        drained_ms = min([now_ms - self._timing.drain_ms, *(item.arrival_ms for item in reveals)])
+        drained_ms = min(
+            [max(0, now_ms - self._timing.drain_ms), *(item.arrival_ms for item in reveals)]
+        )
         heartbeats = [entries.HeartbeatEntry(node.name, drained_ms) for node in world.STORAGE_NODES]
         logged = [entry for entry in (*due, *heartbeats) if not self.is_entry_lost(entry)]
         self.log.append(entries.Batch(now_ms, logged))
