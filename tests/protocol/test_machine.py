@@ -1,6 +1,7 @@
 """Windows, refusals, admission and the operator's entries."""
 
 import gc
+import weakref
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from hearthline.bench.simulation.pool import start_hostile_round
 from hearthline.protocol import entries
 from hearthline.protocol.admission import solve_ticket
 from hearthline.protocol.errors import ErrorCode
+from hearthline.protocol.machine import RELEASE_DELAY_MS
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring import ZeroReason
@@ -259,7 +261,11 @@ def test_final_round_is_freed_without_a_garbage_collection():
         start_hostile_round(
             pool, "lie_always", worker_count=300, colluding_share=0.15, paused_share=0.05
         )
+        final_round = weakref.ref(pool.machine._round)
         assert pool.run_until_final().header.jury_count
+        assert final_round() is not None
+        pool.machine.apply_batch(entries.Batch(pool.machine.time_ms + RELEASE_DELAY_MS, []))
+        assert final_round() is None
         gc.collect()
         garbage_types = set(map(type, gc.garbage))
     finally:

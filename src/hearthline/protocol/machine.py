@@ -27,6 +27,7 @@ from hearthline.protocol.tasks import Feed
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
 STEP_DISPATCH_MS = 200  # after the merge, by when validators have read their step tasks
+RELEASE_DELAY_MS = 5000  # freeing a round takes 2.5 µs per worker, which would delay the results
 VERSIONS_PER_ROUND = 2**20  # keeps `Status.version` growing across rounds skipped after a restore
 
 _LATE_CODES: dict[type, ErrorCode] = {Commit: ErrorCode.COMMIT_LATE, Reveal: ErrorCode.REVEAL_LATE}
@@ -57,6 +58,8 @@ class StateMachine:
         self._round: Round | None = None
         self._worker_results: WorkerResults | None = None
         self._final_tree_view: TreeView | None = None
+        self._unreleased_round: Round | None = None
+        self._release_ms = 0
 
     @property
     def time_ms(self) -> int:
@@ -81,10 +84,14 @@ class StateMachine:
         self._process_time(batch.time_ms)
         outcomes = [self._process_entry(entry) for entry in batch.entries]
         record = None
+        if pool.time_ms >= self._release_ms:
+            self._unreleased_round = None
         if self._round is not None:
             self._round.advance()
             if self._round.final_model is not None:
                 record = finalize_round(pool, self._round, self._worker_results)
+                self._unreleased_round = self._round
+                self._release_ms = pool.time_ms + RELEASE_DELAY_MS
                 self._final_tree_view, self._round = self._round.build_tree_view(), None
                 self._worker_results = None
             elif self._worker_results is None and _is_step_search_running(
