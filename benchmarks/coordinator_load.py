@@ -28,9 +28,9 @@ from hearthline.protocol.records import Phase, compute_body_digest
 from hearthline.service.application import raise_open_file_limit
 from tests.support import synthetic_pool as synthetic
 
-VALIDATOR_PROCESS_COUNT = 3
 WORKERS_PER_PROCESS = 10_000
 STORAGE_NODE_COUNT = 100
+MILESTONES = ("majority_reported", "scored", "leaves_summed", "merged", "step_chosen")
 ENTRY_COUNT_METRIC = "hearthline_log_entries_total"
 # One process hosts many validators, so its own queueing must not make tasks time out.
 PARAMETERS = msgspec.structs.replace(synthetic.TEST_PARAMETERS, task_timeout_ms=60_000)
@@ -263,6 +263,10 @@ class RoundDriver:
             await asyncio.sleep(0.05)
         self.report["append_during_reads_ms"] = [statistics.median(latencies), max(latencies)]
         record = await self.cluster.client.get_record(number)
+        timeline_ms = record.header.timeline_ms
+        self.report["after_seal_ms"] = {
+            name: timeline_ms[name] - timeline_ms["sealed"] for name in MILESTONES
+        }
         assert compute_body_digest(record.body) == record.header.body_digest
         assert record.header.accepted_count == len(keys) - len(keys) // 5
         await synthetic.wait_for_status(
@@ -281,12 +285,12 @@ async def run_benchmark(arguments, directory):
         directory, arguments.coordinators, STORAGE_NODE_COUNT, parameters
     )
     async with synthetic.start_cluster(pool, arguments.validators) as cluster:
-        for first_index in range(VALIDATOR_PROCESS_COUNT):
+        for first_index in range(arguments.validator_processes):
             options = {
                 "urls": list(cluster.urls.values()),
                 "token": pool.operator_token,
                 "pool_id": pool.pool_id,
-                "indexes": range(first_index, arguments.validators, VALIDATOR_PROCESS_COUNT),
+                "indexes": range(first_index, arguments.validators, arguments.validator_processes),
             }
             cluster.processes.start(
                 f"validators-{first_index}", f"{__spec__.name}:run_validators", options
@@ -300,6 +304,7 @@ def main():
     parser.add_argument("--coordinators", type=int, default=1)
     parser.add_argument("--workers", type=int, default=20_000)
     parser.add_argument("--validators", type=int, default=400)
+    parser.add_argument("--validator-processes", type=int, default=3)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--commit-window-s", type=int, default=25)
     parser.add_argument("--reveals-per-request", type=int, default=4)
