@@ -12,6 +12,7 @@ import contextlib
 import os
 import random
 import resource
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -128,6 +129,17 @@ class Burst:
         for name in names:
             self._cluster.processes.pause(name)
 
+    async def stall_coordinators(self, scheduled_s):
+        """Outlast the clients' timeouts, so that storage nodes need new connections afterwards."""
+        await asyncio.sleep(scheduled_s - time.monotonic())
+        coordinators = self._cluster.pool.config.coordinators if self._options.stall_s else []
+        pids = [self._cluster.processes.get_pid(node.name) for node in coordinators]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        await asyncio.sleep(self._options.stall_s)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
     async def wait_for_seal(self):
         while (status := await self._cluster.coordinator.get_status()).phase is Phase.REVEAL:
             await asyncio.sleep(0.1)
@@ -155,6 +167,7 @@ async def run_once(directory, options, seed):
         (status, seal_s), *_ = await asyncio.gather(
             burst.wait_for_seal(),
             burst.pause_nodes(deadline_s - options.burst_s / 4),
+            burst.stall_coordinators(deadline_s - options.burst_s * 3 / 4),
             *map(burst.send_reveal, submissions, [deadline_s - lead_s for lead_s in leads_s]),
         )
         copy_count = min(options.nodes, 2) + options.readers
@@ -193,6 +206,7 @@ def main():
         choices=["storage", "writer", "follower"],
         help="stopped at the peak",
     )
+    parser.add_argument("--stall-s", type=float, default=0, help="of all coordinators, once")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0, help="of the first run's schedule")
     options = parser.parse_args()
