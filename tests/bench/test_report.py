@@ -48,16 +48,25 @@ def test_report_summarizes_written_output(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("kind", "outcome", "field"),
+    ("kind", "changes", "field"),
     [
-        (events.CommitAttempt, events.NOT_TRAINED, "missed_commit_count"),
-        (events.RevealAttempt, "reveal_late", "timely_reveal_refused_count"),
+        (events.CommitAttempt, {"outcome": events.NOT_TRAINED}, "missed_commit_count"),
+        (
+            events.RevealAttempt,
+            {"outcome": "reveal_late", "lag_ms": 0},
+            "timely_reveal_refused_count",
+        ),
+        (
+            events.RevealAttempt,
+            {"outcome": "reveal_late", "lag_ms": 10**6},
+            "late_sent_reveal_count",
+        ),
     ],
 )
-def test_lost_load_is_a_warning(kind, outcome, field):
+def test_lost_load_is_a_warning(kind, changes, field):
     history = build_valid_history()
     changed = [
-        replace(event, outcome=outcome)
+        replace(event, **changes)
         if isinstance(event, kind) and event.worker_index == ATTACKER_INDEX
         else event
         for event in history.events

@@ -66,7 +66,8 @@ def _find_warnings(summary: Report) -> Iterator[str]:
     """Name what broke no promise, but made the load lighter than the scenario's."""
     for field, description in {
         "missed_commit_count": "keys had no commit acknowledged in the commit window",
-        "timely_reveal_refused_count": "reveals scheduled in time were not acknowledged",
+        "timely_reveal_refused_count": "reveals sent in time were not acknowledged",
+        "late_sent_reveal_count": "reveals were lost because a generator sent them late",
     }.items():
         if summary[field]:
             yield f"round {summary['round_number']}: {summary[field]} {description}"
@@ -141,6 +142,12 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
     burst_latency = _compute_percentiles_s(reveal.latency_ms for reveal in burst)
     commit_outcomes = Counter(commit.outcome for commit in commits.values())
     reveal_outcomes = Counter(reveal.outcome for reveal in reveals)
+    late_sent_count = sum(
+        reveal.scheduled_pool_ms + reveal.lag_ms > final.header.timeline_ms["reveal_deadline"]
+        for reveal in reveals
+        if reveal.outcome != ACKNOWLEDGED
+    )
+    refused_count = len(reveals) - reveal_outcomes[ACKNOWLEDGED]
     sent_times_ms = [commit.sent_pool_ms for commit in commits.values() if commit.commitment]
     last_ms = max(sent_times_ms, default=final.header.timeline_ms["commit_deadline"])
     return {
@@ -151,7 +158,8 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
             commit.latency_ms for commit in commits.values() if commit.outcome == ACKNOWLEDGED
         ),
         "reveal_outcomes": dict(reveal_outcomes),
-        "timely_reveal_refused_count": len(reveals) - reveal_outcomes[ACKNOWLEDGED],
+        "timely_reveal_refused_count": refused_count - late_sent_count,
+        "late_sent_reveal_count": late_sent_count,
         "reveal_ack_p99_s": burst_latency["p99"],
         "burst_reveal_ack_s": burst_latency,
         "reveal_ack_s": _compute_percentiles_s(reveal.latency_ms for reveal in reveals),
