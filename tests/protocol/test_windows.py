@@ -148,3 +148,24 @@ def test_failover_time_follows_the_return_of_the_write_quorum(machine):
     header = run_until_final(machine, silence_nodes(start_times_ms, duration_ms=20_000))
     assert header.extension_ms == 19_500 + FAILOVER_MS
     assert header.extensions[-1].cause is ExtensionCause.NO_WRITE_QUORUM
+
+
+@pytest.mark.parametrize(
+    ("durations_ms", "expected_seal_ms"),
+    [
+        ([10**9], FAILOVER_MS + TICK_MS),
+        ([12_000, 15_000], 13_000),  # both return, and the seal waits for the second
+        ([8000, 10**9], 6000 + FAILOVER_MS + TICK_MS),
+        ([10**9, 10**9], FAILOVER_MS + 20_000 + TICK_MS),
+    ],
+)
+def test_seal_waits_for_nodes_that_are_silent_together(machine, durations_ms, expected_seal_ms):
+    silences = [
+        silence_nodes({name: DEADLINE_MS - 2000}, duration_ms)
+        for name, duration_ms in zip(NAMES, durations_ms, strict=False)
+    ]
+    header = run_until_final(
+        machine, lambda *key: all(build(*key) for build in silences) and HeartbeatEntry(*key)
+    )
+    assert header.extension_ms == FAILOVER_MS
+    assert header.timeline_ms["sealed"] - DEADLINE_MS == expected_seal_ms

@@ -5,6 +5,7 @@ import pytest
 
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.errors import RefusedError
+from hearthline.storage.limits import COORDINATOR_TIMEOUT_S
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
 
@@ -54,11 +55,11 @@ async def test_reveal_at_the_deadline_survives_a_paused_coordinator(tmp_path):
 async def test_time_spent_on_the_precheck_does_not_make_a_reveal_late(single_node_cluster):
     cluster = single_node_cluster
     submissions = await cluster.open_reveal_window(
-        reveal_window_ms=3000, outage_threshold_ms=60_000, storage_timeout_ms=8000
+        reveal_window_ms=3000, outage_threshold_ms=60_000, storage_timeout_ms=60_000
     )
     cluster.processes.pause("coordinator-0")
     upload = asyncio.ensure_future(cluster.upload_reveals(submissions))
-    await asyncio.sleep(3.5)
+    await asyncio.sleep(COORDINATOR_TIMEOUT_S + 0.5)
     cluster.processes.resume("coordinator-0")
     await upload
     assert (await cluster.finish_round()).accepted_count == 1

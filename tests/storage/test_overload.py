@@ -1,19 +1,30 @@
 """A node that is slow to read, copy or log a reveal still logs it if it arrived in time."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import aiohttp
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from hearthline import service
+from hearthline.bench.simulation.world import SPEC
+from hearthline.client import storage_reveals
+from hearthline.client.hedging import HedgePolicy
 from hearthline.client.storage import StorageClient
+from hearthline.client.storage_reveals import UploadState
+from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase
 from hearthline.storage import reads
 from hearthline.storage.arrivals import ArrivalClock
+from hearthline.storage.reveals import MAX_INCOMPLETE_UPLOADS, RevealReceiver
 from hearthline.storage.upload_queue import MAX_ACTIVE_UPLOADS, UploadQueue
+from hearthline.worker.connection import PoolConnection
 from tests.support.storage_cluster import read_raw_response, run_cluster, wait_until
 
 NODE = "storage-0"
@@ -68,6 +79,57 @@ async def test_outage_of_the_log_causes_no_second_upload(proxied_cluster):
     cluster.processes.resume("coordinator-0")
     await upload
     assert sum(size > 50_000 for size in sizes) == 1
+
+
+async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator(monkeypatch):
+    policy = HedgePolicy(stall_timeout_s=0.1, abandon_timeout_s=1.2, retries_nodes=True)
+    monkeypatch.setattr(storage_reveals, "_POLICY", policy)
+    monkeypatch.setattr(storage_reveals, "_PROBE_INTERVAL_S", 0.1)
+    message = Signed(key="0" * 64, signature="0" * 128, body=Reveal(1, "0" * 64, 1, "0" * 64))
+    receipt = replace(message, body=Receipt("reveal", 1, message.key, "0" * 64, 0))
+    upload_names = []
+
+    async def receive_reveal(request):
+        upload_names.append(request.match_info["name"])
+        await asyncio.sleep(2 if len(upload_names) == 1 else 600)
+        return service.encode_response(receipt)
+
+    async def get_state(request):
+        is_connected = request.match_info["name"] != upload_names[0]
+        return service.encode_response(UploadState(0, True, is_connected))
+
+    application = service.create_application("test")
+    application.router.add_put("/{name}/v1/reveals", receive_reveal)
+    application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", get_state)
+    async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
+        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
+        async with StorageClient(nodes) as client:
+            assert await client.upload_reveal(message, b"x") == receipt
+    assert sorted(upload_names) == ["a", "b"]
+
+
+async def test_worker_learns_of_the_reveal_phase_while_no_coordinator_answers(single_node_cluster):
+    cluster = single_node_cluster
+    await cluster.open_reveal_window()
+    await wait_until(lambda: cluster.client.has_commit_phase_ended(cluster.round_number))
+    cluster.processes.pause("coordinator-0")
+    pool = cluster.pool
+    connection = PoolConnection(pool.pool_id, pool.genesis, cluster.coordinator, cluster.client)
+    await asyncio.wait_for(connection.wait_for_commit_close(cluster.round_number), 60)
+    assert not await cluster.client.has_commit_phase_ended(cluster.round_number + 1)
+
+
+def test_queued_uploads_do_not_count_toward_the_limit_of_incomplete_uploads():
+    queue = SimpleNamespace(waiting_count=1)
+    receiver = RevealReceiver(
+        SimpleNamespace(genesis=SimpleNamespace(model=SPEC)), *[None] * 4, queue
+    )
+    upload = SimpleNamespace(created_s=time.monotonic())
+    receiver._incomplete = dict.fromkeys(range(MAX_INCOMPLETE_UPLOADS), upload)
+    receiver._check_capacity("0" * 64)
+    queue.waiting_count = 0
+    with pytest.raises(RefusedError, match="incomplete uploads"):
+        receiver._check_capacity("0" * 64)
 
 
 async def test_stalled_uploads_do_not_block_the_queue(single_node_cluster):

@@ -61,6 +61,7 @@ class Attempt:
 
     name: str
     last_progress_s: float = field(default_factory=time.monotonic)
+    last_alive_s: float = 0.0  # postpones the abandon timeout, but not a hedge
     longest_gap_s: float = 0.0
     is_hedged: bool = False
 
@@ -128,12 +129,13 @@ class HedgedOperation(Generic[ResultT]):
         timeout_s = self._get_stall_timeout_s()
         for task, attempt in list(self._running.items()):
             idle_s = time.monotonic() - attempt.last_progress_s
-            if idle_s >= self._policy.abandon_timeout_s:
+            silent_s = min(idle_s, time.monotonic() - attempt.last_alive_s)
+            if silent_s >= self._policy.abandon_timeout_s:
                 del self._running[task]
                 cancel_task(task)
                 self._record_failure(attempt.name, f"no progress for {idle_s:.0f} s")
                 continue
-            timeout_s = min(timeout_s, self._policy.abandon_timeout_s - idle_s)
+            timeout_s = min(timeout_s, self._policy.abandon_timeout_s - silent_s)
             if attempt.is_hedged or not self._queue:
                 continue
             remaining_s = self._get_stall_timeout_s() - idle_s

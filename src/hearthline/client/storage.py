@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import aiohttp
+import msgspec
 from blake3 import blake3
 
 from hearthline.client.hedging import (
@@ -27,6 +28,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal, SumClaim
 from hearthline.protocol.placement import list_relay_leaves
+from hearthline.protocol.records import Phase
 from hearthline.protocol.tensors import Buffer
 
 ResultT = TypeVar("ResultT")
@@ -39,6 +41,11 @@ _MIN_NODE_BYTES_PER_S = 10_000_000  # a node that relays or stores more slowly i
 _LIKELY_NODE_COUNT = 3
 _RELAY_ATTEMPT_COUNT = 4
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+
+
+class _Health(msgspec.Struct):
+    round_number: int
+    phase: Phase
 
 
 class StorageClient(StorageTransport):
@@ -59,6 +66,14 @@ class StorageClient(StorageTransport):
     async def upload_reveal(self, message: Signed[Reveal], data: Buffer) -> Signed[Receipt]:
         """Upload an update and return its receipt. Retries until refused or cancelled."""
         return await RevealUpload(self, self._reveal_attempts, message, data).obtain_receipt()
+
+    async def has_commit_phase_ended(self, round_number: int) -> bool:
+        """Return whether a random node answers that commits of `round_number` have closed."""
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError, RefusedError):
+            name, timeout = _RANDOM.choice(list(self.urls)), aiohttp.ClientTimeout(total=1)
+            health = await self.send_request(name, "GET", "/healthz", _Health, timeout=timeout)
+            return (health.round_number, health.phase != Phase.COMMIT) > (round_number, False)
+        return False
 
     async def upload_sum(self, message: Signed[SumClaim], data: Buffer) -> None:
         """Upload a sum to one node, which logs it."""

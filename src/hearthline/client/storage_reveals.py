@@ -83,7 +83,7 @@ class RevealUpload:
     async def _confirm_stall(self, hedge: Attempt) -> None:
         """Wait until the other attempts are silent for longer than congestion explains."""
         # A second probe of each silent node, so that one lost packet does not repeat the upload.
-        checks = [asyncio.create_task(self._check_node(a.name)) for a in self._sending_attempts]
+        checks = [asyncio.create_task(self._check_node(a)) for a in self._sending_attempts]
         try:
             await self._probe_node(hedge.name)
             await self._wait_for_silence(hedge)
@@ -125,25 +125,26 @@ class RevealUpload:
         await asyncio.sleep(_FIRST_PROBE_DELAY_S)
         while True:
             if attempt.last_progress_s < time.monotonic() + _PROBE_GRACE_S - _PROBE_INTERVAL_S / 2:
-                await self._check_node(attempt.name)
+                await self._check_node(attempt)
             await asyncio.sleep(_PROBE_INTERVAL_S * random.uniform(0.5, 1))
 
-    async def _check_node(self, name: str) -> None:
-        """If the node `name` is serving this reveal, count that as progress of all its uploads."""
+    async def _check_node(self, attempt: Attempt) -> None:
+        """If the node is serving `attempt`, count that as progress of all uploads to it."""
         with contextlib.suppress(*_PEER_ERRORS):
-            if await self._is_node_serving(name):
-                for attempt in self._attempts_by_node[name]:
-                    attempt.record_progress(_PROBE_GRACE_S)
+            state = await self._probe_node(attempt.name)
+            if not state.is_active:
+                return
+            attempt.last_alive_s = time.monotonic()  # this request has the earliest arrival time
+            if state.is_connected or not await self._is_other_node_connected(attempt.name):
+                for other in self._attempts_by_node[attempt.name]:
+                    other.record_progress(_PROBE_GRACE_S)
 
-    async def _is_node_serving(self, name: str) -> bool:
-        """Return whether the node has the request, and can log it as soon as another could."""
-        state = await self._probe_node(name)
+    async def _is_other_node_connected(self, name: str) -> bool:
+        """Probe a random node other than `name`: an outage of the log affects every node."""
         other_names = [other for other in self._transport.urls if other != name]
-        if state.is_connected or not state.is_active or not other_names:
-            return state.is_active
-        with contextlib.suppress(*_PEER_ERRORS):  # an outage of the log affects every node
-            return not (await self._probe_node(random.choice(other_names))).is_connected
-        return False
+        return (
+            bool(other_names) and (await self._probe_node(random.choice(other_names))).is_connected
+        )
 
     async def _probe_node(self, name: str) -> UploadState:
         path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"

@@ -34,6 +34,7 @@ class Windows:
         self._durations_ms: dict[tuple[Phase, ExtensionCause, str | None], int] = {}
         self._drain_extension_ms = 0
         self._down_nodes: tuple[str, ...] = ()
+        self._wait_for_silent_until_ms = -1
 
     @property
     def commit_deadline_ms(self) -> int:
@@ -82,6 +83,10 @@ class Windows:
         for name in self._down_nodes:
             if name not in previous_nodes:
                 self._process_lost_uploads(name, now_ms, ExtensionCause.STORAGE_DOWN)
+        # One silent node has probably failed. Several probably wait for overloaded coordinators,
+        # with timely reveals that their senders could not repeat on another node.
+        if len(self._get_silent_nodes()) > 1:
+            self._wait_for_silent_until_ms = now_ms + self._parameters.failover_ms
         window, cause = self._reveal, ExtensionCause.NO_WRITE_QUORUM
         if self._count_missing_nodes() and self._storage.get_undrained_nodes(window.deadline_ms):
             self._stop_countdown(window, elapsed_ms, cause)
@@ -111,7 +116,7 @@ class Windows:
         if now_ms <= self.reveal_deadline_ms or self._count_missing_nodes():
             return False
         drain_ms = now_ms - self.reveal_deadline_ms - self._drain_extension_ms
-        return drain_ms > self._parameters.drain_timeout_ms or not self._get_draining_nodes()
+        return drain_ms > self._parameters.drain_timeout_ms or not self._get_draining_nodes(now_ms)
 
     def describe_missing_quorum(self) -> str | None:
         """Return which storage nodes a write quorum lacks, if any."""
@@ -123,7 +128,8 @@ class Windows:
     def describe_drain(self, now_ms: int) -> str | None:
         """Return which storage nodes the seal is waiting for, once the reveal deadline is over."""
         if now_ms > self.reveal_deadline_ms:
-            return f"storage nodes to log their reveals: {', '.join(self._get_draining_nodes())}"
+            names = ", ".join(self._get_draining_nodes(now_ms))
+            return f"storage nodes to log their reveals: {names}"
         return None
 
     def get_down_nodes(self) -> tuple[str, ...]:
@@ -158,10 +164,23 @@ class Windows:
         key = (window.phase, cause, node)
         self._durations_ms[key] = self._durations_ms.get(key, 0) + duration_ms
 
-    def _get_draining_nodes(self) -> list[str]:
-        down_nodes = self.get_down_nodes()
+    def _get_silent_nodes(self) -> list[str]:
+        """Return the undrained down nodes that were up shortly before the deadline, or after it."""
+        earliest_ms = self._reveal.base_ms - self._parameters.drain_timeout_ms
+        return [
+            name
+            for name in self._down_nodes
+            if (health := self._storage.nodes.get(name))
+            and health.heartbeat_ms > max(earliest_ms, 0)
+            and health.drained_ms <= self.reveal_deadline_ms
+        ]
+
+    def _get_draining_nodes(self, now_ms: int) -> list[str]:
+        ignored_nodes = set(self.get_down_nodes())
+        if now_ms <= self._wait_for_silent_until_ms:
+            ignored_nodes.difference_update(self._get_silent_nodes())
         undrained_nodes = self._storage.get_undrained_nodes(self.reveal_deadline_ms)
-        return [name for name in undrained_nodes if name not in down_nodes]
+        return [name for name in undrained_nodes if name not in ignored_nodes]
 
     def _count_missing_nodes(self) -> int:
         node_count = len(self._storage.nodes)

@@ -154,6 +154,7 @@ class StorageServer:
         return {
             "name": self._context.name,
             "round_number": self._context.status.round_number,
+            "phase": self._context.status.phase,
             "is_connected": self._heartbeats.is_connected,
             "blob_count": store.blob_count,
             "free_bytes": store.disk.free_size,

@@ -94,8 +94,9 @@ class RevealReceiver:
         clock = self._arrivals.add_request(request, key)
         task = None
         try:
+            # No timeout: a refusal would discard `clock`, and the sender's retry could be late.
             with self._precheck_limit.acquire_slot():
-                outcome = await wait_for_coordinator(context.coordinator.check_reveal(message))
+                outcome = await context.coordinator.check_reveal(message)
             outcome.raise_refusal()
             check_body_size(request, max(0, message.body.size - offset))
             if outcome.receipt is not None:
@@ -163,10 +164,12 @@ class RevealReceiver:
     def _check_capacity(self, digest: Digest) -> None:
         """At a limit, evict the oldest competing upload if it is old enough, and else refuse."""
         uploads = iter(self._incomplete.values())
+        # After an outage of the coordinators, all waiting prechecks enter the queue at once.
+        queued_count = min(self._queue.waiting_count, MAX_PRECHECKS)
         if self._digest_counts[digest] >= MAX_UPLOADS_PER_DIGEST:
             oldest = next(upload for upload in uploads if upload.message.body.digest == digest)
             text = f"the node has {MAX_UPLOADS_PER_DIGEST} incomplete uploads of digest {digest}"
-        elif len(self._incomplete) >= MAX_INCOMPLETE_UPLOADS:
+        elif len(self._incomplete) - queued_count >= MAX_INCOMPLETE_UPLOADS:
             oldest = next(uploads)
             text = f"the node has {MAX_INCOMPLETE_UPLOADS} incomplete uploads"
         else:

@@ -1,11 +1,18 @@
 """A worker's verified connection to a pool's coordinators and storage nodes."""
 
+import asyncio
+import random
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from hearthline.client.accounts import fetch_optional
-from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.coordinator import (
+    STATEMENT_POLLS_PER_S,
+    STATUS_POLLS_PER_S,
+    CoordinatorClient,
+)
+from hearthline.client.hedging import cancel_task
 from hearthline.client.retries import retry_request, wait_for_pool
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
@@ -14,6 +21,10 @@ from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.records import Phase, Status, UpdateResult
 
 _REQUEST_TIMEOUT_S = 45.0  # exceeds the longest long poll; a timeout only logs a warning
+_MIN_POLL_DELAY_MS = 10
+_MAX_SPREAD_FRACTION = 0.05  # of the reveal window, over which all workers read the status
+_STORAGE_POLL_INTERVAL_S = 2.0  # while no coordinator answers
+_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 
 @dataclass(frozen=True)
@@ -32,10 +43,32 @@ class PoolConnection:
         return status
 
     async def wait_for_commit_close(self, round_number: int) -> None:
-        """Wait until round `round_number`, which has opened, accepts no more commits."""
-        status = await self.get_status()
-        while (status.round_number, status.phase) == (round_number, Phase.COMMIT):
-            status = await self.get_status(status.version)
+        """Wait until round `round_number`, which has opened, accepts no more commits.
+
+        It sleeps until the deadline: a refused long poll could delay the reveal past its window.
+        """
+        while status := await self._read_commit_status(round_number):
+            remaining_ms = status.commit_deadline_ms - self.coordinator.get_pool_time_ms()
+            spread_ms = min(
+                1000 * status.commit_count / STATUS_POLLS_PER_S,
+                (status.reveal_deadline_ms - status.commit_deadline_ms) * _MAX_SPREAD_FRACTION,
+            )
+            delay_ms = max(remaining_ms, 0) + _MIN_POLL_DELAY_MS + _RANDOM.uniform(0, spread_ms)
+            max_delay_ms = self.coordinator.choose_wait_ms(STATEMENT_POLLS_PER_S)
+            await asyncio.sleep(min(delay_ms, max_delay_ms) / 1000)
+
+    async def _read_commit_status(self, round_number: int) -> Status | None:
+        """Return the status, or None once a coordinator or storage node shows closed commits."""
+        read = asyncio.create_task(self.get_status())
+        try:
+            while not (await asyncio.wait([read], timeout=_STORAGE_POLL_INTERVAL_S))[0]:
+                if await self.storage.has_commit_phase_ended(round_number):
+                    return None
+        finally:
+            cancel_task(read)
+        status = read.result()
+        is_open = (status.round_number, status.phase) == (round_number, Phase.COMMIT)
+        return status if is_open else None
 
     async def wait_for_result(self, round_number: int, key: PublicKey) -> UpdateResult | None:
         """Wait until round `round_number` is final or abandoned, and return the result of `key`."""
