@@ -19,7 +19,7 @@ from hearthline.service.application import raise_open_file_limit
 from hearthline.service.connections import (
     ACCEPTS_PER_ITERATION,
     HIGH_WATER_FRACTION,
-    bind_listeners,
+    accept_connections,
 )
 from tests.support.storage_cluster import read_raw_response
 
@@ -143,19 +143,16 @@ async def test_flood_evicts_its_own_connections_and_locks_nobody_out(cluster, da
     assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()
 
 
-async def test_burst_of_connections_is_accepted_over_several_iterations():
-    (listener,) = await bind_listeners("127.0.0.1", 0)
-    listener.listen(100)
+def test_burst_of_connections_is_accepted_over_several_iterations():
+    listener = socket.create_server(("127.0.0.1", 0), backlog=100)
     listener.setblocking(False)
     accept_counts = []
     with listener, contextlib.ExitStack() as stack:
         for _ in range(2 * ACCEPTS_PER_ITERATION + 5):
             stack.enter_context(socket.create_connection(listener.getsockname()))
         for _ in range(3):
-            accept_counts.append(0)
-            with contextlib.suppress(BlockingIOError):  # asyncio's loop of one iteration
-                while stack.enter_context(listener.accept()[0]):
-                    accept_counts[-1] += 1
+            accepted = list(map(stack.enter_context, accept_connections(listener)))
+            accept_counts.append(len(accepted))
     assert accept_counts == [ACCEPTS_PER_ITERATION, ACCEPTS_PER_ITERATION, 5]
 
 

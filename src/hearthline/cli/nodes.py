@@ -48,12 +48,11 @@ def start_coordinator(
     pool_path: PoolArgument, name: NameArgument, data_directory: DataDirectoryOption = None
 ) -> None:
     """Run one coordinator."""
-    from hearthline.coordinator.node import run_coordinator
-    from hearthline.local.signals import run_until_signal
+    from hearthline.local.coordinator import run_coordinator_process
     from hearthline.pool.directory import PoolDirectory
 
     _configure_logging("coordinator")
-    run_until_signal(run_coordinator(PoolDirectory(pool_path), name, data_directory))
+    run_coordinator_process(PoolDirectory(pool_path), name, data_directory)
 
 
 def start_storage(

@@ -15,6 +15,8 @@ ItemT = TypeVar("ItemT")
 HELPER_THREAD_COUNT = 2  # more threads lose their gain to contention for the GIL
 MIN_ITEMS_PER_THREAD = 8
 
+# uvloop's timers can be this early, and a caller that waits for the remainder would spin.
+_TIMER_MARGIN_S = 0.0015
 _helper_threads = ThreadPoolExecutor(HELPER_THREAD_COUNT, "helper")
 
 
@@ -37,7 +39,9 @@ class Waiters:
         future: asyncio.Future[None] = loop.create_future()
         futures = self._futures.setdefault(topic, {})
         futures[future] = None
-        timer = None if timeout_s is None else loop.call_later(timeout_s, _resolve_future, future)
+        timer = None
+        if timeout_s is not None:
+            timer = loop.call_later(timeout_s + _TIMER_MARGIN_S, _resolve_future, future)
         self.waiter_count += 1
         try:
             await future

@@ -73,7 +73,7 @@ class LocalPool(ProcessGroup):
 
     def start_coordinator(self, name: str, **options: object) -> None:
         """Start coordinator `name`; `options` are keyword arguments of `run_coordinator`."""
-        self._start_server(name, "hearthline.coordinator.node:run_coordinator", options)
+        self._start_server(name, "hearthline.local.coordinator:run_coordinator_process", options)
 
     def start_storage(self, name: str, **options: object) -> None:
         """Start storage node `name`; `options` are keyword arguments of `run_storage`."""

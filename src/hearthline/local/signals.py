@@ -2,13 +2,16 @@
 
 import asyncio
 import signal
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 ResultT = TypeVar("ResultT")
 
 
-def run_until_signal(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | None:
+def run_until_signal(
+    coroutine: Coroutine[Any, Any, ResultT],
+    create_loop: Callable[[], asyncio.AbstractEventLoop] | None = None,
+) -> ResultT | None:
     """Run `coroutine` in a new event loop. A termination signal cancels it and returns None."""
 
     async def run_task() -> ResultT | None:
@@ -26,4 +29,5 @@ def run_until_signal(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT | None:
         await asyncio.wait([task])
         return None if task.cancelled() else task.result()
 
-    return asyncio.run(run_task())
+    with asyncio.Runner(loop_factory=create_loop) as runner:
+        return runner.run(run_task())

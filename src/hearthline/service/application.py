@@ -5,7 +5,7 @@ import resource
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import cache
 
 from aiohttp import web
@@ -15,13 +15,13 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.service.connections import Priority, bind_listeners, find_connection
+from hearthline.service.connections import Priority, find_connection
+from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import encode_response
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
-_LISTEN_BACKLOG = 8192
 _MAX_OPEN_FILES = 2**16
 _KEEPALIVE_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.25
@@ -127,17 +127,17 @@ async def serve_application(
         shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()
-    try:
+    assert runner.server is not None
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        context = _create_server_context(tls) if tls else None
         try:
-            context = _create_server_context(tls) if tls else None
-            for listener in await bind_listeners(host.strip("[]") or "127.0.0.1", int(port)):
-                site = web.SockSite(runner, listener, ssl_context=context, backlog=_LISTEN_BACKLOG)
-                await site.start()
+            bound_port = await stack.enter_async_context(
+                listen_on_port(host.strip("[]") or "127.0.0.1", int(port), runner.server, context)
+            )
         except OSError as error:
             raise HearthlineError(f"cannot listen on {listen}: {error}") from error
-        yield runner.addresses[0][1]
-    finally:
-        await runner.cleanup()
+        yield bound_port
 
 
 def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:

@@ -7,8 +7,8 @@ import resource
 import socket
 import sys
 from collections import OrderedDict
+from collections.abc import Iterator
 from enum import IntEnum
-from typing import Any
 
 HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
 ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
@@ -48,9 +48,17 @@ class Connection(socket.socket):
 
     def close(self) -> None:
         """Unregister and close the socket."""
+        self._unregister()
+        super().close()
+
+    def detach(self) -> int:
+        """Unregister the socket. uvloop calls this after it has closed the descriptor itself."""
+        self._unregister()
+        return super().detach()
+
+    def _unregister(self) -> None:
         self._leave_queue()
         _connections.pop(self.fileno(), None)
-        super().close()
 
     def _leave_queue(self) -> None:
         if self.priority is not None:
@@ -89,35 +97,30 @@ def _evict_connections(limit: int) -> bool:
     return True
 
 
-class _Listener(socket.socket):
-    """Checks the limits in `accept`: asyncio accepts a whole backlog before any protocol runs."""
-
-    _accept_count = 0  # since the last error, which ends asyncio's loop for one iteration
-
-    def accept(self) -> tuple[socket.socket, Any]:
-        limit = get_open_file_limit()
+def accept_connections(listener: socket.socket) -> Iterator[socket.socket]:
+    """Yield the connections that the non-blocking `listener` may accept in this iteration."""
+    limit = get_open_file_limit()
+    for _ in range(ACCEPTS_PER_ITERATION):
+        is_full = not _has_free_descriptor(listener, limit)
+        if is_full and _evict_connections(limit):
+            return  # new connections stay in the backlog until the evicted ones are closed
         try:
-            while self._accept_count < ACCEPTS_PER_ITERATION:
-                self._accept_count += 1
-                is_full = not self._has_free_descriptor(limit)
-                if is_full and _evict_connections(limit):
-                    break  # new connections stay in the backlog until the evicted ones are closed
-                accepted, address = super().accept()
-                if not is_full:
-                    return _register_connection(accepted), address
-                accepted.close()
-            raise BlockingIOError
-        except OSError:
-            self._accept_count = 0
-            raise
+            accepted, _ = listener.accept()
+        except OSError:  # the backlog is empty, or the next iteration tries again
+            return
+        if is_full:
+            accepted.close()
+        else:
+            yield _register_connection(accepted)
 
-    def _has_free_descriptor(self, limit: int) -> bool:
-        """POSIX allocates the lowest free descriptor, so every lower one is in use."""
-        try:
-            os.close(descriptor := os.dup(self.fileno()))
-        except OSError:
-            return False
-        return descriptor < ACCEPT_LIMIT_FRACTION * limit
+
+def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
+    """POSIX allocates the lowest free descriptor, so every lower one is in use."""
+    try:
+        os.close(descriptor := os.dup(listener.fileno()))
+    except OSError:
+        return False
+    return descriptor < ACCEPT_LIMIT_FRACTION * limit
 
 
 def _register_connection(accepted: socket.socket) -> socket.socket:
@@ -128,14 +131,3 @@ def _register_connection(accepted: socket.socket) -> socket.socket:
     _connections[connection.fileno()] = connection
     _queues[Priority.IDLE][connection] = None
     return connection
-
-
-async def bind_listeners(host: str, port: int) -> list[socket.socket]:
-    """Return a socket for each address of `host` that counts and limits its connections."""
-    loop = asyncio.get_running_loop()
-    server = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
-    with contextlib.closing(server):
-        return [
-            _Listener(bound.family, bound.type, bound.proto, os.dup(bound.fileno()))
-            for bound in server.sockets
-        ]

@@ -1,0 +1,50 @@
+"""Listens on a TCP port and hands accepted connections to a protocol.
+
+`loop.create_server` cannot apply the limits of `connections`: uvloop accepts in C.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
+
+from hearthline.service.connections import accept_connections
+
+_LISTEN_BACKLOG = 8192
+
+
+@asynccontextmanager
+async def listen_on_port(
+    host: str,
+    port: int,
+    create_protocol: Callable[[], asyncio.Protocol],
+    context: ssl.SSLContext | None,
+) -> AsyncIterator[int]:
+    """Accept connections on every address of `host`, and yield the first bound port."""
+    loop = asyncio.get_running_loop()
+    handshakes: set[asyncio.Task[None]] = set()
+
+    async def start_transport(connection: socket.socket) -> None:
+        with suppress(OSError):  # from a TLS handshake; the transport closes `connection`
+            await loop.connect_accepted_socket(create_protocol, connection, ssl=context)
+
+    def start_transports(listener: socket.socket) -> None:
+        for connection in accept_connections(listener):
+            handshakes.add(task := loop.create_task(start_transport(connection)))
+            task.add_done_callback(handshakes.discard)
+
+    with ExitStack() as stack:
+        server = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
+        with closing(server):
+            listeners = [stack.enter_context(bound.dup()) for bound in server.sockets]
+        for listener in listeners:
+            listener.setblocking(False)
+            listener.listen(_LISTEN_BACKLOG)
+            loop.add_reader(listener.fileno(), start_transports, listener)
+            stack.callback(loop.remove_reader, listener.fileno())
+        try:
+            yield listeners[0].getsockname()[1]
+        finally:
+            for task in handshakes:
+                task.cancel()
