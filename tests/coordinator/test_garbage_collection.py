@@ -1,12 +1,15 @@
 import asyncio
+import gc
+import sys
 import weakref
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
+import uvloop
 
 from hearthline.coordinator import garbage_collection
-from hearthline.coordinator.garbage_collection import MAX_DEFERRAL_COUNT, run_garbage_collections
-from hearthline.protocol.records import Phase
+from hearthline.service import connections, create_application, serve_application
 
 
 class Cycle:
@@ -14,44 +17,71 @@ class Cycle:
         self.reference = self
 
 
-async def find_freeing_wakeup(monkeypatch, rounds_per_wakeup, busy_wakeup_count):
-    """Return the wakeup that frees a frozen cycle, or None. Each takes 10 s of simulated time."""
-    pool = SimpleNamespace(final_round_number=0, parameters=SimpleNamespace(commit_window_ms=1000))
-    cycles, wakeup_count = [Cycle()], 0
-    reference = weakref.ref(cycles[0])
-    clock = SimpleNamespace(
-        monotonic=lambda: 10.0 * wakeup_count,
-        process_time=lambda: 10.0 * min(wakeup_count, busy_wakeup_count),
-    )
-    monkeypatch.setattr(garbage_collection, "time", clock)
+@pytest.fixture
+def frozen_heap():
+    gc.disable()
+    gc.freeze()
+    yield
+    gc.unfreeze()
+    gc.enable()
 
-    async def wait_for_topic(topic, timeout_s):
-        nonlocal wakeup_count
-        if reference() is None or wakeup_count == 2 * MAX_DEFERRAL_COUNT:
+
+async def run_with_sleeps(monkeypatch, coroutine, actions):
+    """Run `coroutine` with one of `actions` in place of each sleep; return the delays."""
+    delays, pending = [], iter(actions)
+
+    async def sleep(delay_s):
+        delays.append(delay_s)
+        if (action := next(pending, None)) is None:
             raise asyncio.CancelledError
-        cycles.clear()
-        pool.final_round_number += rounds_per_wakeup
-        wakeup_count += 1
+        action()
 
-    replica = SimpleNamespace(
-        waiters=SimpleNamespace(wait_for_topic=wait_for_topic),
-        machine=SimpleNamespace(pool=pool),
-        get_status=lambda: SimpleNamespace(phase=Phase.COMMIT),
-    )
+    monkeypatch.setattr(garbage_collection, "asyncio", SimpleNamespace(sleep=sleep))
     with pytest.raises(asyncio.CancelledError):
-        await run_garbage_collections(replica)
-    return wakeup_count if reference() is None else None
+        await coroutine
+    return delays
 
 
-@pytest.mark.parametrize(("rounds_per_wakeup", "expected"), [(0, None), (1, 2)])
-async def test_frozen_cycle_is_freed_after_a_round_however_short(
-    monkeypatch, rounds_per_wakeup, expected
+async def test_new_objects_are_scanned_continuously_while_they_contain_garbage(
+    monkeypatch, frozen_heap
 ):
-    assert await find_freeing_wakeup(monkeypatch, rounds_per_wakeup, 0) == expected
+    def create_garbage():
+        for _ in range(2 * garbage_collection.MAX_GARBAGE_COUNT):
+            Cycle()
+
+    coroutine = garbage_collection._collect_new_objects()
+    delays = await run_with_sleeps(monkeypatch, coroutine, [create_garbage, create_garbage, list])
+    assert delays[:3] == 3 * [garbage_collection.SAMPLE_DURATION_S]
+    assert delays[3] == garbage_collection.SAMPLE_INTERVAL_S
 
 
-@pytest.mark.parametrize(("busy_wakeup_count", "expected"), [(5, 6), (999, MAX_DEFERRAL_COUNT + 2)])
-async def test_full_collection_is_deferred_while_busy_but_not_forever(
-    monkeypatch, busy_wakeup_count, expected
+@pytest.mark.parametrize(("growth", "is_freed"), [(1.05, False), (1.5, True)])
+async def test_frozen_cycle_is_freed_only_if_the_heap_grows_between_rounds(
+    monkeypatch, frozen_heap, growth, is_freed
 ):
-    assert await find_freeing_wakeup(monkeypatch, 1, busy_wakeup_count) == expected
+    pool = SimpleNamespace(final_round_number=0, parameters=SimpleNamespace(commit_window_ms=1000))
+    reference = weakref.ref(Cycle())
+    gc.freeze()
+
+    def finish_round():
+        pool.final_round_number += 1
+
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1000 * growth**pool.final_round_number)
+    replica = SimpleNamespace(machine=SimpleNamespace(pool=pool))
+    coroutine = garbage_collection._collect_after_growth(replica)
+    await run_with_sleeps(monkeypatch, coroutine, 2 * [finish_round, list])
+    assert (reference() is None) == is_freed
+
+
+def test_closed_connections_leave_no_garbage(frozen_heap):
+    async def count_garbage():
+        async with serve_application(create_application("test"), "127.0.0.1:0") as port:
+            gc.freeze()
+            for _ in range(50):
+                async with aiohttp.request("GET", f"http://127.0.0.1:{port}/healthz") as response:
+                    await response.read()
+            return gc.collect()
+
+    connection_count = len(connections._connections)
+    assert uvloop.run(count_garbage()) < 50
+    assert len(connections._connections) == connection_count

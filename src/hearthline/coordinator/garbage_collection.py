@@ -1,70 +1,68 @@
-"""Keeps garbage collections rare, short, and off the path from the seal to finality."""
+"""Replaces automatic garbage collection, whose pauses grow with the open connections.
 
+Connections, successful requests and rounds leave no reference cycles. Some errors do, so the
+collector runs only when there is evidence of garbage (journal/coordinator-throughput.md).
+"""
+
+import asyncio
 import ctypes
 import gc
 import random
-import time
+import sys
 
 from hearthline.coordinator.replica import Replica
-from hearthline.protocol.records import Phase
 
-FREEZE_INTERVAL_S = 0.5
-SAMPLE_INTERVAL_S = 10.0  # between collections, while each finds at most MAX_GARBAGE_COUNT objects
-MAX_GARBAGE_COUNT = 100
-MAX_SUSPENSION_S = 30.0  # of collections, from the seal on
-MAX_FULL_COLLECTION_INTERVAL_S = 1800.0  # for a pool that is paused or delayed
-MAX_IDLE_CPU_FRACTION = 0.5  # of one core, since the previous wakeup
-DEFERRAL_RANGE_S = (1.0, 5.0)  # random, because a burst ends on all coordinators at once
-MAX_DEFERRAL_COUNT = 20  # per full collection, so that constant load cannot grow memory
+SAMPLE_DURATION_S = 0.1  # a sample scans only the objects of this period
+SAMPLE_INTERVAL_S = 2.0  # while each sample finds at most MAX_GARBAGE_COUNT objects
+MAX_GARBAGE_COUNT = 20
+MAX_HEAP_GROWTH = 1.25  # in allocated blocks, between full collections
+MAX_CHECK_INTERVAL_S = 900  # for a pool that is paused or delayed
 
 _MALLOC_TRIM = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
 async def run_garbage_collections(replica: Replica) -> None:
-    """Replace automatic collections (journal/coordinator-throughput.md).
-
-    Requests normally leave no reference cycles, so new objects are frozen without a scan unless
-    a sample finds garbage among them. A full collection runs early in each commit window, and is
-    deferred while the process is busy: its pause grows with the requests in flight.
-    """
-    round_number, unsealed_time, sample_time = 0, time.monotonic(), 0.0
-    full_collection_time = unsealed_time + MAX_FULL_COLLECTION_INTERVAL_S
-    deferral_count = 0
+    """Run until cancelled."""
     gc.disable()
     try:
-        while True:
-            gc.freeze()
-            start_time, start_cpu_s = time.monotonic(), time.process_time()
-            await replica.waiters.wait_for_topic("final", FREEZE_INTERVAL_S)
-            pool, now = replica.machine.pool, time.monotonic()
-            is_busy = time.process_time() - start_cpu_s > MAX_IDLE_CPU_FRACTION * (now - start_time)
-            if pool.final_round_number != round_number:
-                round_number = pool.final_round_number
-                # Coordinators that stopped at the same time would interrupt the log.
-                delay_s = pool.parameters.commit_window_ms / 1000 * random.uniform(0.1, 0.5)
-                full_collection_time = min(full_collection_time, now + delay_s)
-                sample_time = now + SAMPLE_INTERVAL_S  # workers are reading their statements
-            if replica.get_status().phase not in (Phase.SCORE, Phase.MERGE):
-                unsealed_time = now
-            elif now - unsealed_time < MAX_SUSPENSION_S:
-                continue
-            if now >= full_collection_time and is_busy and deferral_count < MAX_DEFERRAL_COUNT:
-                deferral_count += 1
-                full_collection_time = now + random.uniform(*DEFERRAL_RANGE_S)
-            elif now >= full_collection_time:
-                deferral_count = 0
-                full_collection_time = now + MAX_FULL_COLLECTION_INTERVAL_S
-                gc.unfreeze()
-                gc.collect()
-                _release_free_memory()
-            elif now >= sample_time and gc.collect() <= MAX_GARBAGE_COUNT:
-                sample_time = now + SAMPLE_INTERVAL_S
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_collect_new_objects())
+            tasks.create_task(_collect_after_growth(replica))
     finally:
         gc.unfreeze()
         gc.enable()
 
 
-def _release_free_memory() -> None:
-    """Return the free pages inside glibc's heaps, which each round's temporary arrays leave."""
-    if _MALLOC_TRIM is not None:
-        _MALLOC_TRIM(ctypes.c_size_t(0))
+async def _collect_new_objects() -> None:
+    """Scan a sample of the new objects, and all of them while they contain garbage."""
+    while True:
+        gc.freeze()
+        await asyncio.sleep(SAMPLE_DURATION_S)
+        if gc.collect() <= MAX_GARBAGE_COUNT:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+
+async def _collect_after_growth(replica: Replica) -> None:
+    """Compare the heap at the same stage of each round, and scan all of it if it has grown."""
+    await _wait_for_commit_window(replica)
+    live_block_count = sys.getallocatedblocks()
+    while True:
+        if sys.getallocatedblocks() > MAX_HEAP_GROWTH * live_block_count:
+            gc.unfreeze()
+            gc.collect()
+            gc.freeze()
+            live_block_count = sys.getallocatedblocks()
+        if _MALLOC_TRIM is not None:  # each round's arrays leave free pages inside glibc's heaps
+            _MALLOC_TRIM(ctypes.c_size_t(0))
+        await _wait_for_commit_window(replica)
+
+
+async def _wait_for_commit_window(replica: Replica) -> None:
+    """Return 10-50% into the next commit window: simultaneous pauses would interrupt the log."""
+    round_number = replica.machine.pool.final_round_number
+    for _ in range(MAX_CHECK_INTERVAL_S):
+        await asyncio.sleep(1)
+        if replica.machine.pool.final_round_number != round_number:
+            break
+    window_s = min(replica.machine.pool.parameters.commit_window_ms / 1000, MAX_CHECK_INTERVAL_S)
+    await asyncio.sleep(window_s * random.uniform(0.1, 0.5))
