@@ -210,10 +210,8 @@ class StorageClient(StorageTransport):
     ) -> AsyncGenerator[bytes, None]:
         hasher, size = blake3(), 0
         path = f"/v1/blobs/{blob.digest}"
-        async with self._open_response(
-            attempt.name, "GET", path, params=query, read_bufsize=CHUNK_SIZE
-        ) as response:
-            async for chunk, _ in response.content.iter_chunks():
+        async with contextlib.aclosing(self._stream_body(attempt.name, path, query)) as chunks:
+            async for chunk in chunks:
                 self.byte_count += len(chunk)
                 size += len(chunk)
                 if size > blob.size:

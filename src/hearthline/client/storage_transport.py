@@ -1,7 +1,9 @@
 """The list of storage nodes, and single requests to one of them."""
 
+import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from http import HTTPStatus
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -24,6 +26,7 @@ ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
 CHUNK_SIZE = 256 * 1024
+RESUME_TIMEOUT_S = 3.0  # without bytes of a body before its remainder is requested again
 
 
 class StorageTransport:
@@ -97,6 +100,34 @@ class StorageTransport:
             if not response.ok:
                 await read_response(response)
             yield response
+
+    async def _stream_body(
+        self, name: str, path: str, query: dict[str, str]
+    ) -> AsyncGenerator[bytes, None]:
+        """Yield the body at `path`. A transfer that stalls or breaks resumes on a new connection.
+
+        TCP doubles its retransmission timeout after each loss; a new connection starts without it.
+        """
+        offset = 0
+        while True:
+            start_offset, headers = offset, {"Range": f"bytes={offset}-"} if offset else None
+            async with self._open_response(
+                name, "GET", path, headers, params=query, read_bufsize=CHUNK_SIZE
+            ) as response:
+                if offset and response.status != HTTPStatus.PARTIAL_CONTENT:
+                    raise RefusedError(ErrorCode.UNAVAILABLE, "it ignored the Range header")
+                try:
+                    while not response.content.at_eof():
+                        async with asyncio.timeout(RESUME_TIMEOUT_S):
+                            chunk, _ = await response.content.readchunk()
+                        offset += len(chunk)
+                        yield chunk
+                    return
+                except TimeoutError:
+                    pass
+                except aiohttp.ClientError:
+                    if offset == start_offset:
+                        raise
 
     async def put_chunks(
         self,
