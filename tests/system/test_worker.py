@@ -14,13 +14,16 @@ import pytest
 import torch
 
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.storage import StorageClient
 from hearthline.model.network import Network
 from hearthline.model.training import train_update
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import compute_blob_ref
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.tensors import encode_model
 from hearthline.worker.api import RoundOutcome, join_pool
 from hearthline.worker.connection import connect_pool
 from tests.support.live_pool import derive_public_key, start_live_pool
@@ -81,6 +84,23 @@ def assert_paid(outcome):
 
 def build_untrained_update(spec):
     return np.ones(spec.value_count, np.int16), np.zeros((1, spec.sequence_length), np.uint8)
+
+
+async def test_worker_computes_the_next_model_instead_of_downloading_it(live_pool, monkeypatch):
+    async with join_as(live_pool, "prefetching") as worker:
+        network = Network(worker.spec, worker.base_directory)
+        await live_pool.open_round()
+        first = await worker.wait_for_round()
+        inputs = (first.adapter, first.shard, first.opening.shard_seed, worker.key)
+        update = train_update(network, *inputs, first.opening.reference.max_update_norm)
+        assert_paid(await worker.submit_update(first, *update))
+        monkeypatch.delattr(StorageClient, "fetch_blob")
+        await live_pool.open_round()
+        second = await worker.wait_for_round()
+    digest = compute_digest(encode_model(worker.spec, second.adapter))
+    assert digest == second.opening.model.digest != first.opening.model.digest
+    async with CoordinatorClient(live_pool.urls) as client:
+        await client.get_header(second.number, wait=True)  # the next test needs an idle pool
 
 
 async def test_killed_workers_resume_from_their_directories(live_pool):

@@ -8,6 +8,7 @@ from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, fetch_update
 from hearthline.bench.watcher import PoolWatcher, watch_pool
+from hearthline.client.models import ModelFollower
 from hearthline.client.retries import retry_request
 from hearthline.model.network import Network
 from hearthline.model.scorer import RoundScorer
@@ -53,7 +54,7 @@ async def recompute_measurements(
     opening = await watcher.coordinator.get_opening(round_number)
     challenge = await watcher.coordinator.get_challenge(round_number)
     batch = await watcher.coordinator.get_batch(round_number, "score")
-    adapter = await fetch_adapter(watcher.storage, spec, opening.model)
+    adapter = await fetch_adapter(ModelFollower(watcher.storage, spec), opening.model)
     tokens = decode_held_out_batch(spec, opening.data, batch)
     scorer = await asyncio.to_thread(
         RoundScorer, network, adapter, tokens, challenge, opening.shard_seed, training_set

@@ -31,6 +31,7 @@ from hearthline.bench.workers.behavior import (
     load_behavior,
 )
 from hearthline.client.assets import AssetCache
+from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.network import Network, set_thread_count
 from hearthline.model.training import train_update
@@ -85,6 +86,7 @@ class LoadGenerator:
         self._plan = plan = context.plan
         self._spec = context.pool.genesis.model
         self._recorder = Recorder(context)
+        self._models = ModelFollower(watcher.storage, self._spec)
         self._past_rounds: list[PastRound] = []
         self._previous_adapter: NDArray[np.float32] | None = None
         mix = plan.scenario.attacker_mix or {**DEFAULT_ATTACKER_MIX, **DEFAULT_TAMPERING_MIX}
@@ -114,14 +116,20 @@ class LoadGenerator:
         timing = RevealTiming(self._context, self._watcher, opening, frozenset(self._workers))
         commits: dict[PublicKey, asyncio.Task[Receipt | None]] = {}
         header_reads: set[HeaderRead] = set()
+        held_model = self._models.held_model  # which all keys share, to save memory
 
         async def finish_round(worker: HostedWorker, delivery: Delivery | None) -> None:
+            models = None
+            if worker.key == next(iter(self._workers)):
+                models = self._models
+            elif self._plan.scenario.fetch_model_per_key:
+                models = ModelFollower(self._watcher.storage, self._spec, held_model)
+            if models is not None:
+                models.start_prefetch(opening)
             if delivery and (receipt := await commits[worker.key]):
                 lead_time_ms = await timing.choose_lead_time_ms(worker.index, receipt)
                 await worker.send_reveal(delivery, lead_time_ms)
-            is_first = worker.key == next(iter(self._workers))
-            fetches_model = is_first or self._plan.scenario.fetch_model_per_key
-            header_reads.add(await worker.fetch_round(opening, fetches_model=fetches_model))
+            header_reads.add(await worker.fetch_round(opening, models))
 
         async with asyncio.TaskGroup() as tasks:
             victim = None
@@ -167,7 +175,7 @@ class LoadGenerator:
             updates = await self._fetch_public_updates(opening.round_number - 1)
             self._past_rounds.append(PastRound(self._previous_adapter, updates))
             del self._past_rounds[:-_PAST_ROUND_COUNT]
-        adapter = await fetch_adapter(self._watcher.storage, self._spec, opening.model)
+        adapter = await fetch_adapter(self._models, opening.model)
         self._previous_adapter = adapter
         nonce_rng = self._plan.create_rng("shard-nonce", self._index, opening.round_number)
         return BehaviorContext(

@@ -23,6 +23,7 @@ from hearthline.bench.schedule import BURST_SHARE
 from hearthline.bench.tampering import Delivery
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.models import ModelFollower
 from hearthline.protocol.crypto import Signed, get_public_key
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Receipt
@@ -120,14 +121,14 @@ class HostedWorker:
             )
         )
 
-    async def fetch_round(self, opening: RoundOpening, *, fetches_model: bool) -> HeaderRead:
-        """Wait until the round is final, then fetch the result, the model and the next opening."""
+    async def fetch_round(self, opening: RoundOpening, models: ModelFollower | None) -> HeaderRead:
+        """At finality, fetch the result, the next opening and, with `models`, the model."""
         statement = await self._client.wait_for_statement(opening.round_number, self.key)
         header = statement.header
         assert header is not None
         durations_ms = await asyncio.gather(
             self._record_result(opening, header, statement.result),
-            self._fetch_model(header) if fetches_model else asyncio.sleep(0),
+            self._fetch_model(models, header) if models else asyncio.sleep(0),
             self._fetch_next_opening(header),
         )
         self._recorder.record_event(RoundFetch(header.round_number, *durations_ms))
@@ -152,8 +153,8 @@ class HostedWorker:
             self.results[header.round_number] = result
         return self._watcher.measure_since_deadline_ms(header)
 
-    async def _fetch_model(self, header: RoundHeader) -> int:
-        await fetch_adapter(self._watcher.storage, self._context.pool.genesis.model, header.model)
+    async def _fetch_model(self, models: ModelFollower, header: RoundHeader) -> int:
+        await fetch_adapter(models, header.model, header.step)
         return self._watcher.measure_since_deadline_ms(header)
 
     async def _fetch_next_opening(self, header: RoundHeader) -> int | None:

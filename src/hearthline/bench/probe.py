@@ -12,6 +12,7 @@ from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_adapter, fetch_result, summarize_result
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -35,8 +36,9 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
             for coordinator in context.pool.config.coordinators
         ]
         reader_tasks = [tasks.create_task(reader.read_repeatedly()) for reader in readers]
+        models = ModelFollower(watcher.storage, context.pool.genesis.model)
         for round_number in range(1, context.plan.scenario.rounds + 1):
-            recorder.record_event(await _measure_finality(context, watcher, round_number))
+            recorder.record_event(await _measure_finality(watcher, models, round_number))
             opening = await watcher.coordinator.get_opening(round_number)
             for index, key in enumerate(references):
                 result = await fetch_result(watcher.coordinator, round_number, key)
@@ -51,15 +53,17 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
 
 
 async def _measure_finality(
-    context: MachineContext, watcher: PoolWatcher, round_number: int
+    watcher: PoolWatcher, models: ModelFollower, round_number: int
 ) -> FinalRound:
     """Time the wait from the reveal deadline until this client holds the model and a reward."""
     await watcher.wait_for_phase(round_number, Phase.COMMIT)
     opening = await watcher.coordinator.get_opening(round_number)
+    await fetch_adapter(models, opening.model)
+    models.start_prefetch(opening)
     await watcher.wait_for_phase(round_number, Phase.FINAL)
     header = await watcher.coordinator.get_header(round_number)
     await asyncio.gather(
-        fetch_adapter(watcher.storage, context.pool.genesis.model, header.model),
+        fetch_adapter(models, header.model, header.step),
         fetch_result(watcher.coordinator, round_number, opening.parameters.reference_workers[0]),
     )
     elapsed_ms = watcher.measure_since_deadline_ms(header)

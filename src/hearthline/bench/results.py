@@ -7,13 +7,14 @@ from hearthline.bench.events import ResultRead
 from hearthline.bench.history import shorten_digest
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.models import ModelFollower
 from hearthline.client.retries import retry_request
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal, compute_commitment
 from hearthline.protocol.records import RoundOpening, UpdateResult
-from hearthline.protocol.tensors import Buffer, decode_model
+from hearthline.protocol.tensors import Buffer
 
 
 async def fetch_result(
@@ -24,11 +25,10 @@ async def fetch_result(
 
 
 async def fetch_adapter(
-    storage: StorageClient, spec: ModelSpec, model: BlobRef
+    models: ModelFollower, model: BlobRef, step: int = 0
 ) -> NDArray[np.float32]:
-    """Download a model, bypassing every cache."""
-    data = await retry_request(lambda: storage.fetch_blob(model, is_popular=True))
-    return decode_model(spec, data)
+    """Call `ModelFollower.fetch_adapter` until storage is available."""
+    return await retry_request(lambda: models.fetch_adapter(model, step))
 
 
 async def fetch_update(storage: StorageClient, reveal: Reveal) -> Buffer:

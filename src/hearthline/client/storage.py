@@ -8,6 +8,7 @@ import time
 import uuid
 from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,6 +16,7 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
+from hearthline.client.coordinator import MAX_WAIT_MS
 from hearthline.client.hedging import (
     Attempt,
     HedgedOperation,
@@ -127,6 +129,32 @@ class StorageClient(StorageTransport):
                 temporary_path.unlink(missing_ok=True)
 
         await self._search_blob(blob, write_chunks, is_popular)
+
+    async def poll_mean(self, attempt: Attempt, round_number: int, size: int) -> Buffer | None:
+        """Long-poll one node for a round's mean of `size` bytes, which is not verified.
+
+        Returns None if the poll expires, and raises `not_found` if the round is over.
+        """
+        path = f"/v1/means/{round_number}?wait_ms={MAX_WAIT_MS}"
+        timeout = aiohttp.ClientTimeout(sock_read=2 * MAX_WAIT_MS / 1000)
+        async with self._open_response(
+            attempt.name, "GET", path, timeout=timeout, read_bufsize=CHUNK_SIZE
+        ) as response:
+            if response.status == HTTPStatus.NO_CONTENT:
+                return None
+            if response.content_length != size:
+                message = f"the mean has {response.content_length} bytes, expected {size}"
+                raise RefusedError(ErrorCode.MALFORMED, message)
+            chunks = []
+            async for chunk in response.content.iter_any():
+                self.byte_count += len(chunk)
+                attempt.record_progress()
+                chunks.append(chunk)
+            return b"".join(chunks)
+
+    def choose_node(self) -> str:
+        """Return a random node, and one that is down or suspected only if all are."""
+        return self.health.sort_nodes(_RANDOM.sample(list(self.urls), len(self.urls)))[0]
 
     async def read_blob(
         self,

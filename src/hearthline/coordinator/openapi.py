@@ -7,6 +7,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta
 
+from hearthline.client.coordinator import MAX_WAIT_MS
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
@@ -68,6 +69,14 @@ _STORAGE_OPERATIONS = (
     ),
     _Operation(
         "PUT", "/v1/sums", "upload_sum", "Answer a sum task.", BlobRef, {}, bytes, Signed[SumClaim]
+    ),
+    _Operation(
+        "GET",
+        "/v1/means/{round_number}",
+        "wait_for_mean",
+        "Download the open round's mean. The status is 204 if it has none after `wait_ms`.",
+        bytes,
+        {"round_number": Count, "wait_ms": Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]},
     ),
     _Operation(
         "GET",

@@ -157,6 +157,7 @@ class StateMachine:
             reveal_count=len(round_.submissions.reveals) if round_ else 0,
             ticket_bits=round_.submissions.admission.ticket_bits if round_ else 0,
             recipe=round_.recipe if round_ else None,
+            mean=round_.mean if round_ else None,
             storage_version=pool.storage_version,
             down_storage_nodes=self._get_down_storage_nodes(),
             is_paused=pool.is_paused,
@@ -209,7 +210,8 @@ class StateMachine:
         key = (pool.is_paused, pool.storage_version, self._get_down_storage_nodes())
         if round_ is None:
             return key
-        return (*key, round_.number, round_.phase, round_.windows.extension_ms, round_.recipe)
+        progress = (round_.phase, round_.mean, round_.recipe)
+        return (*key, round_.number, round_.windows.extension_ms, *progress)
 
     def _process_time(self, time_ms: int) -> None:
         elapsed_ms = max(0, time_ms - self.pool.time_ms)

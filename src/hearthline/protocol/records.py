@@ -107,7 +107,7 @@ class ModelRecipe(msgspec.Struct, frozen=True):
 class Status(msgspec.Struct, frozen=True):
     """The latest round. Before round 1 opens, it is round 0 in phase `final`."""
 
-    version: int  # grows when the round, phase, a deadline, the recipe or storage nodes change
+    version: int  # grows when the round, phase, a deadline, mean, recipe or storage nodes change
     now_ms: int  # pool time: monotonic, and unrelated to any wall clock
     round_number: int
     phase: Phase
@@ -126,6 +126,7 @@ class Status(msgspec.Struct, frozen=True):
     waiting_for: str | None
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     is_overdue: bool = False  # the operator may abandon the round
+    mean: BlobRef | None = None  # of the open round once it is summed; a new attempt may change it
 
     @property
     def final_round_number(self) -> int:

@@ -91,12 +91,17 @@ class Round:
         return Phase.REVEAL if self.submissions.are_commits_closed else Phase.COMMIT
 
     @property
+    def mean(self) -> BlobRef | None:
+        """The mean of the current attempt, once its tree is summed."""
+        return self.attempt.tree.mean if self.attempt and self._retry_ms is None else None
+
+    @property
     def recipe(self) -> ModelRecipe | None:
         """What storage nodes must build, once a step other than 0 has been chosen."""
-        if self.attempt is None or self._retry_ms is not None:
+        if self.attempt is None or self.mean is None:
             return None
-        step, mean = choose_step(self.attempt.step_losses), self.attempt.tree.mean
-        return build_recipe(self.opening, mean, step) if step and mean else None
+        step = choose_step(self.attempt.step_losses)
+        return build_recipe(self.opening, self.mean, step) if step else None
 
     @property
     def overdue_ms(self) -> int:

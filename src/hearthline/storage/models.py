@@ -47,10 +47,9 @@ class ModelBuilder:
         context, recipe = self._context, None
         while True:
             status = context.status
-            # Any node may become a builder, and every node relays the model to workers.
-            context.start_task(self._replicator.cache_popular_blob(status.model))
-            if context.velocity is not None:
-                context.start_task(self._replicator.cache_popular_blob(context.velocity))
+            # Any node may become a builder, and every node relays these blobs to clients.
+            for blob in filter(None, (status.mean, status.model, context.velocity)):
+                context.start_task(self._replicator.cache_popular_blob(blob))
             if status.recipe is not None and status.recipe != recipe:
                 context.start_task(self._serve_recipe(status.round_number, status.recipe))
             recipe = status.recipe

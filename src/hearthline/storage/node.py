@@ -12,7 +12,7 @@ from aiohttp import web
 from prometheus_client import Gauge
 
 from hearthline import service
-from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.coordinator import MAX_WAIT_MS, CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
@@ -28,6 +28,7 @@ from hearthline.storage.arrivals import UnloggedArrivals
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatSender
 from hearthline.storage.limits import ConcurrencyLimit
+from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reads import BlobSender
@@ -65,6 +66,11 @@ class _UploadQuery(msgspec.Struct, frozen=True):
     worker: PublicKey
 
 
+class _MeanQuery(msgspec.Struct, frozen=True):
+    round_number: Count
+    wait_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_WAIT_MS)] = 0
+
+
 class _OffsetQuery(msgspec.Struct, frozen=True):
     offset: Count = 0
 
@@ -83,6 +89,7 @@ class StorageServer:
             context, replicator, appender, self._heartbeats, arrivals, self._queue
         )
         self._sender = BlobSender(context, arrivals)
+        self._means = MeanSender(context, replicator, self._sender)
         self._sums = SumReceiver(context, appender)
         self._models = ModelBuilder(context, replicator, appender)
         self._repairer = Repairer(context, replicator)
@@ -99,6 +106,7 @@ class StorageServer:
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
                 web.put(PROBE_PATH, ProbeReceiver().discard_probe),
                 web.put("/v1/sums", self._put_sum),
+                web.get("/v1/means/{round_number}", self._get_mean),
                 web.get("/v1/blobs/{digest}", self._get_blob),
                 web.put("/v1/blobs/{digest}", self._restore_blob),
                 web.post("/v1/blobs/{digest}/scrub", self._scrub_blob),
@@ -175,6 +183,10 @@ class StorageServer:
         message = _read_header_message(request, Signed[SumClaim])
         return service.encode_response(await self._sums.receive_sum(request, message))
 
+    async def _get_mean(self, request: web.Request) -> web.StreamResponse:
+        query = service.read_parameters(request, _MeanQuery)
+        return await self._means.send_mean(request, query.round_number, query.wait_ms / 1000)
+
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         query, store = service.read_parameters(request, _BlobQuery), self._context.store
         if query.size is not None:
@@ -191,7 +203,8 @@ class StorageServer:
 
         if path is not None and (not query.for_relay or store.is_popular(query.digest)):
             try:
-                return await self._sender.send_file(request, path, record_progress)
+                with self._means.prioritize_read(query.digest, is_peer):
+                    return await self._sender.send_file(request, path, record_progress)
             except FileNotFoundError:
                 self._scrubber.add_suspect(query.digest)
         raise RefusedError(ErrorCode.NOT_FOUND, f"the node does not have blob {query.digest}")

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.models import ModelFollower
 from hearthline.client.retries import RETRY_DELAY_S, retry_request
 from hearthline.model.adapter import build_lora_config
 from hearthline.model.network import load_base_model
@@ -53,6 +54,7 @@ class Worker:
         connection: PoolConnection,
         directory: WorkerDirectory,
         assets: AssetCache,
+        models: ModelFollower,
         base_directory: Path,
         uplink: UplinkPlanner,
     ) -> None:
@@ -64,8 +66,10 @@ class Worker:
         self._coordinator = connection.coordinator
         self._directory = directory
         self._assets = assets
+        self._models = models
         self._uplink = uplink
         self._last_round_number = 0
+        self._last_step = 0  # of the round of the last submission
         self._save_duration_s = 0.0
 
     def load_peft_model(self) -> "PeftModel":
@@ -124,6 +128,7 @@ class Worker:
         pending = PendingSubmission(self.pool_id, messages, data)
         self._directory.save_pending(pending)
         self._save_duration_s = time.monotonic() - start_s
+        self._models.start_prefetch(training_round.opening)
         return await self._deliver_submission(pending)
 
     async def resume_submission(self) -> RoundOutcome | None:
@@ -157,6 +162,7 @@ class Worker:
     async def _deliver_submission(self, pending: PendingSubmission) -> RoundOutcome:
         delivery = Delivery(self._connection, self._directory.signing_key, pending)
         outcome = await delivery.run_until_final()
+        self._last_step = delivery.header.step if delivery.header else 0
         self._directory.record_outcome(outcome)
         if outcome.zero_reason == ZeroReason.NOT_REVEALED:
             self._uplink.forget_rate()
@@ -180,7 +186,7 @@ class Worker:
         if not sequence_count:
             return None
         training_set = await self._assets.fetch_training_set(opening.data)
-        adapter = await self._assets.fetch_adapter(opening.model)
+        adapter = await self._models.fetch_adapter(opening.model, self._last_step)
         indexes = compute_shard(
             opening.shard_seed,
             self.key,
@@ -226,4 +232,8 @@ async def join_pool(
             _logger.info("fetching and verifying the base model %s (%.1f MB)", spec.name, size_mb)
             assets = AssetCache(connection.storage, connection.genesis, cache_directory)
             base_directory = await retry_request(assets.fetch_base_directory)
-            yield Worker(connection, state, assets, base_directory, uplink)
+            models = ModelFollower(connection.storage, spec)
+            try:
+                yield Worker(connection, state, assets, models, base_directory, uplink)
+            finally:
+                models.cancel_prefetch()

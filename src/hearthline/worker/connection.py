@@ -18,7 +18,7 @@ from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.genesis import Genesis
-from hearthline.protocol.records import Phase, Status, UpdateResult
+from hearthline.protocol.records import Phase, Status, WorkerStatement
 
 _REQUEST_TIMEOUT_S = 45.0  # exceeds the longest long poll; a timeout only logs a warning
 _MIN_POLL_DELAY_MS = 10
@@ -70,13 +70,13 @@ class PoolConnection:
         is_open = (status.round_number, status.phase) == (round_number, Phase.COMMIT)
         return status if is_open else None
 
-    async def wait_for_result(self, round_number: int, key: PublicKey) -> UpdateResult | None:
-        """Wait until round `round_number` is final or abandoned, and return the result of `key`."""
+    async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement | None:
+        """Return the statement of `key` when round `round_number` is final, or None if skipped."""
         request = retry_request(lambda: self.coordinator.wait_for_statement(round_number, key))
         if (statement := await fetch_optional(request)) is None:
             return None
         await retry_request(lambda: self.storage.follow_status(statement.status, self.coordinator))
-        return statement.result
+        return statement
 
 
 @asynccontextmanager

@@ -14,7 +14,7 @@ from hearthline.protocol.credit import explain_zero
 from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt
-from hearthline.protocol.records import UpdateResult
+from hearthline.protocol.records import RoundHeader, UpdateResult
 from hearthline.protocol.scoring import LOSS_SCALE, ZeroReason
 from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_limit, describe_uplink
@@ -34,6 +34,7 @@ class Delivery:
     def __init__(
         self, connection: PoolConnection, signing_key: SigningKey, pending: PendingSubmission
     ) -> None:
+        self.header: RoundHeader | None = None  # set when the round is final
         self._connection = connection
         self._coordinator = connection.coordinator
         self._signing_key = signing_key
@@ -126,7 +127,10 @@ class Delivery:
             _logger.warning("round %d: the %s receipt is invalid", self._round_number, kind)
 
     async def _wait_for_result(self) -> UpdateResult | None:
-        result = await self._connection.wait_for_result(self._round_number, self._commit.key)
+        statement = await self._connection.wait_for_statement(self._round_number, self._commit.key)
+        if statement is None:
+            return None
+        self.header, result = statement.header, statement.result
         if result and result.commit.body.commitment != self._commit.body.commitment:
             return None  # another process committed under this key
         return result

@@ -54,7 +54,7 @@ class TrainingRound:
     spec: ModelSpec
     opening: RoundOpening
     key: PublicKey
-    adapter: NDArray[np.float32]  # the round's model, flat
+    adapter: NDArray[np.float32]  # the round's model, flat and read-only
     shard: NDArray[np.int32]  # token IDs, one row per sequence, in training order
     stop_time_s: float  # on `time.monotonic()`; leaves time to commit
 

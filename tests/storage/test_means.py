@@ -1,0 +1,132 @@
+"""Clients that compute a round's model from its prefetched mean."""
+
+import asyncio
+
+import pytest
+
+from hearthline.client import models
+from hearthline.client.hedging import Attempt
+from hearthline.client.models import ModelFollower
+from hearthline.protocol import tensors
+from hearthline.protocol.errors import RefusedError
+from hearthline.storage import means, node
+from tests.support.storage_cluster import run_cluster, wait_until
+
+
+async def start_round(cluster, followers, **overrides):
+    await cluster.reveal_before_seal(2, **overrides)
+    opening = await cluster.coordinator.get_opening(cluster.round_number)
+    for follower in followers:
+        await follower.fetch_adapter(opening.model)
+        follower.start_prefetch(opening)
+    return opening
+
+
+async def sum_updates(cluster):
+    """Return the mean's blob. The step is not chosen until the returned tasks are exhausted."""
+    tasks = cluster.answer_tasks()
+    task = await anext(tasks)
+    data = tensors.encode_sum(await cluster.compute_sum(task))
+    await cluster.client.upload_sum(cluster.sign_sum(task, data), data)
+    return (await cluster.wait_for_status(lambda status: status.mean)).mean, tasks
+
+
+async def finish_round(cluster, tasks, followers):
+    """Return the header, after checking that every follower obtains its model."""
+    assert [task async for task in tasks] == []
+    header = await cluster.coordinator.get_header(cluster.round_number, wait=True)
+    expected = await cluster.client.fetch_blob(header.model)
+    for follower in followers:
+        adapter = await follower.fetch_adapter(header.model, header.step)
+        assert tensors.encode_model(cluster.spec, adapter) == expected
+        assert not adapter.flags.writeable
+    return header
+
+
+async def test_followers_download_only_means_after_their_first_model_and_velocity(cluster):
+    clients = [cluster.create_client() for _ in range(2)]
+    followers = [ModelFollower(client, cluster.spec) for client in clients]
+    expected_sizes = [cluster.pool.genesis.initial_model.size] * 2
+    for follower_count, momentum in [(1, 900), (2, 900), (2, 0)]:
+        active_followers = followers[:follower_count]
+        opening = await start_round(cluster, active_followers, momentum=momentum)
+        mean, tasks = await sum_updates(cluster)
+        for index in range(follower_count):
+            expected_sizes[index] += mean.size
+        if opening.velocity:  # the second follower joins in the only round that has one
+            expected_sizes[1] += opening.velocity.size
+        for client, size in zip(clients[:follower_count], expected_sizes, strict=False):
+            await wait_until(lambda client=client, size=size: client.byte_count >= size)
+        await finish_round(cluster, tasks, active_followers)
+        assert all(follower.held_model.velocity is not None for follower in active_followers)
+    assert clients[0].byte_count < expected_sizes[0] + opening.model.size
+
+
+async def test_follower_downloads_the_model_if_its_mean_is_wrong_late_or_stalled(
+    proxied_cluster, monkeypatch
+):
+    cluster = proxied_cluster
+    monkeypatch.setattr(models, "MEAN_STALL_TIMEOUT_S", 0.1)
+    opening = await start_round(cluster, [])
+    mean, tasks = await sum_updates(cluster)
+    corrupt_name, stalled_name = set(cluster.names) - set(mean.holders)
+    await wait_until(lambda: len(cluster.list_holders(mean)) == 3)
+    (path,) = cluster.find_files(corrupt_name, mean)
+    path.write_bytes(path.read_bytes()[:-2000] + b"\x7f" * 2000)
+    clients = [cluster.create_client() for _ in range(3)]
+    followers = [ModelFollower(client, cluster.spec) for client in clients]
+    for follower in followers:
+        await follower.fetch_adapter(opening.model)
+    monkeypatch.setattr(clients[0], "choose_node", lambda: corrupt_name)
+    monkeypatch.setattr(clients[1], "choose_node", lambda: stalled_name)
+    size = clients[0].byte_count
+    followers[0].start_prefetch(opening)
+    await wait_until(lambda: clients[0].byte_count == size + mean.size)
+    cluster.proxies[stalled_name].is_forwarding.clear()
+    followers[1].start_prefetch(opening)
+    await finish_round(cluster, tasks, [])
+    followers[2].start_prefetch(opening)
+    await finish_round(cluster, tasks, followers)
+    assert all(follower.held_model.velocity is None for follower in followers[:2])
+
+
+def run_storage_with_request_limit(pool, name):
+    means.MAX_MEAN_REQUESTS = 2
+    return node.run_storage(pool, name)
+
+
+async def test_polls_expire_are_limited_and_end_when_their_round_is_skipped(single_node_cluster):
+    cluster, (name,) = single_node_cluster, single_node_cluster.names
+    cluster.processes.stop(name)
+    target = f"{__name__}:run_storage_with_request_limit"
+    cluster.processes.start(name, target, {"pool": cluster.pool, "name": name})
+    await cluster.wait_until_healthy(name)
+    await cluster.open_reveal_window()
+    url = f"{cluster.client.urls[name]}/v1/means/{cluster.round_number}"
+    for wait_ms, expected in [(1, 204), (30_001, 400), ("x", 400)]:
+        async with cluster.session.get(url, params={"wait_ms": wait_ms}) as response:
+            assert response.status == expected
+    polls = asyncio.as_completed(
+        [cluster.client.poll_mean(Attempt(name), cluster.round_number, 1) for _ in range(3)]
+    )
+    with pytest.raises(RefusedError, match="overloaded"):
+        await next(polls)
+    await cluster.open_reveal_window()
+    for poll in polls:
+        with pytest.raises(RefusedError, match="not_found"):
+            await poll
+
+
+async def test_step_voter_precedes_workers_and_stalled_workers_block_nobody(tmp_path):
+    # The mean exceeds the socket buffers, so a response that is not read stays open.
+    async with run_cluster(tmp_path, storage_count=1, value_count=4_000_000) as cluster:
+        await start_round(cluster, [])
+        mean, _ = await sum_updates(cluster)
+        url, get = cluster.client.urls["storage-0"], cluster.session.get
+        async with get(f"{url}/v1/blobs/{mean.digest}") as voter_response:
+            mean_url = f"{url}/v1/means/{cluster.round_number}?wait_ms=30000"
+            requests = [asyncio.ensure_future(get(mean_url)) for _ in range(3)]
+            assert not (await asyncio.wait(requests, timeout=0.2))[0]
+            data = await voter_response.read()
+        for response in await asyncio.gather(*requests):
+            assert await response.read() == data
