@@ -86,23 +86,6 @@ def build_untrained_update(spec):
     return np.ones(spec.value_count, np.int16), np.zeros((1, spec.sequence_length), np.uint8)
 
 
-async def test_worker_computes_the_next_model_instead_of_downloading_it(live_pool, monkeypatch):
-    async with join_as(live_pool, "prefetching") as worker:
-        network = Network(worker.spec, worker.base_directory)
-        await live_pool.open_round()
-        first = await worker.wait_for_round()
-        inputs = (first.adapter, first.shard, first.opening.shard_seed, worker.key)
-        update = train_update(network, *inputs, first.opening.reference.max_update_norm)
-        assert_paid(await worker.submit_update(first, *update))
-        monkeypatch.delattr(StorageClient, "fetch_blob")
-        await live_pool.open_round()
-        second = await worker.wait_for_round()
-    digest = compute_digest(encode_model(worker.spec, second.adapter))
-    assert digest == second.opening.model.digest != first.opening.model.digest
-    async with CoordinatorClient(live_pool.urls) as client:
-        await client.get_header(second.number, wait=True)  # the next test needs an idle pool
-
-
 async def test_killed_workers_resume_from_their_directories(live_pool):
     names = ("back-before-reveal", "back-after-reveal", "back-too-late")
     for name in names:
@@ -276,6 +259,22 @@ async def test_workers_solve_tickets_until_the_pool_is_full(live_pool):
     outcomes = await asyncio.gather(*(submit_as(f"crowd-{index}") for index in range(7)))
     reasons = sorted(outcome.zero_reason for outcome in outcomes)
     assert reasons == ["pool_full"] + ["proof_failed"] * 6
+
+
+async def test_worker_computes_the_next_model_instead_of_downloading_it(live_pool, monkeypatch):
+    """Leaves a round open, so it follows the tests that start from an idle pool."""
+    async with join_as(live_pool, "prefetching") as worker:
+        network = Network(worker.spec, worker.base_directory)
+        await live_pool.open_round()
+        first = await worker.wait_for_round()
+        inputs = (first.adapter, first.shard, first.opening.shard_seed, worker.key)
+        update = train_update(network, *inputs, first.opening.reference.max_update_norm)
+        assert_paid(await worker.submit_update(first, *update))
+        monkeypatch.delattr(StorageClient, "fetch_blob")
+        await live_pool.open_round()
+        second = await worker.wait_for_round()
+    digest = compute_digest(encode_model(worker.spec, second.adapter))
+    assert digest == second.opening.model.digest != first.opening.model.digest
 
 
 async def test_invalid_arrays_are_refused_before_anything_is_sent(live_pool):
