@@ -24,7 +24,8 @@ REQUEST_S = 0.07  # of a download or upload, beside its transfer
 RELAY_HOP_COUNT = 3  # transfers from the holder of the mean to a validator
 REPORT_S = 0.24e-3  # of the coordinators' time
 MEASUREMENT_S = 6e-6  # of the coordinators' time, for each row of a report
-STATEMENT_S = 1e-4  # by which each waiting worker delays a client's result and model
+STATEMENT_S = 1.5e-5  # per waiting worker: 60 us at one of the 4 coordinators that do not write
+BUSIEST_NODE_FACTOR = 1.25  # the workers of the busiest storage node, relative to the mean
 
 
 class Deployment(msgspec.Struct, frozen=True, kw_only=True):
@@ -167,8 +168,13 @@ def _estimate_final_s(
         merged_s + mean_s + math.ceil(candidate_seats) * part_s,
         scored_s + math.ceil(candidate_seats + seats_per_step) * part_s,
     )
-    model_s = LOG_HOP_S + 2 * _estimate_transfer_s(deployment, 2)  # to a replica, and to a client
-    return DRAIN_S + chosen_s + model_s + deployment.worker_count * STATEMENT_S
+    final_s = chosen_s + LOG_HOP_S + _estimate_transfer_s(deployment, 2)  # to a replica
+
+    # Workers fetch the mean after the voters, and compute the model when they have a statement.
+    node_size = deployment.worker_count * deployment.update_size / deployment.storage_count
+    served_s = BUSIEST_NODE_FACTOR * node_size / deployment.storage_bytes_per_s
+    fetched_s = merged_s + LOG_HOP_S + mean_s + max(served_s, _estimate_transfer_s(deployment, 1))
+    return DRAIN_S + max(final_s + deployment.worker_count * STATEMENT_S, fetched_s)
 
 
 def _estimate_dispute_s(deployment: Deployment, rules: ScoringRules, leaf_count: int) -> float:
