@@ -38,3 +38,10 @@ because they were compromised. Nothing that survives says which ones.
 
 Revoking alone left a hole: the first thing an operator would settle after a restore is the range up
 to the backup's last round, which has the old addresses by definition. Such a range is refused.
+
+**Starting without a restore.** Done by hand, coordinators with empty disks began again at round 1,
+reported as healthy, and would have paid for batches that were already public. A mistyped
+`--data-directory` is enough. A marker file in the pool directory is lost with the machine, and
+coordinators cannot ask storage nodes that start after them. A check in the storage node missed a
+node that kept running, because a client never adopts an older status. So each heartbeat names the
+latest round that its node has seen or stored, and the state machine refuses one from the future.

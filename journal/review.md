@@ -20,6 +20,7 @@ The tolerance is now the larger of 1e-4 and the rounding term of the scores: 7e-
 | Caveat | Now |
 |---|---|
 | Without TLS, the operator token and new held-out data travel in clear text | An `http` URL beyond loopback is refused without `allow_cleartext`. |
+| `add-data` with another `--field` or `--text-unit` than before publishes held-out text (not even a caveat) | They default to the earlier values. |
 | Without `--data`, the corpus is the Python standard library, so anyone has the held-out text | `--data` is required beyond loopback. |
 
 The first version of the TLS check broke the fault runs on virtual hosts, which rewrite the node

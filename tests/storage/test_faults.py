@@ -1,9 +1,11 @@
 import asyncio
 import resource
+import shutil
 
 import pytest
 
 from hearthline.pool.config import build_local_config
+from hearthline.protocol import entries
 from hearthline.protocol.errors import RefusedError
 from hearthline.storage.limits import COORDINATOR_TIMEOUT_S
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
@@ -125,3 +127,26 @@ async def test_node_that_only_sends_heartbeats_delays_nothing(proxied_cluster):
     await cluster.upload_reveals(submissions)
     for submission in submissions:
         assert cluster.list_holders(submission.blob) == {"storage-1", "storage-2"}
+
+
+@pytest.mark.parametrize("restarted_names", [[], ["storage-0"]])
+async def test_coordinator_that_lost_its_log_cannot_reissue_a_round(
+    single_node_cluster, restarted_names
+):
+    cluster, names = single_node_cluster, ["coordinator-0", *restarted_names]
+    for _ in range(2):
+        await cluster.upload_reveals(await cluster.open_reveal_window())
+    for name in names:
+        cluster.processes.kill(name)
+    shutil.rmtree(cluster.pool.get_node_directory("coordinator-0"))
+    for name in names:
+        cluster.processes.restart(name)
+    deposit = entries.RegisterValidator("0" * 64, PARAMETERS.minimum_stake, "deposit")
+    await cluster.coordinator.append_entries([deposit])  # lets round 1 open
+    cluster.coordinator.latest_status = None  # a client never returns an older status
+    log_path = cluster.processes.get_log_path("storage-0")
+    await wait_until(lambda: "the coordinators have lost their log" in log_path.read_text())
+    status = await cluster.wait_for_status(
+        lambda status: "write quorum" in (status.waiting_for or "")
+    )
+    assert status.round_number == 1

@@ -45,7 +45,7 @@ class CoordinatorCollector(Collector):
     def _read_gauges(self) -> list[tuple[str, str, float]]:
         coordinator, replica = self._coordinator, self._coordinator.replica
         status = replica.get_status()
-        overdue_ms = 0 if status.phase is Phase.FINAL else status.now_ms - status.reveal_deadline_ms
+        delay_ms = 0 if status.phase is Phase.FINAL else status.now_ms - status.reveal_deadline_ms
         waiter_count = replica.public_waiters.waiter_count
         return [
             ("available", "1 if the last barrier succeeded.", coordinator.follower.failure is None),
@@ -58,7 +58,7 @@ class CoordinatorCollector(Collector):
             ("round_number", "Number of the latest round.", status.round_number),
             ("round_commits", "Commitments in the open round.", status.commit_count),
             ("round_reveals", "Reveals in the open round.", status.reveal_count),
-            ("round_overdue_seconds", "Time since the reveal deadline.", max(overdue_ms, 0) / 1000),
+            ("round_delay_seconds", "Time since the reveal deadline.", max(delay_ms, 0) / 1000),
             ("remaining_rounds", "Rounds of held-out data left.", status.remaining_round_count),
             ("down_storage_nodes", "Nodes without a heartbeat.", len(status.down_storage_nodes)),
         ]

@@ -75,6 +75,7 @@ class HeartbeatEntry(_Entry, frozen=True):
     drained_ms: Count
     has_lost_uploads: bool = False  # since its last logged heartbeat: a restart or a failed write
     stalls: tuple[tuple[Count, Count], ...] = ()  # (start, end) of recent pauses, in pool time
+    round_number: Count = 0  # the latest that the node has seen or stores blobs of
 
 
 class PayoutAddressEntry(_Entry, frozen=True):

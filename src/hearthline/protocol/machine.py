@@ -235,6 +235,13 @@ class StateMachine:
                 | entries.SumEntry()
             ):
                 return self.check_message(entry.message) or self._process_round_entry(entry)
+            case entries.HeartbeatEntry() if entry.round_number >= self.pool.next_round_number:
+                # The node counts as down, so no round with public seeds and batches finishes again.
+                return Refusal(
+                    ErrorCode.WRONG_ROUND,
+                    f"{entry.node} has seen round {entry.round_number}, which has not opened: the "
+                    "coordinators have lost their log; run `hearthline pool restore`",
+                )
             case entries.HeartbeatEntry():
                 if self._round is not None:
                     self._round.process_heartbeat(entry)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 from collections import deque
@@ -19,6 +20,8 @@ _DRAIN_POLL_S = 0.002
 _MIN_STALL_S = 0.5
 _MAX_STALL_COUNT = 8  # per heartbeat
 
+_logger = logging.getLogger(__name__)
+
 
 class HeartbeatSender:
     """Logs a heartbeat periodically, and at once when the reveal window has drained."""
@@ -30,6 +33,9 @@ class HeartbeatSender:
         self._sent_drained_ms = 0
         self._unlogged_stalls: deque[tuple[int, int]] = deque(maxlen=_MAX_STALL_COUNT)
         self._loss_count, self._logged_loss_count = 1, 0  # a restart loses all uploads
+        self._stored_round_number = max(
+            item.round_number for item in context.store.list_locations()
+        )
 
     @property
     def is_connected(self) -> bool:
@@ -66,7 +72,8 @@ class HeartbeatSender:
             self._sent_s, self._sent_drained_ms = time.monotonic(), drained_ms
             has_lost_uploads = self._loss_count > self._logged_loss_count
             stalls = tuple(self._unlogged_stalls)
-            entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, stalls)
+            round_number = max(status.round_number, self._stored_round_number)
+            entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, stalls, round_number)
             context.start_task(self._send_heartbeat(entry, self._loss_count))
         elif is_awaited:
             return min(_TICK_S, max(_DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
@@ -75,7 +82,10 @@ class HeartbeatSender:
     async def _send_heartbeat(self, entry: HeartbeatEntry, loss_count: int) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_HEARTBEAT_TIMEOUT_S):
-                await self._context.coordinator.append_entries([entry])
+                (outcome,) = await self._context.coordinator.append_entries([entry])
+            if outcome.refusal is not None:
+                _logger.error("a heartbeat was refused: %s", outcome.refusal.message)
+                return
             self._logged_s = time.monotonic()
             self._logged_loss_count = max(self._logged_loss_count, loss_count)
             while self._unlogged_stalls and self._unlogged_stalls[0] in entry.stalls:
