@@ -41,8 +41,8 @@ from hearthline.protocol.messages import (
 from hearthline.protocol.records import UpdateResult
 
 MAX_PENDING_COMMITS = 40_000
-COMMIT_BATCH_SIZE = 64  # at most one batch starts per event-loop iteration
-MAX_COMMIT_BATCHES = 32  # that wait for the log at once
+COMMIT_BATCH_SIZE = 256  # at most one batch starts per event-loop iteration
+MAX_COMMIT_BATCHES = 16  # that wait for the log at once
 
 _SubmittedEntry = CommitEntry | ReportEntry | LeaveEntry
 
