@@ -17,8 +17,8 @@ out would lose its outcomes although the entries commit, and a slow disk would m
 
 My wrong guess was that a late proposal means a silent writer. Usually the follower itself lagged.
 
-`benchmarks/coordinator_failover.py` stops the writer with its etcd member, the leader, under 100
-commits a second. The slowest acknowledgement in five trials each:
+`benchmarks/coordinator_failover.py` (in commit 79095ef; `failover.py` now covers it) stopped the
+writer with its etcd member, the leader, under 100 commits a second. The slowest acknowledgement in five trials each:
 
 | Fault | Seconds |
 |---|---|

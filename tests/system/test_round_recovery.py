@@ -8,7 +8,7 @@ from hearthline.local.pool import LocalPool
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.verify import verify_rounds
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.records import Phase, TreeView
+from hearthline.protocol.records import Phase
 from tests.support.liveness import wait_until
 from tests.support.operations import call_pool, invoke_command, invoke_json, run_training_round
 from tests.support.pools import create_tiny_pool
@@ -83,7 +83,7 @@ async def is_survivor_waiting(connection):
     status = await connection.coordinator.get_status()
     if not status.is_overdue or status.phase is not Phase.SCORE:
         return False
-    return any((await connection.coordinator.send_request("/v1/tree", TreeView)).token_counts)
+    return any((await connection.coordinator.get_tree()).token_counts)
 
 
 def test_operator_abandons_a_round_that_lost_most_of_its_validators(tmp_path):
