@@ -20,7 +20,7 @@ from unittest import mock
 import numpy as np
 from msgspec.structs import replace
 
-from hearthline.bench.chaos.namespaces import enter_namespace, isolate_thread, run_command
+from hearthline.bench.chaos.namespaces import enter_namespace, isolate_thread
 from hearthline.bench.chaos.network import CLIENTS, VirtualNetwork
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.models import ModelFollower
@@ -176,20 +176,10 @@ async def measure_round(cluster, options):
     return result | {"downloads": sum(item.get("is_computed") is False for item in events)}
 
 
-def limit_links(network, names, bytes_per_s):
-    limit = f"root tbf rate {8 * bytes_per_s} burst 70kb latency 50ms".split()
-    for index, name in enumerate(names, 1):
-        run_command("tc", "qdisc", "add", "dev", f"port{index}", *limit)
-        namespace = f"--net={network.get_namespace_path(name)}"
-        run_command("nsenter", namespace, "tc", "qdisc", "add", "dev", "eth0", *limit)
-
-
 async def measure_rounds(directory, options):
     names = [f"storage-{index}" for index in range(options.machines)]
     network = VirtualNetwork(directory, names)
-    limit_links(
-        network, names, STORM_BYTES_PER_S_PER_KEY * options.keys_per_machine // options.scale
-    )
+    network.limit_links(STORM_BYTES_PER_S_PER_KEY * options.keys_per_machine // options.scale)
     listen = {name: f"{network.get_address(name)}:7400" for name in network.host_names}
     config = PoolConfig(
         (CoordinatorConfig("coordinator-0", f"http://{listen[CLIENTS]}", listen[CLIENTS]),),

@@ -43,6 +43,13 @@ class VirtualNetwork:
         """Return the file to which the network namespace of node `name` is bound."""
         return self._directory / f"{name}.net"
 
+    def limit_links(self, bytes_per_s: int) -> None:
+        """Limit what each node sends, and what it receives, to `bytes_per_s`."""
+        limit = f"root tbf rate {8 * bytes_per_s} burst 70kb latency 50ms".split()
+        for name in self.host_names[1:]:
+            for host, device in ((CLIENTS, f"port{self._indexes[name]}"), (name, "eth0")):
+                run_command(*self._build_prefix(host), "tc", "qdisc", "add", "dev", device, *limit)
+
     @contextmanager
     def cut_links(self, links: Sequence[Link]) -> Iterator[None]:
         """Silently drop all packets on `links` while the context is open. Cuts may overlap."""
@@ -79,5 +86,7 @@ class VirtualNetwork:
         return (bytes([2, is_cut]) + self.get_address(name).packed).hex(":")
 
     def _run_ip(self, name: str, commands: list[str]) -> None:
-        prefix = () if name == CLIENTS else ("nsenter", f"--net={self.get_namespace_path(name)}")
-        run_command(*prefix, "ip", "-batch", "-", input_text="\n".join(commands))
+        run_command(*self._build_prefix(name), "ip", "-batch", "-", input_text="\n".join(commands))
+
+    def _build_prefix(self, name: str) -> tuple[str, ...]:
+        return () if name == CLIENTS else ("nsenter", f"--net={self.get_namespace_path(name)}")

@@ -1,0 +1,56 @@
+"""Runs `hearthline bench` on machines that are network namespaces with rate-limited links.
+
+Run as root from the repository root; the options after the directory are those of the scenario:
+
+    python -m benchmarks.limited_links --machines 6 DIRECTORY --workers 200 --validators 4
+
+The machines share this one's cores and disk, and their links have no delay.
+"""
+
+import argparse
+import subprocess
+import sys
+from pathlib import Path
+
+from hearthline.bench.chaos.namespaces import isolate_thread
+from hearthline.bench.chaos.network import VirtualNetwork
+
+BENCH = [sys.executable, "-m", "hearthline", "bench"]
+
+
+def run_machines(directory, machine_count, bytes_per_s, scenario_options):
+    names = [f"machine-{index}" for index in range(machine_count)]
+    network = VirtualNetwork(directory, names)
+    network.limit_links(bytes_per_s)
+    hosts = ",".join(str(network.get_address(name)) for name in names)
+    run = directory / "run"
+    subprocess.run([*BENCH, *scenario_options, "prepare", run, "--hosts", hosts], check=True)
+    processes = []
+    for index, name in enumerate(names):
+        command = ["nsenter", f"--net={network.get_namespace_path(name)}", *BENCH, "machine", run]
+        command += [f"--index={index}", f"--data-directory={directory}/data/{name}"]
+        processes.append(subprocess.Popen([*command, f"--output-directory={directory}/out/{name}"]))
+    for process in processes:
+        process.wait()
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--machines", type=int, default=6)
+    parser.add_argument("--link-mbit-s", type=int, default=1000, help="in each direction")
+    parser.add_argument("directory", type=Path, help="a new directory for the data and report.json")
+    parser.add_argument("scenario_options", nargs=argparse.REMAINDER)
+    options = parser.parse_args()
+    directory = options.directory.absolute()
+    directory.mkdir(parents=True)
+    with isolate_thread():
+        bytes_per_s = options.link_mbit_s * 10**6 // 8
+        run_machines(directory, options.machines, bytes_per_s, options.scenario_options)
+    merge_command = [*BENCH, "merge", directory / "out", "--report", directory / "report.json"]
+    sys.exit(subprocess.run(merge_command).returncode)
+
+
+if __name__ == "__main__":
+    main()
