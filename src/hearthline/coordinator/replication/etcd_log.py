@@ -5,6 +5,8 @@ One key holds the head position, and one key per index holds a digest and a reco
 
 import asyncio
 import math
+import os
+import zlib
 from contextlib import suppress
 
 import aiohttp
@@ -30,6 +32,7 @@ from hearthline.coordinator.replication.log import (
 
 MAX_ELECTION_TIMEOUT_COUNT = 6  # etcd waits one to two timeouts before each of three attempts
 
+TRANSPORT = os.environ.get("HEARTHLINE_TRANSPORT", "http2")  # or grpcio, gateway, gateway-zlib
 _TRANSACTION_PATH = "/etcdserverpb.KV/Txn"
 _COMPARE_VERSION, _COMPARE_VALUE = 0, 3
 _HEAD_KEY = b"hearthline/1/head"
@@ -51,6 +54,7 @@ class EtcdLog:
 
     def __init__(self, client: EtcdClient, grpc: GrpcClient, election_ms: int) -> None:
         self._grpc = grpc
+        self.transaction_client = client
         self._client = client
         self._max_election_s = MAX_ELECTION_TIMEOUT_COUNT * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
@@ -79,6 +83,10 @@ class EtcdLog:
 
     async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
+        if TRANSPORT == "gateway-zlib" and len(data) < 2**15:
+            data = zlib.compress(data, 1)
+        elif TRANSPORT == "gateway-zlib":
+            data = await asyncio.to_thread(zlib.compress, data, 1)
         value = bytes.fromhex(record.position.digest) + data
         key = _encode_key(record.position.index)
         head_value = msgspec.json.encode(record.position)
@@ -154,6 +162,8 @@ class EtcdLog:
 
     async def _send_transaction(self, transaction: Request) -> TransactionResponse:
         """Use gRPC, since the gateway parses JSON at about 10 MB/s (journal/etcd-recovery.md)."""
+        if TRANSPORT != "http2":
+            return await self.transaction_client.run_transaction(transaction)
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 data = await self._grpc.call_method(_TRANSACTION_PATH, encode_request(transaction))
@@ -195,7 +205,12 @@ class EtcdLog:
     async def _read_range(self, first: int, count: int, *extra: Request) -> TransactionResponse:
         key_range = {"key": _encode_key(first), "range_end": _encode_key(first + count)}
         read_range: Request = {"request_range": {**key_range, "serializable": True}}
-        return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
+        try:
+            return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
+        except LogUnavailableError as error:
+            if count == 1 or "larger than max" not in str(error):
+                raise
+        return await self._read_range(first, count // 4, *extra)
 
 
 def _compare_head(expected: LogPosition) -> Request:
@@ -216,4 +231,5 @@ def _encode_key(index: int) -> bytes:
 def _decode_record(item: KeyValue) -> LogRecord:
     index = int(item.key.removeprefix(_RECORD_PREFIX))
     position = LogPosition(index, item.value[:_DIGEST_SIZE].hex())
-    return LogRecord(position, item.value[_DIGEST_SIZE:])
+    data = item.value[_DIGEST_SIZE:]
+    return LogRecord(position, zlib.decompress(data) if TRANSPORT == "gateway-zlib" else data)

@@ -10,7 +10,8 @@ import aiohttp
 from yarl import URL
 
 from hearthline.coordinator.replication.certificates import write_credentials
-from hearthline.coordinator.replication.etcd_log import EtcdLog
+from hearthline.coordinator.replication.etcd_grpc import TransactionClient
+from hearthline.coordinator.replication.etcd_log import TRANSPORT, EtcdLog
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.grpc import GrpcClient
 from hearthline.coordinator.replication.log import Log
@@ -66,6 +67,8 @@ async def _open_etcd_log(
         peers = PeerGroup(session, config.coordinators, own)
         grpc = GrpcClient(own.etcd_client_url, credentials.create_context(ssl.Purpose.SERVER_AUTH))
         log = EtcdLog(peers.get_client(name), grpc, config.etcd.election_ms)
+        if TRANSPORT == "grpcio":
+            log.transaction_client = TransactionClient(own.etcd_client_url, credentials)
         supervisor = MemberSupervisor(peers, launcher, log, directory, config.etcd.election_ms)
         try:
             async with (
