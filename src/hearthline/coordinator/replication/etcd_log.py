@@ -1,11 +1,10 @@
 """The log of a pool with several coordinators, stored through the coordinator's own etcd member.
 
-One key holds the head position, and one key per index holds a digest and a record.
+One key holds the head position, and one key per index holds a digest and a compressed record.
 """
 
 import asyncio
 import math
-import os
 import zlib
 from contextlib import suppress
 
@@ -13,14 +12,11 @@ import aiohttp
 import msgspec
 
 from hearthline.coordinator.replication.etcd_client import (
-    REQUEST_TIMEOUT_S,
     EtcdClient,
     KeyValue,
     Request,
     TransactionResponse,
 )
-from hearthline.coordinator.replication.etcd_protobuf import decode_response, encode_request
-from hearthline.coordinator.replication.grpc import GrpcClient
 from hearthline.coordinator.replication.log import (
     LOG_START,
     LogPosition,
@@ -32,13 +28,11 @@ from hearthline.coordinator.replication.log import (
 
 MAX_ELECTION_TIMEOUT_COUNT = 6  # etcd waits one to two timeouts before each of three attempts
 
-TRANSPORT = os.environ.get("HEARTHLINE_TRANSPORT", "http2")  # or grpcio, gateway, gateway-zlib
-_TRANSACTION_PATH = "/etcdserverpb.KV/Txn"
-_COMPARE_VERSION, _COMPARE_VALUE = 0, 3
 _HEAD_KEY = b"hearthline/1/head"
 _RECORD_PREFIX = b"hearthline/1/records/"
 _DIGEST_SIZE = 32
 _PAGE_RECORD_COUNT = 64
+_MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
 _POLL_INTERVAL_S = 0.5  # bounds the delay when the watch loses an event
 _WATCH_RETRY_S = 0.1
 _MAX_ATTEMPT_COUNT = 3
@@ -52,9 +46,7 @@ _BARRIER: Request = {"request_delete_range": {"key": b"hearthline/1/barrier"}}
 class EtcdLog:
     """Implements `Log`. Calls fail until the supervisor reports a leader with `set_leader`."""
 
-    def __init__(self, client: EtcdClient, grpc: GrpcClient, election_ms: int) -> None:
-        self._grpc = grpc
-        self.transaction_client = client
+    def __init__(self, client: EtcdClient, election_ms: int) -> None:
         self._client = client
         self._max_election_s = MAX_ELECTION_TIMEOUT_COUNT * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
@@ -83,11 +75,10 @@ class EtcdLog:
 
     async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
-        if TRANSPORT == "gateway-zlib" and len(data) < 2**15:
-            data = zlib.compress(data, 1)
-        elif TRANSPORT == "gateway-zlib":
-            data = await asyncio.to_thread(zlib.compress, data, 1)
-        value = bytes.fromhex(record.position.digest) + data
+        if len(data) < _MIN_THREAD_SIZE:
+            value = _encode_record(record)
+        else:
+            value = await asyncio.to_thread(_encode_record, record)
         key = _encode_key(record.position.index)
         head_value = msgspec.json.encode(record.position)
         response = await self._run_transaction(
@@ -155,23 +146,10 @@ class EtcdLog:
                 async with asyncio.timeout(None) as timeout:
                     self._request_timeouts.add(timeout)
                     try:
-                        return await self._send_transaction({**branches})
+                        return await self._client.run_transaction({**branches})
                     finally:
                         self._request_timeouts.discard(timeout)
         raise LogUnavailableError(f"the leader changed {_MAX_ATTEMPT_COUNT} times during a request")
-
-    async def _send_transaction(self, transaction: Request) -> TransactionResponse:
-        """Use gRPC, since the gateway parses JSON at about 10 MB/s (journal/etcd-recovery.md)."""
-        if TRANSPORT != "http2":
-            return await self.transaction_client.run_transaction(transaction)
-        try:
-            async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                data = await self._grpc.call_method(_TRANSACTION_PATH, encode_request(transaction))
-        except (OSError, EOFError) as error:
-            raise LogUnavailableError(f"{self._client.url} failed: {error!r}") from error
-        if data is None:  # only the gateway's response has the reason in plain text
-            return await self._client.run_transaction(transaction)
-        return decode_response(data)
 
     async def _wait_for_leader(self) -> None:
         try:
@@ -208,6 +186,7 @@ class EtcdLog:
         try:
             return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
         except LogUnavailableError as error:
+            # The gateway of etcd 3.4.16 rejects responses over 4 MiB.
             if count == 1 or "larger than max" not in str(error):
                 raise
         return await self._read_range(first, count // 4, *extra)
@@ -215,8 +194,8 @@ class EtcdLog:
 
 def _compare_head(expected: LogPosition) -> Request:
     if expected == LOG_START:
-        return {"key": _HEAD_KEY, "target": _COMPARE_VERSION, "version": 0}
-    return {"key": _HEAD_KEY, "target": _COMPARE_VALUE, "value": msgspec.json.encode(expected)}
+        return {"key": _HEAD_KEY, "target": "VERSION", "version": 0}
+    return {"key": _HEAD_KEY, "target": "VALUE", "value": msgspec.json.encode(expected)}
 
 
 def _decode_head(response: TransactionResponse) -> LogPosition:
@@ -228,8 +207,11 @@ def _encode_key(index: int) -> bytes:
     return b"%s%020d" % (_RECORD_PREFIX, index)
 
 
+def _encode_record(record: LogRecord) -> bytes:
+    return bytes.fromhex(record.position.digest) + zlib.compress(record.data, level=1)
+
+
 def _decode_record(item: KeyValue) -> LogRecord:
     index = int(item.key.removeprefix(_RECORD_PREFIX))
     position = LogPosition(index, item.value[:_DIGEST_SIZE].hex())
-    data = item.value[_DIGEST_SIZE:]
-    return LogRecord(position, zlib.decompress(data) if TRANSPORT == "gateway-zlib" else data)
+    return LogRecord(position, zlib.decompress(item.value[_DIGEST_SIZE:]))

@@ -10,10 +10,8 @@ import aiohttp
 from yarl import URL
 
 from hearthline.coordinator.replication.certificates import write_credentials
-from hearthline.coordinator.replication.etcd_grpc import TransactionClient
-from hearthline.coordinator.replication.etcd_log import TRANSPORT, EtcdLog
+from hearthline.coordinator.replication.etcd_log import EtcdLog
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
-from hearthline.coordinator.replication.grpc import GrpcClient
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.replication.peers import PeerGroup
 from hearthline.coordinator.replication.sqlite_log import SqliteLog
@@ -65,10 +63,7 @@ async def _open_etcd_log(
     connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
     async with aiohttp.ClientSession(connector=connector) as session:
         peers = PeerGroup(session, config.coordinators, own)
-        grpc = GrpcClient(own.etcd_client_url, credentials.create_context(ssl.Purpose.SERVER_AUTH))
-        log = EtcdLog(peers.get_client(name), grpc, config.etcd.election_ms)
-        if TRANSPORT == "grpcio":
-            log.transaction_client = TransactionClient(own.etcd_client_url, credentials)
+        log = EtcdLog(peers.get_client(name), config.etcd.election_ms)
         supervisor = MemberSupervisor(peers, launcher, log, directory, config.etcd.election_ms)
         try:
             async with (
@@ -81,5 +76,3 @@ async def _open_etcd_log(
                     task.cancel()
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
-        finally:
-            grpc.close()
