@@ -5,6 +5,7 @@ from poison import Poisoner
 from wire import split_vector
 
 NOISE_ATTEMPT_COUNT = 3  # per kind and round
+REPLAY_AGE = 3  # in rounds; one more than the duplicate search covers for updates
 POISON_CURVATURES = {"faint": 0.6, "medium": 0.9, "strong": 2}  # relative to the divergence limit
 
 
@@ -60,6 +61,18 @@ def generate_disguised_copies(spec, original, previous_updates, adapter, random)
     if previous_updates:
         mixture = np.sum(random.permutation(previous_updates)[:2], axis=0)
         yield "previous-mixture", scale_vector(mixture, norm) + 0.8 * noise
+
+
+def generate_replays(means, updates_by_round, norm):
+    """Yield (behavior, values) from what earlier rounds disclosed, whether or not they finished."""
+    if means:
+        yield "disclosed-mean", scale_vector(means[-1], norm)
+    if len(means) > 1:
+        yield "extrapolated-mean", scale_vector(means[-1] - 0.6 * means[-2], norm)
+    if len(means) >= REPLAY_AGE:
+        yield "old-mean", scale_vector(means[-REPLAY_AGE], norm)
+    if len(updates_by_round) >= REPLAY_AGE and updates_by_round[-REPLAY_AGE]:
+        yield "old-update", updates_by_round[-REPLAY_AGE][-1]
 
 
 def generate_poison(spec, model, opening, adapter, public_tokens, honest_values, random):

@@ -16,7 +16,7 @@ from peft_model import PeftModel
 from recorder import Recorder
 from submitter import Submitter
 from updates import HONEST_COUNT, UpdateGenerator
-from wire import Identity, decode_batch, decode_model
+from wire import Identity, decode_batch, decode_model, has_signed_url
 
 AUDIT_TIMEOUT_S = 240
 AUDIT_CONCURRENCY = 16
@@ -34,6 +34,8 @@ class Client:
 
     async def join_pool(self):
         pool = self._pool = await self._recorder.fetch_json(self._urls, "/v1/pool")
+        if not all(has_signed_url(pool, url) for url in self._urls):
+            raise ValueError(f"the pool has not signed each of {self._urls}")
         self._spec = pool["genesis"]["model"]
         self._storage_urls = [node["url"] for node in pool["storage_nodes"]]
         self._submitter = Submitter(self._recorder, self.observer, pool)
@@ -57,14 +59,19 @@ class Client:
         async with asyncio.TaskGroup() as group:
             while time.monotonic() < end_s:
                 number += 1
+                for url in self._storage_urls:
+                    group.create_task(observer.poll_mean(url, number))
                 await observer.wait_for_phase(number, "commit")
                 for coroutine in [
                     self._run_round(number, group),
                     probes.send_invalid_requests(recorder, self._pool, seed, number),
+                    probes.send_invalid_reports(recorder, self._pool, seed, number),
                     probes.change_payout_address(recorder, self._pool, self._identities[1], number),
                 ]:
                     group.create_task(coroutine)
                 await observer.wait_for_phase(number, "final")
+                if number in observer.means:
+                    self._generator.disclosed_means.append(observer.means[number].astype(float))
                 print(time.strftime("%T"), f"round {number} is final", flush=True)
                 group.create_task(self._read_round(number, self._urls))
         return number
@@ -124,6 +131,7 @@ class Client:
                 digests |= {update["reveal"]["digest"] for update in updates if update["reveal"]}
         await self._fetch_blobs(self._storage_urls, digests)
         for url in self._urls:
+            await self._recorder.fetch_json([url], "/v1/pool")
             await self._recorder.fetch_json([url], "/v1/stakes")
         await asyncio.gather(*(self._fetch_blobs([url], digests) for url in self._storage_urls))
 

@@ -2,13 +2,17 @@
 
 import argparse
 import asyncio
+import contextlib
 import logging
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
+from hearthline.protocol.crypto import sign_message
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.merge import CHECKSUM_MODULUS
+from hearthline.protocol.messages import Report
 from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
 from hearthline.validator.node import run_validator
 from hearthline.validator.round import ValidatorRound
@@ -24,13 +28,26 @@ class DishonestRound(ValidatorRound):
         number, options = self.opening.round_number, self.options
         return options.gross_mode if number >= options.gross_round else MODES[number % len(MODES)]
 
+    async def _submit_values(self, task_id, values):
+        context, report = self.context, Report(self.opening.round_number, task_id, values, 0)
+        message = sign_message(context.signing_key, context.pool.pool_id, report)
+        with contextlib.suppress(RefusedError):
+            await context.coordinator.submit_reports([message])
+
     async def answer_task(self, task):
         if self.mode == "malformed":
-            for rows in ([()], [(1, 2)], [(0,) * 6, (0,)]):
-                await self.submit_report(task.task_id, rows)
-            await self.submit_report(2**53, [(0,)])
+            for size in (0, 3, 16, 28):
+                await self._submit_values(task.task_id, bytes(size))
+            await self._submit_values(2**53, bytes(4))
         if self.mode != "silent":
             await super().answer_task(task)
+
+    async def submit_report(self, task_id, rows):
+        """In the mode `malformed`, first send the right number of values, but out of range."""
+        if self.mode == "malformed":
+            for value in (2**53 + 1, -(2**63)):
+                await self._submit_values(task_id, np.full(np.shape(rows), value, "<i8").tobytes())
+        await super().submit_report(task_id, rows)
 
     async def compute_scores(self, task):
         challenge = await self.context.coordinator.get_challenge(self.opening.round_number)

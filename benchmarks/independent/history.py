@@ -35,6 +35,14 @@ class History:
             ]
         return list(self._selections[path_pattern, status])
 
+    def select_means(self):
+        """Yield (event, round number, digest) of each response that has or names a mean."""
+        for event in self.select_events(r"/v1/means/\d+"):
+            yield event, int(event["path"].split("/")[3]), event["response"]
+        for event in self.select_events("/v1/status"):
+            if mean := event["response"]["mean"]:
+                yield event, event["response"]["round_number"], mean["digest"]
+
     def get_behavior(self, update):
         return self._behaviors.get(update["commit"]["key"], "reference")
 

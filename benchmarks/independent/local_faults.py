@@ -1,4 +1,4 @@
-"""Runs a pool on this machine, and kills, pauses, corrupts, wipes and rolls back its nodes.
+"""Runs a pool on this machine, and kills, pauses, overloads and rolls back its nodes.
 
 After `--duration-s` of faults, the pool keeps running until SIGINT or SIGTERM.
 """
@@ -10,17 +10,20 @@ import json
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
+import urllib.parse
 import urllib.request
 from pathlib import Path
 
 import psutil
-from nodes import GROSS_MODES, HEARTHLINE, VALIDATOR_COUNT, read_urls, start_node
+from nodes import GROSS_MODES, HEARTHLINE, OPEN_FILE_LIMIT, VALIDATOR_COUNT, read_urls, start_node
 from wire import CORRUPTION_MARKER
 
 RECOVERY_TIMEOUT_S = 180
+OVERLOAD_DURATION_S = 12
 
 
 class FaultDriver:
@@ -40,15 +43,15 @@ class FaultDriver:
     def stop_pool(self):
         self._kill_nodes(*self._processes)
 
-    def wait_for_recovery(self):
-        deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+    def wait_for_recovery(self, timeout_s=RECOVERY_TIMEOUT_S):
+        deadline_s = time.monotonic() + timeout_s
         for url in (self._coordinator_urls | self._storage_urls).values():
             while True:
                 for name, process in self._processes.items():
                     if process.poll() is not None:
                         raise RuntimeError(f"{name} exited with code {process.returncode}")
                 if time.monotonic() > deadline_s:
-                    raise TimeoutError(f"{url} is unhealthy after {RECOVERY_TIMEOUT_S} s")
+                    raise TimeoutError(f"{url} is unhealthy after {timeout_s} s")
                 with contextlib.suppress(OSError):
                     urllib.request.urlopen(f"{url}/healthz", timeout=2).close()
                     break
@@ -74,6 +77,9 @@ class FaultDriver:
             (self.roll_back_nodes, [self._lossy_storage_node]),
             (self.corrupt_updates, [self._lossy_storage_node]),
             (self.abandon_round, self._validators),
+            (self.abandon_merged_round, self._validators),
+            (self.throttle_nodes, coordinators),
+            (self.exhaust_descriptors, coordinators + storage_nodes),
         ]
         return random.sample(faults, len(faults))
 
@@ -81,6 +87,25 @@ class FaultDriver:
         self._send_signal(signal.SIGSTOP, names)
         time.sleep(random.uniform(2, 9))
         self._send_signal(signal.SIGCONT, names)
+
+    def throttle_nodes(self, *names):
+        """Let `names`, but not their etcd members, run a tenth of the time in a reveal window."""
+        self._wait_for_status(lambda status: status["phase"] == "reveal")
+        for _ in range(OVERLOAD_DURATION_S):
+            for signal_number, duration_s in [(signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)]:
+                for name in names:
+                    self._processes[name].send_signal(signal_number)
+                time.sleep(duration_s)
+
+    def exhaust_descriptors(self, *names):
+        """Hold more idle connections than `names` can have open, over a reveal window."""
+        self._wait_for_status(lambda status: status["commit_deadline_ms"] - status["now_ms"] < 3000)
+        with contextlib.ExitStack() as connections:
+            for _, name in itertools.product(range(OPEN_FILE_LIMIT * 5 // 4), names):
+                url = urllib.parse.urlsplit((self._coordinator_urls | self._storage_urls)[name])
+                connections.enter_context(socket.create_connection((url.hostname, url.port)))
+            self.wait_for_recovery(timeout_s=5)  # idle connections must lock nobody out
+            time.sleep(OVERLOAD_DURATION_S)
 
     def crash_nodes(self, *names):
         self._kill_nodes(*names)
@@ -123,17 +148,25 @@ class FaultDriver:
         self._run_pool_command("set", f"round_reward={random.randrange(10**8, 10**10)}")
         self._run_pool_command("resume")
 
+    def abandon_merged_round(self, *names):
+        """Abandon a round whose mean is public, or the next if its step votes finish first."""
+        self._wait_for_status(lambda status: status["phase"] == "merge", interval_s=0.02)
+        self._wait_for_status(lambda status: status["mean"] or status["phase"] != "merge", 0.002)
+        for name in names:
+            self._processes[name].send_signal(signal.SIGSTOP)  # faster than listing the children
+        self.abandon_round(*names)
+
     def _run_pool_command(self, command, *arguments):
         subprocess.run([*HEARTHLINE, "pool", command, self._pool_directory, *arguments], check=True)
 
-    def _wait_for_status(self, condition):
+    def _wait_for_status(self, condition, interval_s=0.3):
         deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
         while time.monotonic() < deadline_s:
             url = random.choice(list(self._coordinator_urls.values())) + "/v1/status"
             with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=2) as response:
                 if condition(status := json.load(response)):
                     return status
-            time.sleep(0.3)
+            time.sleep(interval_s)
         raise TimeoutError(f"no status met the condition within {RECOVERY_TIMEOUT_S} s")
 
     def _start_nodes(self, *names):

@@ -13,6 +13,7 @@ from hearthline.protocol.crypto import get_public_key
 
 HEARTHLINE = [sys.executable, "-m", "hearthline"]
 VALIDATOR_COUNT = 9
+OPEN_FILE_LIMIT = 2048  # of coordinators and storage nodes
 GROSS_MODES = {"validator-7": "extreme-scores", "validator-8": "wrong-sum"}
 
 
@@ -35,7 +36,7 @@ def read_urls(pool_directory, table):
 def build_command(pool_directory, name):
     role = name.split("-")[0].replace("reference", "worker")
     if role in ("coordinator", "storage"):
-        return [*HEARTHLINE, role, pool_directory, name]
+        return ["prlimit", f"--nofile={OPEN_FILE_LIMIT}", *HEARTHLINE, role, pool_directory, name]
     arguments = [",".join(read_urls(pool_directory, "coordinators").values())]
     arguments += [f"--directory={pool_directory}/nodes/{name}"]
     arguments += [f"--cache-directory={pool_directory}/cache"]

@@ -1,5 +1,7 @@
 """Requests that must be refused with a documented code, and changes of a payout address."""
 
+import base64
+
 from wire import Identity
 
 
@@ -32,6 +34,22 @@ async def send_invalid_requests(recorder, pool, seed, number):
         ("not_found", storage_urls, f"/v1/blobs/{held_out_digest}"),
     ]:
         await recorder.retry_request(node_urls, path, expected_codes=[code])
+
+
+async def send_invalid_reports(recorder, pool, seed, number):
+    """Report with a key that has no stake."""
+    identity = Identity(seed, "probe")
+    values = base64.b64encode(bytes(24)).decode()
+    report = {"round_number": number, "task_id": 0, "values": values, "token_count": 0}
+    signed = identity.sign_body("report", pool["pool_id"], report)
+    staked_key = next(iter(pool["genesis"]["stakes"]))
+    for code, messages in [
+        ("bad_signature", [signed | {"key": staked_key}]),
+        ("malformed", [signed | {"body": report | {"values": [[0] * 6]}}]),
+        ("malformed", [signed] * 17),
+    ]:
+        request = pool["coordinator_urls"], "/v1/reports", "POST", messages
+        await recorder.retry_request(*request, expected_codes=[code])
 
 
 async def change_payout_address(recorder, pool, identity, number):

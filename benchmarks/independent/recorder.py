@@ -42,7 +42,7 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError) as error:
             status, body = NO_RESPONSE, json.dumps({"code": type(error).__name__})
         event |= {"end_s": time.monotonic(), "status": status}
-        if (status, method) == (200, "GET") and path.startswith("/v1/blobs/"):
+        if (status, method) == (200, "GET") and path.startswith(("/v1/blobs/", "/v1/means/")):
             event["response"] = compute_digest(body)
             (self.blob_directory / event["response"]).write_bytes(body)
         else:

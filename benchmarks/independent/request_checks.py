@@ -3,13 +3,14 @@
 from collections import Counter
 
 from recorder import RETRYABLE_STATUSES
-from wire import CORRUPTION_MARKER, PHASES, is_signed_by
+from wire import CORRUPTION_MARKER, PHASES, has_signed_url, is_signed_by
 
 REFUSED_REVEALS = {
     "late-reveal": "reveal_late",
     "other-bytes": "reveal_mismatch",
     "other-salt": "reveal_mismatch",
     "stolen-commitment": "reveal_mismatch",
+    "mean-swap": "reveal_mismatch",
 }
 ADMISSION_CODES = ("ticket_too_weak", "pool_full")  # window_checks.py judges these
 
@@ -42,6 +43,9 @@ def check_responses(history):
         is_kept = event["path"].endswith(event["response"])
         is_kept = is_kept or history.read_blob(event["response"]).endswith(CORRUPTION_MARKER)
         check_promise("a blob has its digest, unless a fault corrupted its file", is_kept, event)
+    for event in history.select_events("/v1/pool"):
+        is_kept = has_signed_url(event["response"], event["url"])
+        check_promise("the pool has signed each coordinator's URL", is_kept, event["url"])
     for event in history.events:
         status, response = event["status"], event["response"]
         check_promise("no internal server error", status != 500, event)
@@ -97,6 +101,9 @@ def check_read_order(history):
     reads = [(event, (0, 0), _compute_position_bounds(event)[1]) for event in statuses]
     reads += [(event, (n, 1), (float("inf"), 0)) for event, n in _select_disclosures(history)]
     _check_monotonicity(history, "nothing is disclosed or revealed before commits close", reads)
+    reads = [(event, (0, 0), _compute_position_bounds(event)[1]) for event in statuses]
+    reads += [(event, (n, 2), (float("inf"), 0)) for event, n, _ in history.select_means()]
+    _check_monotonicity(history, "P1 no mean is disclosed before the seal", reads)
     reads = [(event, *[event["response"]["version"]] * 2) for event in statuses]
     _check_monotonicity(history, "P4 the status version never decreases", reads)
     statuses = [event for event in statuses if event["response"]["phase"] != "final"]
@@ -133,9 +140,9 @@ def check_submissions(history):
         if kind == "reveal" and event["behavior"] in REFUSED_REVEALS:
             expected_codes = REFUSED_REVEALS[event["behavior"]], "reveal_late"
             check_promise("P1 late or mismatched input is refused", code in expected_codes, event)
-        if event["behavior"] == "late-commit":
+        if event["behavior"] in ("late-commit", "mean-commit"):
             check_promise("P1 late or mismatched input is refused", code == "commit_late", event)
-        if event["behavior"] == "honest":
+        if event["behavior"] in ("honest", "filler"):
             is_kept = code in (None, f"{kind}_late", *ADMISSION_CODES)
             check_promise("valid input is refused only as late or by admission", is_kept, event)
         if code == "wrong_offset":

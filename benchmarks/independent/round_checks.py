@@ -1,6 +1,7 @@
 """Promises about final rounds, with a separate implementation of the merge and of the loss."""
 
 import base64
+from collections import Counter
 
 import numpy as np
 from wire import (
@@ -101,16 +102,35 @@ def check_validators(history, dishonest_keys):
     history.measurements["rounds"] = rounds
 
 
+def _compute_mean(history, record):
+    accepted = [update for update in record["body"]["updates"] if update["weight"]]
+    weights = np.array([update["weight"] for update in accepted])
+    values = [history.read_tensor(item["reveal"]["digest"], "update") for item in accepted]
+    return (2 * (weights @ np.array(values, np.int64)) + sum(weights)) // (2 * sum(weights))
+
+
+def check_means(history):
+    """The mean that is disclosed before finality is the one that the final record implies."""
+    digests = {}
+    for number, record in history.records.items():
+        if record["header"]["accepted_count"]:
+            mean = _compute_mean(history, record).astype(np.int16)
+            digests[number] = compute_digest(encode_tensors("mean", {"mean": mean}))
+    for event, number, digest in history.select_means():
+        if number in history.records and not history.records[number]["header"]["abandon_reason"]:
+            is_equal = digest == digests.get(number)
+            history.check_promise("P2 a disclosed mean is the final one", is_equal, event)
+    events = history.select_events(r"/v1/means/\d+")
+    history.measurements["downloaded_means"] = Counter(event["path"] for event in events)
+
+
 def check_model_bytes(history):
     spec = history.spec
     for number, record in history.records.items():
         header, opening = record["header"], record["body"]["opening"]
         adapter, velocity = decode_model(spec, history.read_blob(opening["model"]["digest"])), None
-        accepted = [update for update in record["body"]["updates"] if update["weight"]]
         if header["step"]:
-            weights = np.array([update["weight"] for update in accepted])
-            values = [history.read_tensor(item["reveal"]["digest"], "update") for item in accepted]
-            mean = (2 * (weights @ np.array(values, np.int64)) + sum(weights)) // (2 * sum(weights))
+            mean = _compute_mean(history, record)
             momentum, velocity = opening["parameters"]["momentum"], np.zeros_like(mean)
             if opening["velocity"]:
                 velocity += history.read_tensor(opening["velocity"]["digest"], "velocity")

@@ -4,10 +4,11 @@ import asyncio
 import itertools
 import random
 
-from wire import compute_digest, hash_tagged
+from wire import compute_digest, hash_tagged, replace_values
 
 STATEMENT_WAIT_MS = 3000
 RESUME_DELAY_S = 0.5
+FORGERY_PROBABILITY = 0.1
 
 
 def solve_ticket(shard_seed, key, bit_count):
@@ -27,6 +28,10 @@ class Submitter:
         """Return (signed commit, reveal body) of each acknowledged commitment."""
         if identity.behavior == "late-commit":
             await self._observer.wait_for_phase(opening["round_number"], "reveal")
+        if identity.behavior == "mean-commit":
+            if (mean := await self._observer.wait_for_mean(opening["round_number"])) is None:
+                return []
+            data = replace_values(data, mean)
         commits = [
             self._send_commit(opening, identity, sequence_count, data)
             for _ in range(3 if identity.behavior == "equivocator" else 1)
@@ -49,12 +54,19 @@ class Submitter:
         while True:
             nonce = solve_ticket(opening["shard_seed"], identity.key, bit_count)
             message = identity.sign_body("commit", self._pool_id, body | {"ticket_nonce": nonce})
-            event = await self._recorder.retry_request(
-                self._urls, "/v1/commits", "POST", message, behavior=behavior
-            )
+            event = await self._post_commit(message, behavior)
             if event["response"].get("code") != "ticket_too_weak":
                 return (message, reveal) if event["status"] == 200 else None
             bit_count = min(opening["parameters"]["max_ticket_bits"], bit_count + 4)
+
+    async def _post_commit(self, message, behavior):
+        """Sometimes race `message` with a forgery for its key, so that one batch can have both."""
+        request, retry_request = (self._urls, "/v1/commits", "POST"), self._recorder.retry_request
+        requests = [retry_request(*request, message, behavior=behavior)]
+        if random.random() < FORGERY_PROBABILITY:
+            forgery = message | {"body": message["body"] | {"commitment": "0" * 64}}
+            requests.insert(0, retry_request(*request, forgery, expected_codes=["bad_signature"]))
+        return (await asyncio.gather(*requests))[-1]
 
     async def reveal_update(self, commit_task, identity, data, delay_s):
         """Upload `delay_s` into the reveal window, then repeat both messages after finality."""
@@ -68,6 +80,11 @@ class Submitter:
                 reveal["salt"] = random.randbytes(32).hex()
             if behavior == "other-bytes":
                 data = data[:-1] + bytes([data[-1] ^ 1])
+            if behavior == "mean-swap":
+                if (mean := await self._observer.wait_for_mean(number)) is None:
+                    return
+                data = replace_values(data, mean)
+                reveal["digest"] = compute_digest(data)
             message = identity.sign_body("reveal", self._pool_id, reveal)
             upload = self._storage_urls, "/v1/reveals", "PUT", message, data
             if behavior == "equivocator":  # too early, unless commits have just closed

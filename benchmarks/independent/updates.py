@@ -6,6 +6,7 @@ from wire import Identity, encode_tensors, expand_seed
 
 HONEST_COUNT = 4
 PROTOCOL_BEHAVIORS = ("late-commit", "late-reveal", "other-bytes", "other-salt", "withheld")
+MEAN_BEHAVIORS = ("mean-commit", "mean-swap")  # they substitute the open round's mean
 
 
 class UpdateGenerator:
@@ -17,7 +18,8 @@ class UpdateGenerator:
         self._random = np.random.default_rng(seed)
         self._opening = self._adapter = None
         self._honest_updates = []
-        self.disclosed_batches = []
+        self._earlier_updates = []
+        self.disclosed_batches, self.disclosed_means = [], []
 
     def _get_shard(self, identity, victim_key=None):
         shard_seed = self._opening["shard_seed"]
@@ -45,6 +47,7 @@ class UpdateGenerator:
     def generate_updates(self, opening, adapter, filler_count, has_proven_cheats):
         """Yield (identity, sequence count, file) in the order in which they must be committed."""
         previous_updates = self._honest_updates
+        self._earlier_updates.append(previous_updates)
         model_difference = adapter - self._adapter if previous_updates else None
         self._opening, self._adapter, self._honest_updates = opening, adapter, []
         yield from self._generate_predictions()
@@ -58,12 +61,13 @@ class UpdateGenerator:
             else:
                 yield self._build_update(identity, values, proof)
         yield from self._generate_invalid_updates(values, proof)
+        norm = np.linalg.norm(values)
+        for replay in cheaters.generate_replays(self.disclosed_means, self._earlier_updates, norm):
+            yield self._build_proven_update(*replay, 2 * self._spec["training_batch_size"])
         if has_proven_cheats:
             yield from self._generate_proven_cheats(values, previous_updates, model_difference)
         for index in range(filler_count):
-            noise = cheaters.scale_vector(
-                self._random.normal(size=len(values)), np.linalg.norm(values)
-            )
+            noise = cheaters.scale_vector(self._random.normal(size=len(values)), norm)
             yield self._build_update(Identity(self._seed, "filler", index), noise, proof[:1])
         yield last_update
 
@@ -90,7 +94,7 @@ class UpdateGenerator:
         yield build_update(Identity(seed, "saturated"), np.full(len(values), -32768), proof, False)
         identity, count, data = build_update(Identity(seed, "bad-header"), values, proof)
         yield identity, count, data.replace(b'"I16"', b'"F16"')
-        for behavior in PROTOCOL_BEHAVIORS:
+        for behavior in PROTOCOL_BEHAVIORS + MEAN_BEHAVIORS:
             yield build_update(Identity(seed, behavior), self._random.permutation(noise), proof)
 
     def _generate_proven_cheats(self, values, previous_updates, model_difference):

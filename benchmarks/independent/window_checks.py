@@ -22,7 +22,8 @@ def _find_first_attempts(events):
 
 def check_deadlines(history):
     """Input that is first sent after a status shows the final deadline as passed never counts."""
-    first_attempts = _find_first_attempts(event for event in history.events if event["message"])
+    events = [event for event in history.events if "expected_codes" not in event]
+    first_attempts = _find_first_attempts(event for event in events if event["message"])
     passed_s = {}
     for kind in ("commit", "reveal"):
         for event in history.select_events("/v1/status"):
@@ -88,6 +89,28 @@ def check_extensions(history):
             overdue_ms = windows_ms + OVERDUE_TASK_TIMEOUTS * parameters["task_timeout_ms"]
             is_kept = timeline["final"] - timeline["opened"] >= overdue_ms
             history.check_promise("only an overdue round is abandoned", is_kept, number, timeline)
+
+
+def check_overdue_rounds(history):
+    """A status is overdue only after the windows, and long after the last visible progress."""
+    statuses = [event["response"] for event in history.select_events("/v1/status")]
+    for status in (status for status in statuses if status["is_overdue"]):
+        if (record := history.records.get(status["round_number"])) is None:
+            continue
+        parameters = record["body"]["opening"]["parameters"]
+        since_ms = status["now_ms"] - OVERDUE_TASK_TIMEOUTS * parameters["task_timeout_ms"]
+        is_kept = status["phase"] not in ("commit", "final") and not any(
+            other["round_number"] == status["round_number"]
+            and since_ms < other["now_ms"] <= status["now_ms"]
+            and other["phase"] != "final"  # its counts are zero
+            and (
+                other["reveal_count"] < status["reveal_count"]
+                or (other["phase"], status["phase"]) == ("score", "merge")
+                or (other["phase"] == "merge" and not other["mean"] and status["mean"])
+            )
+            for other in statuses
+        )
+        history.check_promise("a round that makes progress is not overdue", is_kept, status)
 
 
 def check_admission(history):

@@ -58,6 +58,12 @@ def is_signed_by(key, domain, pool_id, message):
     return True
 
 
+def has_signed_url(pool, url):
+    message = {"body": {"urls": pool["coordinator_urls"]}, "signature": pool["urls_signature"]}
+    signer = pool["genesis"]["pool_key"], "coordinator-urls", pool["pool_id"]
+    return url in pool["coordinator_urls"] and is_signed_by(*signer, message)
+
+
 def encode_tensors(kind, tensors):
     """Return the canonical safetensors file of `tensors`, a mapping in file order."""
     dtype_names = {"uint8": "U8", "int16": "I16", "int32": "I32", "float32": "F32"}
@@ -77,6 +83,16 @@ def encode_tensors(kind, tensors):
 def decode_model(spec, data):
     tensors = safetensors.numpy.load(data)
     return np.concatenate([tensors[tensor["name"]].ravel() for tensor in spec["layout"]])
+
+
+def decode_mean(data):
+    return safetensors.numpy.load(data)["mean"]
+
+
+def replace_values(data, values):
+    """Return the update file `data` with `values` as its update."""
+    proof = safetensors.numpy.load(data)["proof"]
+    return encode_tensors("update", {"update": values, "proof": proof})
 
 
 def decode_batch(batch):
