@@ -119,7 +119,7 @@ def test_interrupted_addition_is_completed_and_its_data_is_used(nodes):
 
 def test_known_files_are_split_as_before_and_so_add_nothing(nodes):
     command = ("pool", "add-data", nodes.pool.path)
-    (path,) = (nodes.pool.path / "corpus").glob("*.json")
+    (path,) = (nodes.pool.path / "corpus").glob("*.json")  # the record that `init` wrote
     assert invoke_json(*command, *FILES[20:60], "--text-unit=paragraph")["document_count"] > 40
     with pytest.raises(HearthlineError, match="different values of --text-unit"):
         invoke_json(*command, *FILES[20:60])
