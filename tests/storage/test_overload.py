@@ -8,6 +8,7 @@ import aiohttp
 import pytest
 from aiohttp import web
 from msgspec.structs import replace
+from yarl import URL
 
 from hearthline import service
 from hearthline.bench.simulation.world import SPEC
@@ -51,6 +52,39 @@ async def test_kernel_times_the_last_byte_while_the_node_does_not_run(tmp_path):
         status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
         assert status.reveal_count == 4
         assert (await read_raw_response(connections[late.data][0]))["code"] == "reveal_late"
+
+
+async def test_clock_starts_when_a_large_first_request_filled_the_receive_window(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=500_000) as cluster:
+        blocked, *late = await cluster.open_reveal_window(
+            4, reveal_window_ms=2000, storage_timeout_ms=60_000, failover_ms=1
+        )
+        cluster.processes.pause(NODE)
+        address = URL(cluster.client.urls[NODE])
+        other_request = b"PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 40000\r\n%b\r\n"
+        # What each sender writes before the deadline, and the request that it then completes.
+        prefixes = [b"", b"", other_request % b"", other_request % b"Expect: x\r\n"]
+        streams = []
+        for item, prefix in zip([blocked, *late], prefixes, strict=True):
+            if prefix:
+                reader, writer = await asyncio.open_connection(address.host, address.port)
+                writer.write(prefix + bytes(40_000))
+            else:
+                size = len(item.data)
+                reader, writer = await cluster.open_upload(NODE, "/v1/reveals", item.reveal, size)
+                writer.write(item.data if item is blocked else item.data[:1000])
+            streams.append((reader, writer))
+        await cluster.wait_for_deadline(1000)
+        cluster.processes.resume(NODE)
+        for reader, _ in streams[2:]:
+            assert await reader.readline()  # the node has read what was sent before the deadline
+        streams[1][1].write(late[0].data[1000:])
+        for item, (_, writer) in zip(late[1:], streams[2:], strict=True):
+            writer.write(cluster.encode_upload_head("/v1/reveals", item.reveal, len(item.data)))
+            writer.write(item.data)
+        assert (await read_raw_response(streams[0][0]))["body"]["kind"] == "reveal"
+        status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        assert status.reveal_count == 1
 
 
 async def test_seal_waits_past_the_drain_timeout_while_reveals_are_logged(proxied_cluster):
@@ -165,7 +199,7 @@ async def test_busy_node_admits_uploads_in_order_or_after_their_timeout():
 
 def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
     times_ms = [1000]
-    clock = ArrivalClock(lambda: times_ms[-1], SimpleNamespace())
+    clock = ArrivalClock(lambda: times_ms[-1], SimpleNamespace(get_blocked_ms=lambda: 0))
     times_ms.append(3000)
     clock.start()
     times_ms.append(3040)

@@ -278,11 +278,14 @@ class StorageCluster:
         """Send only the head of an upload request, and return the connection's streams."""
         host, port = self.client.urls[name].removeprefix("http://").split(":")
         reader, writer = await asyncio.open_connection(host, port)
-        writer.write(
-            f"PUT {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {content_length}\r\n"
+        writer.write(self.encode_upload_head(path, message, content_length))
+        return reader, writer
+
+    def encode_upload_head(self, path, message, content_length):
+        return (
+            f"PUT {path} HTTP/1.1\r\nHost: test\r\nContent-Length: {content_length}\r\n"
             f"{MESSAGE_HEADER}: {msgspec.json.encode(message).decode()}\r\n\r\n".encode()
         )
-        return reader, writer
 
     async def send_prefix(self, submission, size, name="storage-0"):
         """Have the node `name` receive `size` bytes of a reveal; return the open streams."""

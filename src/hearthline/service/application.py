@@ -99,7 +99,7 @@ def _create_middleware(
             response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
         finally:
             if connection:
-                connection.set_priority(Priority.IDLE)
+                connection.finish_request()
         route = request.match_info.route.resource
         histogram = get_histogram(route.canonical if route else "unmatched", response.status)
         histogram.observe(time.monotonic() - start_time)

@@ -10,6 +10,8 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from enum import IntEnum
 
+from hearthline.service.socket_times import TimedSocket
+
 HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
 ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
 RESERVED_FRACTION = 0.15  # per priority; a new connection is idle until its request is parsed
@@ -28,7 +30,7 @@ class Priority(IntEnum):
     OPERATOR = 3  # has shown the operator token; the only priority that outlasts its request
 
 
-class Connection(socket.socket):
+class Connection(TimedSocket):
     """An accepted socket that can be evicted."""
 
     priority: Priority | None = None  # None once it is evicted or closed
@@ -39,6 +41,11 @@ class Connection(socket.socket):
             del _queues[previous][self]
             self.priority = previous if previous is Priority.OPERATOR else priority
             _queues[self.priority][self] = None
+
+    def finish_request(self) -> None:
+        """Note that no request is in progress."""
+        self.blocked_since_s = None
+        self.set_priority(Priority.IDLE)
 
     def evict(self) -> None:
         """End both directions. The transport then closes the descriptor, which it owns."""

@@ -1,17 +1,18 @@
 """When the last byte of a reveal arrived, independently of how busy the node is."""
 
 import asyncio
-import contextlib
 import fcntl
-import socket
 import struct
 import sys
 import termios
+import time
 from collections.abc import Callable, Hashable
 
 from aiohttp import web
 
-_LAST_DATA_RECV_OFFSET = 52  # of tcpi_last_data_recv in Linux's struct tcp_info
+from hearthline.service.connections import find_connection
+from hearthline.service.socket_times import get_idle_ms
+
 _DISPATCH_ITERATION_COUNT = 8  # of the event loop, from a new connection to its request's handler
 
 
@@ -24,12 +25,14 @@ class RequestSocket:
 
     def get_idle_ms(self) -> int:
         """Return the time since the latest bytes arrived, or 0 if the kernel does not tell."""
-        if sys.platform == "linux" and self._socket is not None:
-            with contextlib.suppress(OSError):
-                size = _LAST_DATA_RECV_OFFSET + 4
-                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size)
-                return int(struct.unpack_from("I", info, _LAST_DATA_RECV_OFFSET)[0])
-        return 0
+        return get_idle_ms(self._socket)
+
+    def get_blocked_ms(self) -> int:
+        """Return how long the sender has been held back before the node dispatched `request`."""
+        connection = find_connection(self._request.transport)
+        if connection is None or connection.blocked_since_s is None:
+            return 0
+        return int(1000 * (time.monotonic() - connection.blocked_since_s))
 
     def has_whole_body(self) -> bool:
         """Return whether no byte of the body is still in transit."""
@@ -54,7 +57,7 @@ class ArrivalClock:
         self._get_pool_time_ms = get_pool_time_ms
         self._connection = connection
         self._delay_ms = 0
-        self._stopped_ms: int | None = get_pool_time_ms()
+        self._stopped_ms: int | None = max(0, get_pool_time_ms() - connection.get_blocked_ms())
 
     @property
     def is_running(self) -> bool:
