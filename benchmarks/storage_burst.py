@@ -66,6 +66,11 @@ async def hold_idle_connections(urls, connection_count):
     await asyncio.gather(*map(hold_connection, [*map(URL, urls)] * connection_count))
 
 
+def use_processor():
+    while True:
+        pass
+
+
 def pin_nodes(cluster, names, cores):
     for name in names if cores else []:
         for thread in psutil.Process(cluster.processes.get_pid(name)).threads():
@@ -151,7 +156,10 @@ async def run_once(directory, options, seed):
     config = build_local_config(options.coordinators, options.nodes, PARAMETERS)
     value_count = int(options.update_mb * 500_000)
     async with run_cluster(directory, value_count=value_count, config=config) as cluster:
-        pin_nodes(cluster, cluster.names, cores[: options.storage_cores])
+        busy_names = [f"busy-{index}" for index in range(options.busy_processes)]
+        for name in busy_names:
+            cluster.processes.start(name, f"{__spec__.name}:use_processor")
+        pin_nodes(cluster, cluster.names + busy_names, cores[: options.storage_cores])
         updates = await asyncio.to_thread(cluster.build_distinct_updates, options.workers)
         submissions = await cluster.open_reveal_window(
             updates, commit_window_ms=3000, reveal_window_ms=int(1000 * options.burst_s) + 1000
@@ -195,6 +203,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--coordinators", type=int, default=1)
     parser.add_argument("--storage-cores", type=int, default=0, help="shared by all storage nodes")
+    parser.add_argument("--busy-processes", type=int, default=0, help="on the storage cores")
     parser.add_argument("--coordinator-cores", type=int, default=0, help="shared, without etcd")
     parser.add_argument("--open-file-limit", type=int, help="of each coordinator")
     parser.add_argument("--waiting-workers", type=int, default=0, help="that poll for statements")

@@ -26,7 +26,8 @@ _POLICY = HedgePolicy(stall_timeout_s=0.4, retries_nodes=True)
 _FIRST_PROBE_DELAY_S = 0.15
 _PROBE_INTERVAL_S = 0.8
 _PROBE_GRACE_S = 1.2  # after an answer, before the stall timeout starts
-_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+# A probe that is repeated sooner only lengthens the accept queue of a busy node.
+_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=_POLICY.abandon_timeout_s)
 _CONGESTION_FACTOR = 8  # the stall timeout grows by this multiple of the slowest probe's latency
 _MAX_CONGESTION_DELAY_S = 2.5
 _PEER_ERRORS = (aiohttp.ClientError, TimeoutError, RefusedError)
@@ -58,7 +59,8 @@ class RevealUpload:
         self._message = message
         self._data = memoryview(data)
         self._sending_attempts: set[Attempt] = set()
-        self._probe_latency_s = 0.0
+        self._congestion_delay_s = 0.0
+        self._granted_delay_s = 0.0  # the part of that delay that the last answer's grace includes
 
     async def obtain_receipt(self) -> Signed[Receipt]:
         """Return the receipt, or raise a refusal that is not retryable."""
@@ -94,7 +96,7 @@ class RevealUpload:
     async def _wait_for_silence(self, hedge: Attempt) -> None:
         while self._sending_attempts:
             hedge.record_progress()
-            delay_s = min(_CONGESTION_FACTOR * self._probe_latency_s, _MAX_CONGESTION_DELAY_S)
+            delay_s = self._congestion_delay_s - self._granted_delay_s
             progress_s = max(attempt.last_progress_s for attempt in self._sending_attempts)
             remaining_s = progress_s + _POLICY.stall_timeout_s + delay_s - time.monotonic()
             if remaining_s <= 0:
@@ -136,8 +138,10 @@ class RevealUpload:
                 return
             attempt.last_alive_s = time.monotonic()  # this request has the earliest arrival time
             if state.is_connected or not await self._is_other_node_connected(attempt.name):
+                # The longer grace also spaces the probes, which would saturate a busy node.
+                self._granted_delay_s = self._congestion_delay_s
                 for other in self._attempts_by_node[attempt.name]:
-                    other.record_progress(_PROBE_GRACE_S)
+                    other.record_progress(_PROBE_GRACE_S + self._granted_delay_s)
 
     async def _is_other_node_connected(self, name: str) -> bool:
         """Probe a random node other than `name`: an outage of the log affects every node."""
@@ -152,5 +156,6 @@ class RevealUpload:
         state = await self._transport.send_request(
             name, "GET", path, UploadState, timeout=_PROBE_TIMEOUT
         )
-        self._probe_latency_s = max(self._probe_latency_s, time.monotonic() - start_s)
+        delay_s = min(_CONGESTION_FACTOR * (time.monotonic() - start_s), _MAX_CONGESTION_DELAY_S)
+        self._congestion_delay_s = max(self._congestion_delay_s, delay_s)
         return state

@@ -30,6 +30,7 @@ MAX_REQUESTS_PER_REVEAL = 64
 MAX_INCOMPLETE_UPLOADS = 2048
 MAX_UPLOADS_PER_DIGEST = 8  # further copies of one update go to the next nodes
 MIN_EVICTION_AGE_S = 30.0
+MAX_CONCURRENT_COPIES = 64  # an unbounded number shares the processor until all time out
 
 _LATE_RETRY_S = 0.5
 _REPEATED_REQUEST_POLL_S = 0.05
@@ -60,6 +61,7 @@ class RevealReceiver:
         self._headers_by_size = {size: header for header, size in headers}
         self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "reveal checks")
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
+        self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
         self._incomplete: dict[_UploadKey, Upload] = {}
         self._digest_counts: Counter[Digest] = Counter()  # of the incomplete uploads
         self._finishing: dict[_UploadKey, asyncio.Task[Signed[Receipt]]] = {}
@@ -225,7 +227,8 @@ class RevealReceiver:
         try:
             with upload.file:
                 blob = await self._context.store.add_file(upload.file, location)
-            return await self._replicator.store_on_quorum(blob, location)
+            async with self._copy_slots:
+                return await self._replicator.store_on_quorum(blob, location)
         except RefusedError:
             self._heartbeats.report_lost_uploads()
             raise
