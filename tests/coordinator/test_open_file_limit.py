@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import resource
+import select
 import socket
 from itertools import islice
 
@@ -19,7 +20,7 @@ from hearthline.service.application import raise_open_file_limit
 from hearthline.service.connections import (
     ACCEPTS_PER_ITERATION,
     HIGH_WATER_FRACTION,
-    accept_connections,
+    Acceptor,
 )
 from tests.support.storage_cluster import read_raw_response
 
@@ -135,8 +136,8 @@ async def test_flood_evicts_its_own_connections_and_locks_nobody_out(cluster, da
         ((reader, writer),) = await open_connections(cluster, stack, 1, request.encode())
         assert "phase" in await read_raw_response(reader)
         flood = await open_connections(cluster, stack, CLIENT_COUNT, data)
-        ((new_reader, _),) = await open_connections(cluster, stack, 1, request.encode())
-        assert "phase" in await read_raw_response(new_reader)
+        async with CoordinatorClient(cluster.urls[NAME], timeout_s=20) as client:
+            await client.get_status()  # without a token, and before idle connections time out
         writer.write(request.encode())
         assert "phase" in await read_raw_response(reader)
         assert b"request_timeout" not in await flood[0][0].read()
@@ -146,14 +147,29 @@ async def test_flood_evicts_its_own_connections_and_locks_nobody_out(cluster, da
 def test_burst_of_connections_is_accepted_over_several_iterations():
     listener = socket.create_server(("127.0.0.1", 0), backlog=100)
     listener.setblocking(False)
-    accept_counts = []
+    acceptor, accept_counts = Acceptor(listener, None), []
     with listener, contextlib.ExitStack() as stack:
         for _ in range(2 * ACCEPTS_PER_ITERATION + 5):
             stack.enter_context(socket.create_connection(listener.getsockname()))
         for _ in range(3):
-            accepted = list(map(stack.enter_context, accept_connections(listener)))
+            accepted = list(map(stack.enter_context, acceptor.accept_connections()))
             accept_counts.append(len(accepted))
     assert accept_counts == [ACCEPTS_PER_ITERATION, ACCEPTS_PER_ITERATION, 5]
+
+
+@pytest.mark.parametrize(("token", "expected_heads"), [("right", [b"Bearer right"]), (None, [])])
+def test_standing_backlog_is_closed_except_for_the_token(monkeypatch, token, expected_heads):
+    monkeypatch.setattr("hearthline.service.connections.get_open_file_limit", lambda: 1)
+    monkeypatch.setattr("hearthline.service.connections._evict_connections", lambda limit: True)
+    monkeypatch.setattr("hearthline.service.connections.MAX_BACKLOG_DELAY_S", 0)
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
+        listener.setblocking(False)
+        for head in (b"", b"Bearer wrong", b"Bearer right", b"GET"):
+            stack.enter_context(socket.create_connection(listener.getsockname())).sendall(head)
+        accepted = map(stack.enter_context, Acceptor(listener, token).accept_connections())
+        assert [connection.recv(100) for connection in accepted] == expected_heads
+        has_backlog = bool(select.select([listener], [], [], 0)[0])
+        assert has_backlog == (token is None)
 
 
 async def test_client_sleeps_for_retry_after_before_it_polls_again(monkeypatch):

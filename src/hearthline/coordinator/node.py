@@ -68,7 +68,8 @@ async def run_coordinator(
         replica = Replica(pool.genesis, pool.secret, database)
         replica.apply_snapshot(await database.run_query(queries.read_snapshot))
         coordinator = Coordinator(pool, name, log, replica, peers)
-        async with serve_application(build_application(coordinator), configs[name].listen, tls):
+        application = build_application(coordinator)
+        async with serve_application(application, configs[name].listen, tls, pool.operator_token):
             _logger.info("%s listens on %s", name, configs[name].listen)
             await run_background_tasks(coordinator, log, peers)
 

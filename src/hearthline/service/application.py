@@ -110,12 +110,19 @@ def _create_middleware(
 
 @asynccontextmanager
 async def serve_application(
-    application: web.Application, listen: str, tls: TlsConfig | None = None
+    application: web.Application,
+    listen: str,
+    tls: TlsConfig | None = None,
+    priority_token: str | None = None,
 ) -> AsyncIterator[int]:
-    """Serve `application` on `listen` ("host:port") and yield the bound port."""
+    """Serve `application` on `listen` ("host:port") and yield the bound port.
+
+    `priority_token` is that of `Acceptor`. Omit it where the retry of a request could be late.
+    """
     host, _, port = listen.rpartition(":")
     if not port.isdecimal() or int(port) > 65535:
         raise HearthlineError(f"listen address {listen!r} must have the form host:port")
+    host = host.strip("[]") or "127.0.0.1"
     raise_open_file_limit()
     runner = web.AppRunner(
         application,
@@ -133,7 +140,7 @@ async def serve_application(
         context = _create_server_context(tls) if tls else None
         try:
             bound_port = await stack.enter_async_context(
-                listen_on_port(host.strip("[]") or "127.0.0.1", int(port), runner.server, context)
+                listen_on_port(host, int(port), runner.server, context, priority_token)
             )
         except OSError as error:
             raise HearthlineError(f"cannot listen on {listen}: {error}") from error

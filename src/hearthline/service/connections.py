@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import hmac
+import math
 import os
 import resource
 import socket
 import sys
+import time
 from collections import OrderedDict
 from collections.abc import Iterator
 from enum import IntEnum
@@ -16,6 +19,8 @@ HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
 ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
 RESERVED_FRACTION = 0.15  # per priority; a new connection is idle until its request is parsed
 SEND_TIMEOUT_MS = 60_000  # aiohttp itself waits forever for a client that has stopped reading
+LISTEN_BACKLOG = 8192
+MAX_BACKLOG_DELAY_S = 0.25  # below the clients' hedge delay
 ACCEPTS_PER_ITERATION = 32  # of the event loop, so that a burst cannot stall open connections
 
 _DESCRIPTORS_PER_EVICTION = 128  # a low limit evicts fewer connections per iteration
@@ -104,21 +109,48 @@ def _evict_connections(limit: int) -> bool:
     return True
 
 
-def accept_connections(listener: socket.socket) -> Iterator[socket.socket]:
-    """Yield the connections that the non-blocking `listener` may accept in this iteration."""
-    limit = get_open_file_limit()
-    for _ in range(ACCEPTS_PER_ITERATION):
-        is_full = not _has_free_descriptor(listener, limit)
-        if is_full and _evict_connections(limit):
-            return  # new connections stay in the backlog until the evicted ones are closed
+class Acceptor:
+    """Accepts the connections of the non-blocking `listener`.
+
+    With `priority_token`, it closes a backlog that has not been empty for `MAX_BACKLOG_DELAY_S` at
+    the accept limit, except for plain HTTP requests with that token. Long polls then back off, and
+    the operator's nodes do not wait behind them.
+    """
+
+    def __init__(self, listener: socket.socket, priority_token: str | None) -> None:
+        self._listener = listener
+        self._token = (priority_token or "").encode()
+        self._backlog_start_s = math.inf
+
+    def accept_connections(self) -> Iterator[socket.socket]:
+        """Yield the connections that may be accepted in this iteration."""
+        limit, now_s = get_open_file_limit(), time.monotonic()
+        self._backlog_start_s = min(self._backlog_start_s, now_s)
         try:
-            accepted, _ = listener.accept()
+            for _ in range(ACCEPTS_PER_ITERATION):
+                if not _has_free_descriptor(self._listener, limit):
+                    break
+                yield _register_connection(self._listener.accept()[0])
+            else:
+                return
+            # After an eviction, the backlog waits until the transports have closed the descriptors.
+            is_overloaded = self._token and now_s - self._backlog_start_s >= MAX_BACKLOG_DELAY_S
+            if not _evict_connections(limit) or is_overloaded:
+                self._backlog_start_s = math.inf
+                for _ in range(LISTEN_BACKLOG):
+                    with self._listener.accept()[0] as accepted:
+                        if self._token and _has_token(accepted, self._token):
+                            yield _register_connection(accepted)
         except OSError:  # the backlog is empty, or the next iteration tries again
-            return
-        if is_full:
-            accepted.close()
-        else:
-            yield _register_connection(accepted)
+            self._backlog_start_s = math.inf
+
+
+def _has_token(accepted: socket.socket, token: bytes) -> bool:
+    try:
+        head = accepted.recv(1024, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return False
+    return hmac.compare_digest(head.partition(b"Bearer ")[2][: len(token)], token)
 
 
 def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:

@@ -9,9 +9,7 @@ import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 
-from hearthline.service.connections import accept_connections
-
-_LISTEN_BACKLOG = 8192
+from hearthline.service.connections import LISTEN_BACKLOG, Acceptor
 
 
 @asynccontextmanager
@@ -20,6 +18,7 @@ async def listen_on_port(
     port: int,
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None,
+    priority_token: str | None,
 ) -> AsyncIterator[int]:
     """Accept connections on every address of `host`, and yield the first bound port."""
     loop = asyncio.get_running_loop()
@@ -29,8 +28,8 @@ async def listen_on_port(
         with suppress(OSError):  # from a TLS handshake; the transport closes `connection`
             await loop.connect_accepted_socket(create_protocol, connection, ssl=context)
 
-    def start_transports(listener: socket.socket) -> None:
-        for connection in accept_connections(listener):
+    def start_transports(acceptor: Acceptor) -> None:
+        for connection in acceptor.accept_connections():
             handshakes.add(task := loop.create_task(start_transport(connection)))
             task.add_done_callback(handshakes.discard)
 
@@ -40,8 +39,9 @@ async def listen_on_port(
             listeners = [stack.enter_context(bound.dup()) for bound in server.sockets]
         for listener in listeners:
             listener.setblocking(False)
-            listener.listen(_LISTEN_BACKLOG)
-            loop.add_reader(listener.fileno(), start_transports, listener)
+            listener.listen(LISTEN_BACKLOG)
+            acceptor = Acceptor(listener, priority_token)
+            loop.add_reader(listener.fileno(), start_transports, acceptor)
             stack.callback(loop.remove_reader, listener.fileno())
         try:
             yield listeners[0].getsockname()[1]
