@@ -21,7 +21,7 @@ from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.tensors import Buffer
 
 # A node that has never answered is left sooner than one that has. All delays together stay below
-# the default `failover_ms`.
+# the default `failover_ms`, unless the next node is overloaded too.
 _POLICY = HedgePolicy(stall_timeout_s=0.4, retries_nodes=True)
 _FIRST_PROBE_DELAY_S = 0.15
 _PROBE_INTERVAL_S = 0.8
@@ -30,6 +30,7 @@ _PROBE_GRACE_S = 1.2  # after an answer, before the stall timeout starts
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=_POLICY.abandon_timeout_s)
 _CONGESTION_FACTOR = 8  # the stall timeout grows by this multiple of the slowest probe's latency
 _MAX_CONGESTION_DELAY_S = 2.5
+_SLOW_TARGET_FACTOR = 3  # of the next node's probe latency; not limited
 _PEER_ERRORS = (aiohttp.ClientError, TimeoutError, RefusedError)
 
 
@@ -87,7 +88,11 @@ class RevealUpload:
         # A second probe of each silent node, so that one lost packet does not repeat the upload.
         checks = [asyncio.create_task(self._check_node(a)) for a in self._sending_attempts]
         try:
+            start_s = time.monotonic()
             await self._probe_node(hedge.name)
+            # Repeating uploads on a node that is this slow would only multiply the overload.
+            delay_s = _SLOW_TARGET_FACTOR * (time.monotonic() - start_s)
+            self._congestion_delay_s = max(self._congestion_delay_s, delay_s)
             await self._wait_for_silence(hedge)
         finally:
             for check in checks:
