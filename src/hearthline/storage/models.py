@@ -20,7 +20,7 @@ from hearthline.protocol.tensors import build_mean_header, build_model_header, b
 from hearthline.storage.appender import EntryAppender
 from hearthline.storage.context import NodeContext
 from hearthline.storage.replication import Replicator
-from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.storage.store import PERMANENT
 
 BUILDER_COUNT = 3
 
@@ -61,10 +61,6 @@ class ModelBuilder:
 
         context = self._context
         if delay_s := self._compute_delay_s(recipe):
-            # A local copy is ready sooner than a relayed one, and a builder need not send it.
-            context.start_task(
-                self._build_outputs(recipe, Location(BlobKind.RELAYED, round_number))
-            )
             await context.wait_for_status(is_obsolete, delay_s)
         while not is_obsolete(context.status):
             try:
@@ -87,20 +83,16 @@ class ModelBuilder:
 
     async def _store_outputs(self, round_number: int, recipe: ModelRecipe) -> ModelEntry:
         """Build the outputs of `recipe`, and fsync them on write quorums concurrently."""
-        blobs, sketches = await self._build_outputs(recipe, PERMANENT)
+        for blob in filter(None, (recipe.mean, recipe.model, recipe.velocity)):
+            await self._replicator.cache_popular_blob(blob, searches_all_nodes=True)
+        blobs, sketches = await self._build_outputs(recipe)
         model, *velocities = await asyncio.gather(
             *(self._replicator.store_on_quorum(blob, PERMANENT) for blob in blobs)
         )
         return ModelEntry(round_number, recipe, model, next(iter(velocities), None), sketches)
 
-    async def _build_outputs(
-        self, recipe: ModelRecipe, location: Location
-    ) -> tuple[list[BlobRef], tuple[bytes, ...]]:
+    async def _build_outputs(self, recipe: ModelRecipe) -> tuple[list[BlobRef], tuple[bytes, ...]]:
         """Return the local model and, with momentum, the velocity and `ModelEntry.sketches`."""
-        for blob in filter(None, (recipe.mean, recipe.model, recipe.velocity)):
-            await self._replicator.cache_popular_blob(
-                blob, searches_all_nodes=location == PERMANENT
-            )
         store, spec = self._context.store, self._context.genesis.model
         model_header, model_size = build_model_header(spec)
         velocity_header, velocity_size = build_velocity_header(spec)
@@ -121,11 +113,11 @@ class ModelBuilder:
                     await velocity_file.drain()
                     direction_sketch.add_blocks(direction)
                     velocity_sketch.add_blocks(velocity)
-            model = await store.add_file(model_file, location)
+            model = await store.add_file(model_file, PERMANENT)
             if not recipe.momentum:
                 return [model], ()
             sketches = (direction_sketch.compute_sketch(), velocity_sketch.compute_sketch())
-            return [model, await store.add_file(velocity_file, location)], sketches
+            return [model, await store.add_file(velocity_file, PERMANENT)], sketches
 
     async def _read_inputs(
         self, recipe: ModelRecipe
