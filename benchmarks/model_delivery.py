@@ -140,7 +140,7 @@ async def measure_round(cluster, options):
     """Return seconds from the mean's log entry to each event."""
     key_count = options.machines * options.keys_per_machine
     submissions = await cluster.open_reveal_window(
-        [cluster.build_update()] * key_count, commit_window_ms=5000, reveal_window_ms=4500
+        [cluster.build_update()] * key_count, commit_window_ms=3000, reveal_window_ms=4500
     )
     await cluster.upload_reveals(submissions[:1])
     keys = np.reshape([item.commit.key for item in submissions], (options.machines, -1)).tolist()
@@ -205,7 +205,7 @@ async def measure_rounds(directory, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="a directory for the nodes' data")
-    parser.add_argument("--machines", type=int, default=48)
+    parser.add_argument("--machines", type=int, default=12)
     parser.add_argument("--keys-per-machine", type=int, default=100)
     parser.add_argument("--scale", type=int, default=8, help="divisor of blob sizes and link rate")
     parser.add_argument("--evaluation-s", type=float, default=0.4)

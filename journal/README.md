@@ -23,6 +23,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [The time that `init` takes](init-speed.md)
 - [Running many nodes on one machine](local-processes.md)
 - [The cost of measuring one update](model-pass-speed.md)
+- [Delivering the model](model-delivery.md)
 - [Open file limit](open-file-limit.md)
 - [Keeping the coordinators' pool clocks together](pool-clock.md)
 - [Agreeing with PEFT on which layers an adapter has](peft.md)

@@ -126,7 +126,7 @@ async def test_step_voter_precedes_workers_and_stalled_workers_block_nobody(tmp_
         async with get(f"{url}/v1/blobs/{mean.digest}") as voter_response:
             mean_url = f"{url}/v1/means/{cluster.round_number}?wait_ms=30000"
             requests = [asyncio.ensure_future(get(mean_url)) for _ in range(3)]
-            assert not (await asyncio.wait(requests, timeout=0.2))[0]
+            assert not (await asyncio.wait(requests, timeout=0.5))[0]
             data = await voter_response.read()
         for response in await asyncio.gather(*requests):
             assert await response.read() == data

@@ -19,6 +19,7 @@ from hearthline.storage.replication import Replicator
 
 MAX_MEAN_REQUESTS = 8192  # and at most a quarter of RLIMIT_NOFILE
 
+_VOTER_LEAD_TIME_S = 0.15  # step voters learn of the mean later than storage nodes
 _SEND_SLOT_COUNT = 2  # enough to fill the link; each further one shrinks a step voter's share
 _MIN_SLOT_TIMEOUT_S = 0.1
 _MAX_UNSENT_SIZE = 2**16  # else a socket buffers the whole mean, and its slot is free at once
@@ -65,6 +66,7 @@ class MeanSender:
             if status.round_number != round_number or status.mean is None:
                 return web.Response(status=web.HTTPNoContent.status_code)
             await self._replicator.cache_popular_blob(status.mean)
+            await context.wait_for_status(is_over, _VOTER_LEAD_TIME_S)
             async with self._send_slots:
                 while self._urgent_read_count and not is_over(context.status):
                     await asyncio.sleep(_URGENT_READ_POLL_S)
