@@ -157,6 +157,8 @@ a second on average, so I left it.
 
 ## Deferring the full collection
 
+The [third pass](#removing-the-cycles) replaced this policy.
+
 The full collection is due 10-50% into the commit window. With the default window that is 42-210 s after
 finality, when workers have their statements. With a short window, or workers that were shed, it hits
 the readers: in the benchmark's window of 20 s it ran among 4,000 of them. It is now deferred by 1-5 s,
@@ -196,3 +198,98 @@ at 3 MiB.
 
 A synthetic pool with rounds of 0.26 s grew by 36 KiB per round for another reason: every new round
 postponed the full collection, so none ever ran.
+
+## Third pass
+
+**The targets are still missed.** Three alternating runs on an idle machine with a steady CPU (60 µs per
+signature check), with `--waiting-workers 20000`. The second commit also has other changes of that day.
+
+| Measure | 79095ef | 457fd8b |
+|---|---|---|
+| Commits per second | 2,855-3,006 | 3,316-4,044 |
+| Receipts per second | 3,739-3,868 | 3,184-3,791 |
+| Reads per second | 2,640-3,748 | 3,404-3,833 |
+| Seal to recipe, ms | 3,623-4,615 | 3,153-3,478 |
+| Model entry to all statements, s; set by `Retry-After` | 29.2-29.8 | 29.7-30.1 |
+| Slowest status read meanwhile, ms | 543-1,364 | 69-115 |
+| Peak memory, MiB | 436-471 | 515-519 |
+
+Commits gained a fifth. Receipts gained nothing and may have lost: the slowest run had a slow CPU (91 µs
+per check), but the others did not. I did not separate the causes of that, or of the extra memory.
+Candidates are connection priorities, 5 ms batches after the reveal deadline, and keeping a final round.
+
+### Where the time goes
+
+I expected our own layers to cost over 150 µs per commit. A sampler on a 0.37 ms timer says otherwise:
+
+| Before this pass, µs per item, including the validators' polls | Commit | Receipt |
+|---|---|---|
+| Signatures, with their Python wrappers | 104 | 31 |
+| aiohttp and asyncio, with the socket calls | about 125 | about 130 |
+| Middleware, endpoint table, reading and encoding messages | about 45 | about 60 |
+| Checks, proposal, log record and state machine | about 25 | about 75, of which 24 search duplicates |
+
+The validators' 0.4 s polls are 1,000 requests a second in every phase: 0.2-0.3 per commit.
+
+### Each change
+
+Commits per second in alternating runs. Each column is one series. The first three shared their machine
+with other work, and the last its host; a signature check took 45-100 µs from one run to the next.
+
+| Variant | Series 1 | Series 2 | Series 3, seven runs | Series 4 |
+|---|---|---|---|---|
+| Unchanged | 2,380-3,606 | 3,206-4,178 | | 2,655-3,548 |
+| uvloop alone | | 3,278-4,708 | | |
+| aiofastnet's transports alone | | 3,517-4,365 | | |
+| Batches of 64 with one proposal | 3,214-3,482 | | | 2,244-2,741 |
+| The same with 1 helper thread | 3,528-4,558 | | | |
+| The same with 2 | 2,164-4,018 | | | 2,449-2,619 |
+| The same on uvloop | 4,518-5,030 | | 2,735-4,941 | 2,416-3,536 |
+| Batches of 256 (chosen) | | | 3,258-5,717 | |
+| The same without threads, three runs | | | 2,802-4,104 | |
+| The same with receipts signed on threads too | | | 3,016-6,181 | |
+
+Most ranges overlap, so only the sum of the changes is established. The commit messages' "a third" and
+"a tenth" came from dividing by the time of a signature check inside the process. That was a mistake:
+the probe's time also depends on where in the batch it runs.
+
+- **Threads.** A thread beside the running loop needs the GIL after each 45 µs call, which is the likely
+  reason why the second pass gained nothing. The loop now blocks and verifies together with two helpers.
+  In isolation, a batch of 64 takes 52 µs per signature on one thread, 31 on two, 29 on three, 33 on four
+  and 56 on six. Signing is too short for that: 29, 26, 25, 42 and 54.
+- **Other libraries.** OpenSSL verifies in 72 µs and signs in 22, against 45 and 17. conda-forge's libsodium
+  equals PyNaCl's. I found no maintained package that verifies a batch in one call without the GIL.
+- **uvloop** stays mainly because its transports have no cycle. It never calls a listener's `accept`, so
+  servers have their own accept loop. Its timers have a resolution of 1 ms and can fire early.
+- **aiohttp's low-level server** took 57-135 µs for an empty handler, against 103-134 with the router and
+  our middleware. That is inside the noise, and it would need a second router.
+- **granian** was not timed. It owns its sockets, so connections could not be evicted by priority, and the
+  coordinator would need a second copy of the request plumbing that storage nodes use.
+- **conda-forge's Python 3.11** gave 1,671-4,936 commits and 3,089-5,222 receipts a second, against
+  2,417-4,399 and 2,551-3,118 in alternating runs on a loaded machine. That shows no clear difference.
+
+What is left is fewer requests, or a cheaper server than aiohttp. Validators need no 0.4 s polls while
+the commit deadline is minutes away.
+
+### Removing the cycles
+
+`gc.DEBUG_SAVEALL` and the strongly connected components of the garbage showed three cycles:
+
+| Cycle | Garbage | Removal |
+|---|---|---|
+| asyncio's socket transport and its bound `_read_ready_cb` | 7 objects per connection | uvloop |
+| The merge tree's links to parents | the round's reveals | a dictionary of parents |
+| The step search and its votes, through a bound method | the task registry | a separate task builder |
+
+Failed connection attempts still leave cycles through their tracebacks, so the collector stays. Samples
+now cover 0.1 s, which made the suspension from the seal on unnecessary. The full collection runs only if
+the heap has grown by a quarter between rounds, which made the deferral unnecessary.
+
+| Three rounds of 20,000 workers on a loaded machine, one run each | 79095ef | 457fd8b |
+|---|---|---|
+| Full collections, ms | 523; 608 | none |
+| Longest other collection, ms | 157 | 61 |
+| Peak memory after each round, MiB | 314; 391; 390 | 321; 383; 420 |
+
+`malloc_trim` still runs in each round, for 9-26 ms. In `benchmarks/soak.py`, the largest coordinator had
+69.2 MiB at round 25 and 70.5 MiB at round 125, against 67.8-69.6 before.
