@@ -197,9 +197,7 @@ spares.
 Adding the measured 2.1 s to a client gives a projection of 8.3-8.7 s for the storm's rounds, and about
 10 s if round 3's error of 1.2 s persists. That is over four times the roofline. The largest parts are
 the coordinators' queue with the grace period that grows from it (3.5 s), and the fetch beside 20,000
-clients. Every storage node could build the model itself instead of pulling it through four relay
-levels, which is worth about 0.4 s by arithmetic; on one machine that cannot be measured, so it is not
-built.
+clients. Workers now [compute the model from the mean](model-delivery.md) instead.
 
 ### `hearthline plan`
 
