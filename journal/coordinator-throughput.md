@@ -214,9 +214,17 @@ signature check), with `--waiting-workers 20000`. The second commit also has oth
 | Slowest status read meanwhile, ms | 543-1,364 | 69-115 |
 | Peak memory, MiB | 436-471 | 515-519 |
 
-Commits gained a fifth. Receipts gained nothing and may have lost: the slowest run had a slow CPU (91 µs
-per check), but the others did not. I did not separate the causes of that, or of the extra memory.
-Candidates are connection priorities, 5 ms batches after the reveal deadline, and keeping a final round.
+Commits gained a fifth, and receipts nothing. I did not find the cause of the extra memory.
+
+A core's speed varies too much here to compare separate runs. So I also ran two coordinators at once,
+both pinned to one core, where they share every slowdown. CPU time per item in µs, three pairs each:
+
+| Pair | Commit | Commit, event loop only | Receipt |
+|---|---|---|---|
+| 79095ef to 457fd8b | 372 to 308; 330 to 300; 452 to 394 | 361 to 252; 320 to 244; 439 to 326 | 329 to 328; 388 to 370; 408 to 373 |
+| 457fd8b, asyncio to uvloop | 327 to 296; 355 to 310; 281 to 262 | 270 to 240; 299 to 256; 230 to 211 | 314 to 303; 310 to 279; 352 to 328 |
+
+Receipts have not become more expensive, and uvloop by itself saves 4-13%. Use this method first.
 
 ### Where the time goes
 
@@ -249,8 +257,8 @@ with other work, and the last its host; a signature check took 45-100 µs from o
 | The same without threads, three runs | | | 2,802-4,104 | |
 | The same with receipts signed on threads too | | | 3,016-6,181 | |
 
-Most ranges overlap, so only the sum of the changes is established. The commit messages' "a third" and
-"a tenth" came from dividing by the time of a signature check inside the process. That was a mistake:
+Most ranges overlap, so batching and threads are established only together. The commit message's "a third" for
+batching came from dividing by the time of a signature check inside the process. That was a mistake:
 the probe's time also depends on where in the batch it runs.
 
 - **Threads.** A thread beside the running loop needs the GIL after each 45 µs call, which is the likely
