@@ -12,6 +12,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Committees, juries and spares](committees.md)
 - [The coordinator's write path, long polls and snapshots](coordinator-design.md)
 - [Coordinator throughput and latency under load](coordinator-throughput.md)
+- [The coordinators' work after the seal](control-plane.md)
 - [Splitting a corpus](corpus.md)
 - [Fitting the demo into five minutes on two cores](demo-size.md)
 - [Deadline extensions that do not add up](extensions.md)

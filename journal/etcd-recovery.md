@@ -52,8 +52,32 @@ the request. Both versions ran side by side, 8 trials per row, at a load average
 | Reveal, leader killed | 2.38 / 3.98 | 1.75 / 4.64 |
 | Reveal, leader paused | 2.28 / 5.47 | 2.10 / 4.35 |
 
-An earlier run of the refusing version took 3.88 s to recover once. The election timeout is 750 ms,
-so that a second election still fits into 3 s; other values were not measured.
+An earlier run of the refusing version took 3.88 s to recover once.
+
+### The election timeout
+
+At 750 ms, a failed leader put the p99 of reveal acknowledgements above its target of 1 s. The heartbeat
+interval is a tenth of the timeout in every row. `storage_burst --pause storage writer` with three
+coordinators, seeds 0-5, alternately; and 20 pauses of the leader with a proxy that adds 60 ms to each
+round trip between members:
+
+| Timeout, ms | Acknowledgement p99, s | New leader at 60 ms, 3 members: median, worst | 5 members |
+|---|---|---|---|
+| 750 | 0.87, 0.96, 0.96, 1.01, 1.31, 1.34 | 1.14, 3.36 | 0.99, 1.87 |
+| 500 | 0.64, 0.70, 0.75, 0.75, 0.93, 0.99 | 0.78, 1.39 | 0.74, 1.43 |
+| **400** | 0.55, 0.61, 0.62, 0.67, 0.70, 0.98 | 0.73, 1.70 | 0.64, 1.45 |
+| 300 | not run | 0.60, 1.07 | 0.54, 1.11 |
+
+The paused storage node alone costs 0.6 s, so 300 ms would gain little. At 60 ms, two to six of 20
+elections still took over 1 s at 400 ms, probably after a split vote.
+
+I expected spurious elections, and saw none. The Raft term stayed constant for 20 s at 60 ms, for 55 s
+at 60 ms beside 32 busy loops and a disk writer on 8 cores, and for 25 s with every `fdatasync` delayed by
+200, 450 or 900 ms. These runs are short, and all of them predate the return to the gateway. An election needs a
+majority's pre-votes, so it starts only when the log has already stalled.
+
+The takeover delay stayed at 0.5 s: a new leader's coordinator appends without waiting for it. The two
+waits that were three election timeouts are now six, so they keep their length.
 
 ## Throughput
 
@@ -68,6 +92,7 @@ members, etcd 3.4.23 with TLS, JSON rows of random integers (`benchmarks/log_thr
 | 1 MiB | 10.1 MB/s | 13.7 MB/s |
 
 etcd 3.4.16 was within 10%. Compression stayed: 6 MB of reports take 0.6 s in 256 KiB batches.
+[gRPC was tried later](control-plane.md#grpc-instead-of-the-gateway).
 
 ## Two empty voters at once
 
