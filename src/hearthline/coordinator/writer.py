@@ -32,7 +32,7 @@ FORWARDER_COUNT = 2  # concurrent requests to the writer
 # Every append and forward has a fixed cost, so a busy coordinator collects proposals this long.
 MIN_BATCH_INTERVAL_S = 0.02
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
-FINALIZING_BATCH_INTERVAL_S = 0.005
+FINALIZING_BATCH_INTERVAL_S = 0.01
 
 
 class Writer:
