@@ -89,12 +89,13 @@ def build_submission(pool_id, opening, worker_index, content="update"):
 
 def measure_update(update_index):
     """Return a measurement that is paid, except for every fifth update."""
+    noise = update_index**3  # constant values would compress far better than real ones
     return Measurement(
-        norm=1000,
-        score=9 * 10**6 + 1000 * (update_index % 5000),
-        gain=4 * 10**7,
+        norm=5 * 10**5 + noise % 400_009,
+        score=9 * 10**6 + noise % 4_999_999,
+        gain=4 * 10**7 + noise % 999_983,
         z=0 if update_index % 5 == 4 else 10**7,
-        divergence=10**6,
+        divergence=10**6 + noise % 899_981,
         agreement=10**6,
     )
 

@@ -17,13 +17,14 @@ from hearthline.protocol.step_search import compute_step_part_count
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
 
-# Fitted to a pool with 5 coordinators on 4-core machines (journal/storm.md).
+# Fitted to a pool with 5 coordinators on 4-core machines (journal/storm.md). The coordinators'
+# times are scaled by later measurements (journal/control-plane.md).
 DRAIN_S = 0.5  # from the reveal deadline to the seal
 LOG_HOP_S = 0.2  # from an answer, through the log, to the next task's validator
 REQUEST_S = 0.07  # of a download or upload, beside its transfer
 RELAY_HOP_COUNT = 3  # transfers from the holder of the mean to a validator
-REPORT_S = 0.24e-3  # of the coordinators' time
-MEASUREMENT_S = 6e-6  # of the coordinators' time, for each row of a report
+REPORT_S = 0.185e-3  # of the coordinators' time
+MEASUREMENT_S = 3.4e-6  # of the coordinators' time, for each row of a report
 STATEMENT_S = 1.5e-5  # per waiting worker: 60 us at one of the 4 coordinators that do not write
 BUSIEST_NODE_FACTOR = 1.25  # the workers of the busiest storage node, relative to the mean
 

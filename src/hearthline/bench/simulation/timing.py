@@ -38,11 +38,11 @@ class Timing:
 
 
 # Fitted to the stages of the storm on 206 machines, with `evaluation_time_ms` 1600
-# (journal/storm.md).
+# (journal/storm.md), and scaled like the constants of `plan`.
 STORM_TIMING = Timing(
     hop_ms=500 * plan.LOG_HOP_S,
-    proposal_ms=0.3,
-    entry_ms=0.2,
+    proposal_ms=0.23,
+    entry_ms=0.155,
     row_ms=1000 * plan.MEASUREMENT_S,
     drain_ms=round(1000 * plan.DRAIN_S),
     send_margin_ms=800,
