@@ -207,6 +207,11 @@ simulated plus 2.1 s. For the 40 MB run it gives 215 s against a measured 226 s,
 scenario's 4 s evaluations and 80 MB/s. The term that matters there, grace at twice the backlog when
 over a tenth of the seats stay silent, was added after seeing the miss, so this is no independent check.
 
+### The coordinators' queue
+
+[Packed reports and shorter batch intervals](control-plane.md) later took the simulated storm from 6.2 s
+to 5.6 s.
+
 ## Real machines again, within the budget
 
 The budget for this work had about 100 core-hours left, and a full-size round with its start-up costs
