@@ -50,3 +50,13 @@ unchanged. 20,200 sketches against a history of 40,000, one run each on a loaded
 
 A chained hash table would need fewer misses still. I did not build it: a history with 20,000 copies of
 one update makes a chain that numpy walks in 20,000 steps, also for an honest sketch that shares its slot.
+
+## How long updates are remembered
+
+The history was two rounds for every pool, because a full-size pool's table takes 41 MB for them. The
+[black-box check](independent-check.md) then resubmitted a three-round-old update unchanged, with a valid
+proof, and was paid in 1 of 3 tries. Older rounds now stay while the history holds at most 16,384
+sketches, which costs a small pool at most 19 MB and a large one nothing.
+
+That closes the case for small pools only. Keeping every round would cost a full-size pool 23 MB of memory
+per round, and a copier who adds noise evades a history of any length.

@@ -6,6 +6,7 @@ import msgspec
 
 from hearthline.protocol.attempt import Attempt, ScoredUpdate
 from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.duplicates import SKETCH_SIZE
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     RoundBody,
@@ -21,8 +22,9 @@ from hearthline.protocol.rewards import choose_step, compute_reward_pools, split
 from hearthline.protocol.round import Round
 from hearthline.protocol.scoring import Reference, ZeroReason
 
-UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
-MEAN_HISTORY_ROUNDS = 1024  # the same for means, model differences and velocities
+MIN_UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
+UPDATE_HISTORY_SKETCH_COUNT = 2**14  # older rounds are kept while the total fits this count
+MEAN_HISTORY_ROUNDS = 1024  # rounds of means, model differences and velocities
 
 
 class WorkerResults(NamedTuple):
@@ -161,6 +163,15 @@ def compute_next_reference(body: RoundBody) -> Reference:
     return advance_reference(body.opening.reference, rules, measurements)
 
 
+def _trim_update_history(rounds: list[bytes]) -> list[bytes]:
+    """Drop the oldest of `rounds`, each a concatenation of sketches, that exceed the limits."""
+    excess_size, start = sum(map(len, rounds)) - UPDATE_HISTORY_SKETCH_COUNT * SKETCH_SIZE, 0
+    while excess_size > 0 and len(rounds) - start > MIN_UPDATE_HISTORY_ROUNDS:
+        excess_size -= len(rounds[start])
+        start += 1
+    return rounds[start:]
+
+
 def _record_history(
     pool: PoolState, round_: Round, body: RoundBody, results: WorkerResults
 ) -> None:
@@ -169,7 +180,7 @@ def _record_history(
         return
     pool.reference = compute_next_reference(body)
     pool.paid_workers = results.paid_workers or pool.paid_workers
-    pool.update_sketches = [*pool.update_sketches, results.sketches][-UPDATE_HISTORY_ROUNDS:]
+    pool.update_sketches = _trim_update_history([*pool.update_sketches, results.sketches])
     assert round_.final_model is not None
     mean_sketch = round_.attempt.tree.mean_sketch if round_.attempt else b""
     published = b"".join([mean_sketch, *round_.final_model.sketches])

@@ -17,7 +17,7 @@ from hearthline.model.scorer import RoundScorer
 from hearthline.protocol.credit import judge_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.duplicates import DuplicateIndex
-from hearthline.protocol.finality import MEAN_HISTORY_ROUNDS, UPDATE_HISTORY_ROUNDS
+from hearthline.protocol.finality import MEAN_HISTORY_ROUNDS, MIN_UPDATE_HISTORY_ROUNDS
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.merge import apply_momentum, apply_step
 from hearthline.protocol.records import RoundChallenge, RoundOpening
@@ -33,7 +33,8 @@ from hearthline.protocol.sketch import Block, SketchBuilder
 from hearthline.protocol.tensors import decode_update
 
 _PUBLIC_UPDATE_COUNT = 8  # accepted updates per round that behaviors can copy
-_PUBLIC_ROUND_COUNT = UPDATE_HISTORY_ROUNDS + 1  # reaches beyond the duplicate search
+# The study keeps a full-size pool's duplicate history, and behaviors reach one round beyond it.
+_PUBLIC_ROUND_COUNT = MIN_UPDATE_HISTORY_ROUNDS + 1
 
 
 class _ScoredUpdate(NamedTuple):
@@ -201,7 +202,7 @@ class StudyRound:
             round_number=state.round_number + 1,
             reference=advance_reference(state.reference, self.rules, references),
             history=(*state.history, public)[-_PUBLIC_ROUND_COUNT:],
-            update_sketches=(*state.update_sketches, sketches)[-UPDATE_HISTORY_ROUNDS:],
+            update_sketches=(*state.update_sketches, sketches)[-MIN_UPDATE_HISTORY_ROUNDS:],
             mean_sketches=advanced.mean_sketches[-MEAN_HISTORY_ROUNDS:],
         ), outcome
 
