@@ -73,8 +73,11 @@ elections still took over 1 s at 400 ms, probably after a split vote.
 
 I expected spurious elections, and saw none. The Raft term stayed constant for 20 s at 60 ms, for 55 s
 at 60 ms beside 32 busy loops and a disk writer on 8 cores, and for 25 s with every `fdatasync` delayed by
-200, 450 or 900 ms. These runs are short, and all of them predate the return to the gateway. An election needs a
-majority's pre-votes, so it starts only when the log has already stalled.
+200, 450 or 900 ms. These runs are short. An election needs a majority's pre-votes, so it starts only when
+the log has already stalled.
+
+All of the above ran with a gRPC client that was later removed. Through the gateway, the six seeds at
+400 ms gave 0.61, 0.66, 0.66, 0.85, 0.86 and 0.93 s, and `random_faults.py` passed seeds 1000-1015.
 
 The takeover delay stayed at 0.5 s: a new leader's coordinator appends without waiting for it. The two
 waits that were three election timeouts are now six, so they keep their length.
