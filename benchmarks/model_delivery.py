@@ -140,7 +140,9 @@ async def measure_round(cluster, options):
     """Return seconds from the mean's log entry to each event."""
     key_count = options.machines * options.keys_per_machine
     submissions = await cluster.open_reveal_window(
-        [cluster.build_update()] * key_count, commit_window_ms=3000, reveal_window_ms=4500
+        [cluster.build_update()] * key_count,
+        commit_window_ms=1000 + 2 * key_count,
+        reveal_window_ms=4500,
     )
     await cluster.upload_reveals(submissions[:1])
     keys = np.reshape([item.commit.key for item in submissions], (options.machines, -1)).tolist()
@@ -151,7 +153,11 @@ async def measure_round(cluster, options):
     submit_report = cluster._submit_report
 
     async def wait_for_events(kind, count):
-        await wait_until(lambda: path.read_text().count(f'"{kind}"') >= count)
+        def has_events():
+            cluster.processes.check_exit_codes()
+            return path.read_text().count(f'"{kind}"') >= count
+
+        await wait_until(has_events)
 
     async def submit_after_voters(task, rows):
         if isinstance(task, tasks.StepTask) and task.mean:
