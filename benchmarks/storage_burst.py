@@ -17,12 +17,14 @@ import tempfile
 import time
 from pathlib import Path
 
+import aiohttp
 import numpy as np
 import psutil
 from yarl import URL
 
 from hearthline.client.coordinator import MAX_WAIT_MS, CoordinatorClient
 from hearthline.client.sessions import create_session
+from hearthline.client.storage import StorageClient
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
@@ -94,11 +96,11 @@ def overload_coordinators(cluster, options):
 
 
 class Burst:
-    """One round in which every worker has a client of its own, and readers fetch every reveal."""
+    """One round in which every worker has its own connections, and readers fetch every reveal."""
 
     def __init__(self, cluster, options):
         self.latencies_s = []
-        self.refused_times_s = []  # at which the refused reveals were sent
+        self.refused_times_s = []  # of the first write of each refused reveal
         self._cluster = cluster
         self._options = options
         self._readers = [
@@ -108,11 +110,20 @@ class Burst:
 
     async def send_reveal(self, submission, scheduled_s):
         await asyncio.sleep(scheduled_s - time.monotonic())
-        client = self._cluster.create_client()
+        write_times_s, trace = [], aiohttp.TraceConfig()
+
+        async def record_write(*_):
+            write_times_s.append(time.monotonic())
+
+        trace.on_request_chunk_sent.append(record_write)
+        trace.freeze()
         try:
-            await client.upload_reveal(submission.reveal, submission.data)
+            async with create_session() as session:
+                session.trace_configs.append(trace)
+                client = StorageClient(self._cluster.pool.config.storage_nodes, session=session)
+                await client.upload_reveal(submission.reveal, submission.data)
         except RefusedError:
-            self.refused_times_s.append(scheduled_s)
+            self.refused_times_s.append(min(write_times_s, default=scheduled_s))
         else:
             self.latencies_s.append(time.monotonic() - scheduled_s)
             await asyncio.gather(*(self._read_blob(submission.blob, *r) for r in self._readers))
@@ -165,7 +176,8 @@ async def run_once(directory, options, seed):
             updates, commit_window_ms=3000, reveal_window_ms=int(1000 * options.burst_s) + 1000
         )
         status = await cluster.coordinator.get_status()
-        deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
+        first_deadline_ms = status.reveal_deadline_ms
+        deadline_s = time.monotonic() + (first_deadline_ms - status.now_ms) / 1000
         overload_coordinators(cluster, options)
         burst, initial_size = Burst(cluster, options), get_loopback_size()
         # The arrival rate rises linearly until `margin_s` before the deadline.
@@ -182,9 +194,12 @@ async def run_once(directory, options, seed):
         traffic = (get_loopback_size() - initial_size) / (copy_count * sum(map(len, updates)))
         p50, p99 = np.percentile(burst.latencies_s or [np.nan], [50, 99])
         refused_lead_s = deadline_s - min(burst.refused_times_s, default=deadline_s)
+        extended_s = deadline_s + (status.reveal_deadline_ms - first_deadline_ms) / 1000
+        late_count = sum(time_s > extended_s for time_s in burst.refused_times_s)
         print(
             f"logged {status.reveal_count} of {options.workers} "
-            f"(the others were sent in the last {refused_lead_s:.1f} s); "
+            f"(the others were sent in the last {refused_lead_s:.1f} s, "
+            f"{late_count} of them after the extended deadline); "
             f"acknowledged after p50 {p50:.2f} s, p99 {p99:.2f} s; traffic {traffic:.2f}x; "
             f"extension {status.extension_ms / 1000:.1f} s; after the first deadline: "
             f"seal {seal_s - deadline_s:.1f} s, last read {time.monotonic() - deadline_s:.1f} s",

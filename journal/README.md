@@ -36,6 +36,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Hedging without a retry storm](storage-hedging.md)
 - [CPU cost of receiving a reveal](storage-ingest.md)
 - [Bursts beyond a storage node's capacity](storage-overload.md)
+- [Timely reveals under overload](late-reveals.md)
 - [The full storm](storm.md)
 - [Ending a stuck round](stuck-rounds.md)
 - [Streaming verification](verify.md)

@@ -53,10 +53,39 @@ The two runs differ in the clients and in the probe too, so they do not isolate 
 With one follower's share, 25,000 waiting workers, descriptors peaked at 13,536 and never reached the
 accept limit.
 
-Still open:
+With 25,000 and 100,000 waiting workers, seal to recipe took 10 s and 34 s, the slowest status read
+1.5 s and 86 s, and the largest sampled memory was 864 and 891 MiB.
+The slowest appends took 3.2 s and 6.0 s. Both fell in the interval after finality, when the round is
+written and the full garbage collection runs; I did not time those two separately.
 
-- At the accept limit, new connections of validators and storage nodes are closed like any other. The
-  seal-to-recipe time rose from 10 s to 34 s. Only a separate port could give them priority.
-- A connection that sends no request is not shed, so anyone can still reach the accept limit with those.
-- The slowest appends took 3.2 s and 6.0 s. Both fell in the interval after finality, when the round is
-  written and the full garbage collection runs; I did not time those two separately.
+## Eviction
+
+At the accept limit every new connection was closed alike, so idle connections could lock out storage
+nodes and validators. A node now evicts by priority, and idle connections no longer count toward the
+high-water mark. Responses used to close their connection above the mark; that is gone.
+
+- The node probes for a free descriptor *before* it accepts. Evicting after an accept lets the total
+  creep to the limit, because transports close later and new connections refill the holes.
+- One LRU order would let idle connections evict uploads. Strict priority would let new connections,
+  which are idle until their request is parsed, evict each other. Hence a reserve per priority.
+- A validator's connection has priority only during a request. It polls every 0.4 s, so it is never the
+  oldest, and a signed report would let any staked key hold connections.
+- A separate port needs a setting and a firewall rule, and is only safe behind that rule. Not built.
+
+I expected eviction to be enough. On saturated coordinators it was *worse* than closing at accept: that
+had been a cheap refusal after which long polls back off, and now storage nodes' new connections waited
+in the backlog behind thousands of polls. The table has the acknowledgement's p50 and p99 in seconds, for
+the command in [the manual](../docs/coordinator.md#open-file-limit). Every run logged all 600 reveals.
+
+| Version | With `--stall-s 7`, one run | Without, two runs |
+|---|---|---|
+| Closing at accept (79095ef) | 4.2, 12.4 | 0.23, 0.84; 0.21, 0.61 |
+| Eviction | 7.0, 19.6 | 0.28, 4.95; 0.22, 1.68 |
+| Eviction, and operator clients keep the connections of losing hedges | 5.3, 14.0 | |
+| Eviction, and a backlog that stands for 0.25 s is closed (chosen) | 2.2, 9.1 | 0.12, 0.42; 0.16, 0.67 |
+
+The chosen version also spares connections whose first bytes carry the operator token; the first column
+predates that. Storage nodes do not close their backlog, because a reveal's retry has a later arrival time.
+
+`Retry-After` for statements is unchanged. Counting only the refused workers would cut 30 s to 12 s at
+100,000 workers, but would send 2.5 times as many refused polls while the round is being scored.

@@ -1,6 +1,7 @@
 """A node that is slow to read, copy or log a reveal still logs it if it arrived in time."""
 
 import asyncio
+import contextlib
 import time
 from types import SimpleNamespace
 
@@ -23,12 +24,25 @@ from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase
 from hearthline.storage import reads
 from hearthline.storage.arrivals import ArrivalClock
-from hearthline.storage.reveals import MAX_INCOMPLETE_UPLOADS, RevealReceiver
+from hearthline.storage.reveals import MAX_CONCURRENT_COPIES, MAX_INCOMPLETE_UPLOADS, RevealReceiver
 from hearthline.storage.upload_queue import MAX_ACTIVE_UPLOADS, UploadQueue
 from hearthline.worker.connection import PoolConnection
 from tests.support.storage_cluster import read_raw_response, run_cluster, wait_until
 
 NODE = "storage-0"
+REVEAL = Signed(key="0" * 64, signature="0" * 128, body=Reveal(1, "0" * 64, 1, "0" * 64))
+RECEIPT = replace(REVEAL, body=Receipt("reveal", 1, REVEAL.key, "0" * 64, 0))
+
+
+async def upload_to_two_nodes(receive_reveal, get_state):
+    """Upload `REVEAL` to the nodes "a" and "b", which these handlers serve."""
+    application = service.create_application("test")
+    application.router.add_put("/{name}/v1/reveals", receive_reveal)
+    application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", get_state)
+    async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
+        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
+        async with StorageClient(nodes) as client:
+            assert await client.upload_reveal(REVEAL, b"x") == RECEIPT
 
 
 async def test_kernel_times_the_last_byte_while_the_node_does_not_run(tmp_path):
@@ -116,30 +130,45 @@ async def test_outage_of_the_log_causes_no_second_upload(proxied_cluster):
 
 
 async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator(monkeypatch):
-    policy = HedgePolicy(stall_timeout_s=0.1, abandon_timeout_s=1.2, retries_nodes=True)
+    policy = HedgePolicy(stall_timeout_s=0.1, abandon_timeout_s=1.5, retries_nodes=True)
     monkeypatch.setattr(storage_reveals, "_POLICY", policy)
     monkeypatch.setattr(storage_reveals, "_PROBE_INTERVAL_S", 0.1)
-    message = Signed(key="0" * 64, signature="0" * 128, body=Reveal(1, "0" * 64, 1, "0" * 64))
-    receipt = replace(message, body=Receipt("reveal", 1, message.key, "0" * 64, 0))
     upload_names = []
 
     async def receive_reveal(request):
         upload_names.append(request.match_info["name"])
-        await asyncio.sleep(2 if len(upload_names) == 1 else 600)
-        return service.encode_response(receipt)
+        delay_s = 2 if len(upload_names) == 1 else 600
+        await wait_until(lambda: len(upload_names) > 1)
+        await asyncio.sleep(delay_s)
+        return service.encode_response(RECEIPT)
 
     async def get_state(request):
         is_connected = request.match_info["name"] != upload_names[0]
         return service.encode_response(UploadState(0, True, is_connected))
 
-    application = service.create_application("test")
-    application.router.add_put("/{name}/v1/reveals", receive_reveal)
-    application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", get_state)
-    async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
-        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
-        async with StorageClient(nodes) as client:
-            assert await client.upload_reveal(message, b"x") == receipt
+    await upload_to_two_nodes(receive_reveal, get_state)
     assert sorted(upload_names) == ["a", "b"]
+
+
+async def test_client_neither_repeats_nor_floods_an_upload_while_all_nodes_are_slow(monkeypatch):
+    monkeypatch.setattr(storage_reveals, "_MAX_CONGESTION_DELAY_S", 0)
+    monkeypatch.setattr(storage_reveals, "_PROBE_GRACE_S", 0)
+    monkeypatch.setattr(storage_reveals, "_PROBE_INTERVAL_S", 0.05)
+    upload_names, probe_names = [], []
+
+    async def receive_reveal(request):
+        upload_names.append(request.match_info["name"])
+        await asyncio.sleep(4)
+        return service.encode_response(RECEIPT)
+
+    async def get_state(request):
+        probe_names.append(request.match_info["name"])
+        await asyncio.sleep(0.7)
+        return service.encode_response(UploadState(0, True, True))
+
+    await upload_to_two_nodes(receive_reveal, get_state)
+    assert len(upload_names) == 1
+    assert probe_names.count(upload_names[0]) <= 5
 
 
 async def test_worker_learns_of_the_reveal_phase_while_no_coordinator_answers(single_node_cluster):
@@ -164,6 +193,27 @@ def test_queued_uploads_do_not_count_toward_the_limit_of_incomplete_uploads():
     queue.waiting_count = 0
     with pytest.raises(RefusedError, match="incomplete uploads"):
         receiver._check_capacity("0" * 64)
+
+
+async def test_node_copies_a_bounded_number_of_reveals_at_once():
+    copy_count = 0
+
+    async def store_on_quorum(blob, location):
+        nonlocal copy_count
+        copy_count += 1
+        await asyncio.Event().wait()
+
+    store = SimpleNamespace(add_file=lambda *_: asyncio.sleep(0))
+    context = SimpleNamespace(genesis=SimpleNamespace(model=SPEC), store=store)
+    receiver = RevealReceiver(
+        context, SimpleNamespace(store_on_quorum=store_on_quorum), *[None] * 4
+    )
+    upload = SimpleNamespace(message=REVEAL, file=contextlib.nullcontext())
+    uploads = asyncio.gather(*map(receiver._store_upload, [upload] * 2 * MAX_CONCURRENT_COPIES))
+    await wait_until(lambda: copy_count)
+    uploads.cancel()
+    await asyncio.wait([uploads])
+    assert copy_count == MAX_CONCURRENT_COPIES
 
 
 async def test_stalled_uploads_do_not_block_the_queue(single_node_cluster):
