@@ -125,9 +125,39 @@ adds two conditions: no harm at the full step, and credit within a factor of 1.5
 reduction. It flagged a `constant-text` at 4ffd604 that had a positive score. The two updates of
 c50cc7a were measured only at the scoring step, so their class is unknown.
 
+## The check of prefetched means, signed URLs and overload
+
+The third version has another author, who had not read `bench/`. It records the means that storage
+nodes disclose, verifies the URL signature, races commits with forgeries, and sends invalid packed
+reports. Servers run with 2,048 open files. The new faults are coordinators that run a tenth of the
+time, 2,560 idle connections to every server, and abandonment after the mean is public. The new
+cheaters submit a round's mean in that round, replay or extrapolate disclosed means, and replay an
+update that is three rounds old. The corpus is 5 MB of roff manual pages, on 4 shared cores.
+
+| Commit | Seeds: faults, client | Rounds (abandoned) | Faults | Checks | Noise paid | Copies paid | Disguised copies paid | Poison paid | Honest paid |
+|---|---|---|---|---|---|---|---|---|---|
+| dacbc74 | 41729, 68053 | 7 (2) | 15 | 82,787 | 0 of 889 | **1 of 41** | **14 of 19** | 0 of 11 | 54 of 54 |
+| f22ffb6 | 29383, 75617 | 11 (3) | 21 | 133,553 | 0 of 1,166 | 0 of 77 | **32 of 41** | 0 of 20 | 88 of 88 |
+| 4d3fc6c | 86243, 30971 | 8 (3) | 17 | 106,966 | 0 of 914 | 0 of 47 | **18 of 24** | 0 of 14 | **51 of 55** |
+| c4fcb1a | 57149, 92333 | 6 (2) | 12 | 74,530 | 0 of 426 | 0 of 35 | **17 of 21** | 0 of 18 | 44 of 44 |
+
+Only the second run lasted until the dishonest validators were slashed.
+No run violated P1 to P5, and `verify` reproduced every round. In every round that was not abandoned,
+each disclosed mean had the bytes that the final record implies. None was disclosed before the seal,
+and no replay of one was paid, also after an abandoned round. A worker and a validator both refused a
+TCP proxy to a coordinator. They accept `localhost` for `127.0.0.1`, so one more worker joined the
+second run for two rounds.
+
+| Finding | Outcome |
+|---|---|
+| An exact copy of a three-round-old update was paid the cap for its 16 sequences. The duplicate search kept two rounds. | 647666d keeps more rounds in a small pool, and the docs state the limit that remains in a large one. |
+| One round refused 4 of 11 useful honest updates as `divergence_too_large`, including the reference worker's. The round before had lowered the reference divergence from 0.0104 to 0.0071 nats. Full honest updates then measured 0.017 to 0.024 against a limit of 0.021. Their gain was no higher than the reference's, so the limit did not rise. | Open. The rule did not change in these commits. |
+| The first run reported 17 overdue statuses soon after progress. | An error in the new check: it compared them with the round's final status, whose counts are zero. The round had been idle for 42 s. |
+| In the first run's flood, during exhausted descriptors, 216 of 278 reveals that started about a second before the deadline were late. | The docs allow it. The floods of the other runs revealed 571 to 625 of about 632 commits. |
+
 ## Open
 
-- **The limits on poison refuse some useful honest updates**, 3 of 132 in the last run.
+- **The limits on poison refuse some useful honest updates**, 3 of 132 in one run and 4 of 55 in another.
 - **Disguised copies with a valid proof are paid**, 116 of 149 in six runs. The disguises are added noise, a
   mask, a change of LoRA basis, and a mixture of the last round's updates. Each key ran only 16
   sequences, and was paid up to the cap for that many.
