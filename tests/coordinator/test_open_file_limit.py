@@ -136,6 +136,8 @@ async def test_flood_evicts_its_own_connections_and_locks_nobody_out(cluster, da
         ((reader, writer),) = await open_connections(cluster, stack, 1, request.encode())
         assert "phase" in await read_raw_response(reader)
         flood = await open_connections(cluster, stack, CLIENT_COUNT, data)
+        ((new_reader, _),) = await open_connections(cluster, stack, 1, request.encode())
+        assert "phase" in await read_raw_response(new_reader)
         async with CoordinatorClient(cluster.urls[NAME], timeout_s=20) as client:
             await client.get_status()  # without a token, and before idle connections time out
         writer.write(request.encode())
