@@ -22,3 +22,22 @@ depends on how close the clocks are. It delays a status read by at most one appe
 With a 5% slew, a follower is at most 13 ms further behind between two idle batches.
 
 Not built: a pool time that is linearizable at all times, which would need an append per read.
+
+## A delayed status set a storage node's clock back
+
+One of 200 fault runs at c4fcb1a (seed 2023) acknowledged a reveal that was sent 282 ms after the deadline.
+A follower was isolated for 2 s from just before the deadline, and the other two coordinators died 0.5 s
+after it, while that reveal waited.
+
+A client keeps its clock offset while it lies between the bounds that a status response gives. Above the
+upper bound, it fell to the *lower* one, which is early by the response's whole delay. A follower's clock
+is a few milliseconds behind the writer's, and that is enough to cross the upper bound. The isolated
+follower's last response, delivered 2 s late, would thus set a storage node's time back to before the
+deadline, and a waiting upload's arrival time follows every step back. The logs do not record the clock, so
+this cause is inferred; a test reproduces the step of 2 s. The offset now falls only to 20 ms below the
+upper bound. It can then be ahead for one poll after a restart of the pool, which is harmless: the state
+machine limits arrival times and heartbeats to the log's time.
+
+My first guess was another fault of the same class, which is fixed too: the time of the last byte was the
+pool time minus the kernel's idle time, and only the second keeps running in an outage. It cannot explain this
+run, in which the pool time lost 160 ms.

@@ -249,7 +249,8 @@ async def test_busy_node_admits_uploads_in_order_or_after_their_timeout():
 
 def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
     times_ms = [1000]
-    clock = ArrivalClock(lambda: times_ms[-1], SimpleNamespace(get_blocked_ms=lambda: 0))
+    connection = SimpleNamespace(get_blocked_ms=lambda: 0, get_idle_ms=lambda: 0)
+    clock = ArrivalClock(lambda: times_ms[-1], connection)
     times_ms.append(3000)
     clock.start()
     times_ms.append(3040)
@@ -260,6 +261,16 @@ def test_arrival_clock_skips_the_nodes_delays_and_follows_a_pool_restart():
     assert clock.read_ms() == 500
     times_ms.append(9000)
     assert clock.read_ms() == 500
+
+
+def test_outage_that_stops_the_pool_time_does_not_backdate_an_arrival():
+    state = SimpleNamespace(pool_ms=20_000, idle_ms=30)
+    connection = SimpleNamespace(
+        get_blocked_ms=lambda: 0, get_idle_ms=lambda: state.idle_ms, has_whole_body=lambda: True
+    )
+    clock = ArrivalClock(lambda: state.pool_ms, connection)
+    state.pool_ms, state.idle_ms = 20_100, 11_030
+    assert clock.detect_arrival() and clock.read_ms() == 19_970
 
 
 @pytest.fixture

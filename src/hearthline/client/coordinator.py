@@ -67,6 +67,7 @@ _BULK_HEDGE_DELAY_S = 5.0
 _READ_TIMEOUT_FACTOR = 12  # an attempt is abandoned after this many silent hedge delays
 _WAIT_MARGIN = 1.25  # longer polls mean more workers, whose answers take longer to send
 _CONNECT_TIMEOUT_S = 5.0
+_CLOCK_MARGIN_MS = 20  # allows for the time that a request takes to reach a coordinator
 _MAX_CONCURRENT_REPORT_REQUESTS = 2
 _MAX_CONCURRENT_CHECKS = 2
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused coordinator
@@ -147,7 +148,7 @@ class CoordinatorClient:
         return tuple(self._failover.urls)
 
     def get_pool_time_ms(self) -> int:
-        """Return a lower bound of the pool time; 0 before the first `get_status`."""
+        """Return an estimate of the pool time that errs early; 0 before the first `get_status`."""
         return int(max(0.0, time.monotonic() * 1000 + self._clock_offset_ms))
 
     async def get_pool(self) -> PoolInfo:
@@ -187,8 +188,11 @@ class CoordinatorClient:
         # The coordinator read its clock between send and receipt. A previous offset within these
         # bounds is the tighter estimate; one above them has drifted or predates a restart.
         min_offset_ms = status.now_ms - time.monotonic() * 1000
-        if not min_offset_ms <= self._clock_offset_ms <= status.now_ms - send_ms + 1:
-            self._clock_offset_ms = min_offset_ms
+        max_offset_ms = status.now_ms - send_ms + 1
+        if self._clock_offset_ms > max_offset_ms:
+            # Not `min_offset_ms`: a delayed response would set the time back by its whole delay.
+            self._clock_offset_ms = max_offset_ms - _CLOCK_MARGIN_MS
+        self._clock_offset_ms = max(self._clock_offset_ms, min_offset_ms)
         if self.latest_status is None or status.version >= self.latest_status.version:
             self.latest_status = status
         return self.latest_status

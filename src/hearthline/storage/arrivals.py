@@ -58,6 +58,8 @@ class ArrivalClock:
         self._connection = connection
         self._delay_ms = 0
         self._stopped_ms: int | None = max(0, get_pool_time_ms() - connection.get_blocked_ms())
+        # The kernel's idle time keeps growing while an outage stops the pool time.
+        self._min_last_byte_ms = max(0, self._get_last_byte_ms())
 
     @property
     def is_running(self) -> bool:
@@ -85,9 +87,12 @@ class ArrivalClock:
         """Return whether the whole body has arrived, and if so, fix the time of its last byte."""
         if not self.has_arrived and self._connection.has_whole_body():
             self.has_arrived = True
-            last_byte_ms = max(0, self._get_pool_time_ms() - self._connection.get_idle_ms())
+            last_byte_ms = max(self._min_last_byte_ms, self._get_last_byte_ms())
             self._stopped_ms = min(self.read_ms(), last_byte_ms)
         return self.has_arrived
+
+    def _get_last_byte_ms(self) -> int:
+        return self._get_pool_time_ms() - self._connection.get_idle_ms()
 
 
 class UnloggedArrivals:
