@@ -276,8 +276,9 @@ the probe's time also depends on where in the batch it runs.
 - **conda-forge's Python 3.11** gave 1,671-4,936 commits and 3,089-5,222 receipts a second, against
   2,417-4,399 and 2,551-3,118 in alternating runs on a loaded machine. That shows no clear difference.
 
-What is left is fewer requests, or a cheaper server than aiohttp. Validators need no 0.4 s polls while
-the commit deadline is minutes away.
+What is left is fewer requests, or a cheaper server than aiohttp. The scripted validators poll their feeds
+every 0.4 s in the commit window too, where real ones poll the status, every 4 s at 20,000 commits. The benchmark
+keeps that heavier load, so that its figures stay comparable.
 
 ### Removing the cycles
 

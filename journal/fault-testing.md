@@ -45,3 +45,7 @@ changes to extensions, storage and etcd recovery, seeds 1000-1199 had three fail
 | 1069, 1181 | A validator exited at its restart. | The harness rewrote the key file on a full disk, which a real node does not do. | The harness writes the key once. The disk is still full when the node starts. |
 
 The same seeds then passed at c7fda3a.
+
+After the changes for overload, uvloop and a shorter election timeout, new seeds 2000-2199 had one failure at
+c4fcb1a: [a late reveal was acknowledged](pool-clock.md#a-delayed-status-set-a-storage-nodes-clock-back). The same
+seeds passed at ae570a3. The failure depends on timing, so that rerun is weaker evidence than the regression test.

@@ -60,8 +60,14 @@ three, two-way, one-way and total partitions, a pause and a wiped disk. `verify`
 | 50816e1 | 77113 | 10 | 40 of 40 | none |
 | c50cc7a | 90217 | 9 | 36 of 36 | 2 of P6; none of P1-P5 |
 | c88d4c1 | 83527 | 12 | 129 of 132 | 38 of P6; none of P1-P5 |
+| b817c48 | 46819 | 12 | 131 of 132 | 44 of P6; none of P1-P5 |
+| ae570a3 | 58231 | 12 | 132 of 132 | 44 of P6; none of P1-P5 |
 
-The last row is [the extended check](#the-extended-check), with 133,083 checks, JavaScript as the corpus
+The last two rows are [the third version](#the-check-of-prefetched-means-signed-urls-and-overload), with 144,361 and
+139,463 checks. They paid 42 and 44 of 54 disguised copies, 1 of 43 and 0 of 30 poisoned updates, and none of
+5,163 noise submitters and 216 plain copies. Both reached the slashing of the dishonest validators.
+
+The row of c88d4c1 is [the extended check](#the-extended-check), with 133,083 checks, JavaScript as the corpus
 and also an old disk. Of its violations, 35 are paid disguised copies, of 44. The other three are honest
 updates that the limits on poison refused, which is [their known price](scoring-limits.md#poison-inside-the-divergence-limit)
 on the tiny model. It paid none of 2,596 noise submitters, 79 plain copies and 44 poisoned updates.
@@ -167,10 +173,10 @@ second run for two rounds.
   0.019. On one batch, their effect has a standard error of 0.005 to 0.010. `z` measures the noise
   between rows of the update, not between sequences. Gradients of parts of the batch would measure that;
   it was not tried. The poisoner optimizes on disclosed batches, which include some of the checker's
-  sequences, so the training data is the independent figure. The two later runs paid 0 of 37, but no
+  sequences, so the training data is the independent figure. Later runs paid 1 of 173; no
   change addressed this.
 - **Disclosed batches are slightly better training data.** Held-out documents are shuffled by
   sequence, so batches share documents. Training on earlier batches scored 0.85 to 1.47 times the
   standard update, 1.12 on average over 12 rounds (`prediction.py`).
-- **Pay was checked only on the tiny model, in its first 11 rounds.** The limits loosen as a model
+- **Pay was checked only on the tiny model, in its first 12 rounds.** The limits loosen as a model
   converges.

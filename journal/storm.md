@@ -230,5 +230,38 @@ units' limit of 262,144 avoids the condition, though that was not tested. Wrong 
 `late-reveal` workers were paid, which looked like a violation of P1. They sent 3-7 s after the original
 deadline, inside an extension of about 25 s.
 
-Twice the roofline is 4 s. In the simulation, the coordinators' queue and the grace period alone take 3.5 s,
-so that target needs a faster coordinator than one Python process, or a weaker rule for locking.
+## Every participant on one machine
+
+`one-machine-storm.toml` has all 20,000 keys, 400 validators and 5 coordinators as real processes on 32 cores.
+One run each, beside other work, so the differences establish nothing:
+
+| Seconds after the deadline | 79095ef | c4fcb1a |
+|---|---|---|
+| Seal | 4.4 | 6.5 |
+| From the seal to finality | 7.3 | 6.7 |
+| From finality to the probe | 2.2 | 0.6 |
+| Probe; last worker | 13.9; 15.7 | 13.8; 16.0 |
+| Acknowledgement, p99 | 5.4 | 7.6 |
+| Timely reveals refused | 21 | 0 |
+| CPU seconds of the 8 storage nodes | 695 | 1,220 |
+
+I hoped that it would time the chain. It times the machine, whose cores were 80-95% busy from 30 s before the deadline
+to finality. The storage nodes' extra CPU is probably the 2,500 polls for the mean that each holds here, against 100
+in the storm; I did not profile it. `small-storm.toml`, alternately on an idle machine, took 2.30, 2.37 and 2.78 s at 79095ef
+and 2.24, 2.30 and 2.59 s at ae570a3: the packed reports and the prefetch gain nothing measurable at that size.
+
+The checker flagged 9 and 10 paid `cancelling-poison` keys, of 168. It judges by label. Measured on the evaluation set at
+the full step, each of those updates *lowered* the loss, by 0.0015-0.0065 nats against 0.008-0.013 for honest ones, and
+earned about half of honest pay. Their search for a harmful direction had failed. Of those that were refused for their
+divergence and that I sampled, all but one raised the loss by 0.02-0.04. The checker's rule is unchanged.
+
+## Where the targets stand
+
+The budget for real machines is spent, so the storm was not repeated.
+
+| Target | State | What would be needed |
+|---|---|---|
+| 10 s, and 15 s padded | Missed at 3a52b9d, by up to 3 s and 0.2 s. Projected at 6.4-10.4 s. | A full-size run: about 100 core-hours to start and 90 per round. |
+| Twice the roofline, 4 s | Missed. The simulation takes 5.6 s to finality. | The roofline has no grace period. Grace, spares and juries take 2.3 s, and shortening them weakens the lock. Another 0.3 s is [gRPC to etcd](control-plane.md#grpc-instead-of-the-gateway). |
+| Acknowledgement p99 under 1 s | Missed at 3a52b9d. Met on one machine with a failure at the peak. | The same run. |
+| 5,000 commits or receipts a second | Missed by 30% in one process; five exceed it. | [A cheaper HTTP server](coordinator-throughput.md#third-pass). The storm needs about 930 receipts a second at its peak. |
