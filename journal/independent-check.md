@@ -173,7 +173,7 @@ second run for two rounds.
   0.019. On one batch, their effect has a standard error of 0.005 to 0.010. `z` measures the noise
   between rows of the update, not between sequences. Gradients of parts of the batch would measure that;
   it was not tried. The poisoner optimizes on disclosed batches, which include some of the checker's
-  sequences, so the training data is the independent figure. Later runs paid 1 of 173; no
+  sequences, so the training data is the independent figure. Later runs paid 1 of 217; no
   change addressed this.
 - **Disclosed batches are slightly better training data.** Held-out documents are shuffled by
   sequence, so batches share documents. Training on earlier batches scored 0.85 to 1.47 times the

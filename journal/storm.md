@@ -245,14 +245,14 @@ One run each, beside other work, so the differences establish nothing:
 | Timely reveals refused | 21 | 0 |
 | CPU seconds of the 8 storage nodes | 695 | 1,220 |
 
-I hoped that it would time the chain. It times the machine, whose cores were 80-95% busy from 30 s before the deadline
+I hoped that it would time the chain. It times the machine, whose cores were mostly 80-95% busy from 30 s before the deadline
 to finality. The storage nodes' extra CPU is probably the 2,500 polls for the mean that each holds here, against 100
 in the storm; I did not profile it. `small-storm.toml`, alternately on an idle machine, took 2.30, 2.37 and 2.78 s at 79095ef
 and 2.24, 2.30 and 2.59 s at ae570a3: the packed reports and the prefetch gain nothing measurable at that size.
 
 The checker flagged 9 and 10 paid `cancelling-poison` keys, of 168. It judges by label. Measured on the evaluation set at
 the full step, each of those updates *lowered* the loss, by 0.0015-0.0065 nats against 0.008-0.013 for honest ones, and
-earned about half of honest pay. Their search for a harmful direction had failed. Of those that were refused for their
+earned about half of honest pay. Their search for a harmful direction had failed. Of the updates that were refused for their
 divergence and that I sampled, all but one raised the loss by 0.02-0.04. The checker's rule is unchanged.
 
 ## Where the targets stand
