@@ -56,7 +56,9 @@ one update makes a chain that numpy walks in 20,000 steps, also for an honest sk
 The history was two rounds for every pool, because a full-size pool's table takes 41 MB for them. The
 [black-box check](independent-check.md) then resubmitted a three-round-old update unchanged, with a valid
 proof, and was paid in 1 of 3 tries. Older rounds now stay while the history holds at most 16,384
-sketches, which costs a small pool at most 19 MB and a large one nothing.
+sketches, which costs a large pool nothing. I computed 1.1 KiB per update for a small one. In the soak, a coordinator
+had 73.3 MiB at round 200, against 71.0 with two rounds of history (one run each, both from 69.3), which is about
+2 KiB per update, or 35 MiB at the limit.
 
 That closes the case for small pools only. Keeping every round would cost a full-size pool 23 MB of memory
 per round, and a copier who adds noise evades a history of any length.
