@@ -8,8 +8,8 @@ import timeit
 
 import numpy as np
 
-from hearthline.protocol.duplicates import DuplicateIndex
-from hearthline.protocol.sketch import SketchKey
+from hearthline.protocol.arithmetic.sketch import SketchKey
+from hearthline.protocol.scoring.duplicates import DuplicateIndex
 from tests.support.sketches import compute_checksum, compute_sketch, draw_projections, pack_sketches
 
 

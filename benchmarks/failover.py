@@ -23,9 +23,9 @@ from hearthline.client.storage import StorageClient
 from hearthline.local.pool import LocalPool
 from hearthline.operations.init import create_pool
 from hearthline.pool.config import build_local_config
+from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.protocol.tensors import encode_update
 from hearthline.worker.submission import sign_submission
 
 SEND_INTERVAL_S = 0.02

@@ -30,7 +30,7 @@ from hearthline.local.pool import LocalPool
 from hearthline.pool.config import CoordinatorConfig, PoolConfig, StorageConfig
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
-from hearthline.protocol import tasks
+from hearthline.protocol.committees import tasks
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.records import Phase
 from hearthline.storage.node import run_storage

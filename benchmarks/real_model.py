@@ -23,7 +23,7 @@ from hearthline.model.network import Network
 from hearthline.operations.administration import set_paused
 from hearthline.operations.connection import connect_operator
 from hearthline.pool.directory import PoolDirectory
-from hearthline.protocol.scoring import LOSS_SCALE
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 LOAD_OPTIONS = {"dtype": torch.float32, "attn_implementation": "eager"}
 

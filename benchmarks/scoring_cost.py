@@ -13,9 +13,9 @@ from hearthline.bench.study.rounds import StudyRound
 from hearthline.bench.study.settings import Cohort
 from hearthline.model.adapter import dequantize_update
 from hearthline.model.layers import multiply_transposed
+from hearthline.protocol.arithmetic.tensors import decode_update
+from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import hash_tagged
-from hearthline.protocol.sampling import compute_shard
-from hearthline.protocol.tensors import decode_update
 
 
 def run_scorer(pool, state, submissions, mode, update_count):

@@ -14,9 +14,9 @@ from hearthline.bench.study.results import RoundOutcome
 from hearthline.bench.study.settings import StudySettings
 from hearthline.bench.workers.behavior import HONEST, POISONER
 from hearthline.model.presets import PRESETS
-from hearthline.protocol.credit import judge_update
-from hearthline.protocol.scoring import ScoringConfig, ZeroReason
-from hearthline.protocol.scoring_rules import compute_rules
+from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
+from hearthline.protocol.scoring.rules import compute_rules
 
 # A poisoned update counts as harmful if it raises the loss at the full step, and exceeds the
 # median honest update's loss by this many reference divergences.

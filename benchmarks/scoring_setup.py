@@ -14,7 +14,7 @@ from hearthline.bench.study.settings import StudySettings, build_honest_cohorts
 from hearthline.model.network import set_thread_count
 from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import ScoringConfig
+from hearthline.protocol.scoring.measurements import ScoringConfig
 
 
 def build_parser(description):

@@ -14,7 +14,7 @@ from hearthline.bench.study.rounds import StudyRound
 from hearthline.bench.study.settings import Cohort
 from hearthline.model.adapter import dequantize_update
 from hearthline.model.slices import draw_covering_windows, draw_slice, draw_typical_sequences
-from hearthline.protocol.tensors import decode_update
+from hearthline.protocol.arithmetic.tensors import decode_update
 
 HONEST_COUNT = 24
 POISONERS = {

@@ -20,10 +20,10 @@ from hearthline.operations import verify
 from hearthline.operations.connection import connect_operator
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_to_store
+from hearthline.protocol.arithmetic.tensors import PROOF_BYTES_PER_TOKEN, encode_update
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.records import UpdateResult
-from hearthline.protocol.tensors import PROOF_BYTES_PER_TOKEN, encode_update
 
 
 def write_update(pool: PoolDirectory, rng: np.random.Generator) -> tuple[UpdateResult, int]:

@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.pool.toml_file import get_description
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import ScoringConfig
+from hearthline.protocol.scoring.measurements import ScoringConfig
 
 PAGE_PATH = Path(__file__).parents[1] / "docs" / "configuration.md"
 SECTIONS = {"## `[parameters]`": Parameters, "## `[parameters.scoring]`": ScoringConfig}

@@ -9,11 +9,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from hearthline.protocol.arithmetic.merge import CHECKSUM_MODULUS
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.merge import CHECKSUM_MODULUS
 from hearthline.protocol.messages import Report
-from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
+from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.validator.node import run_validator
 from hearthline.validator.round import ValidatorRound
 

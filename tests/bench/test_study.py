@@ -9,7 +9,7 @@ from hearthline.bench.study.rounds import StudyRound, run_rounds
 from hearthline.bench.study.settings import Cohort, StudySettings
 from hearthline.bench.workers.behavior import HONEST
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring import ZeroReason
+from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.studies import HONEST_COHORTS, run_honest_study
 
 

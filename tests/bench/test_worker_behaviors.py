@@ -21,8 +21,8 @@ from hearthline.bench.workers.behavior import (
 from hearthline.bench.workers.fitting import PAYLOAD_SHARE
 from hearthline.bench.workers.toolkit import get_max_norm, scale_to_norm
 from hearthline.model.adapter import compute_update_norm, dequantize_update
+from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.tensors import decode_update
 from tests.support.studies import run_honest_study
 
 

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.entries import RegisterValidator
-from hearthline.protocol.ledger import is_payment_valid
+from hearthline.protocol.ledger.accounts import is_payment_valid
 from hearthline.protocol.messages import PayoutAddress
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import derive_key

@@ -21,9 +21,9 @@ from hearthline.model.adapter import (
 )
 from hearthline.model.network import MAX_LOSS, Network, load_base_model
 from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
+from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring import LOSS_SCALE
-from hearthline.protocol.tensors import build_update_header
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from tests.support.scoring import build_key, calibrate_round, get_tiny_round
 
 SIZES = {"vocab_size": 256, "hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 2}

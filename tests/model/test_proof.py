@@ -15,7 +15,7 @@ from hearthline.model.adapter import (
 from hearthline.model.proof import ProofRecorder
 from hearthline.model.training import train_difference
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring import ZeroReason
+from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.scoring import SHARD_SEED, build_key, get_tiny_round, train_tiny_worker
 
 

@@ -10,8 +10,8 @@ from hearthline.model.adapter import dequantize_update, quantize_update
 from hearthline.model.effects import Effect
 from hearthline.model.scorer import build_measurement
 from hearthline.model.slices import draw_slice
-from hearthline.protocol.credit import judge_update
-from hearthline.protocol.scoring import RATIO_SCALE, ZeroReason
+from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.measurements import RATIO_SCALE, ZeroReason
 from tests.support.scoring import build_key, get_tiny_round, train_tiny_worker
 
 MODES = ("exact", "bounded")

@@ -18,11 +18,11 @@ from hearthline.local.pool import LocalPool
 from hearthline.model.network import Network
 from hearthline.operations.settlement import escape_cell
 from hearthline.operations.verify import RoundVerifier, verify_rounds
+from hearthline.protocol.arithmetic.tensors import decode_model
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.ledger import Settlement, is_payment_valid
+from hearthline.protocol.ledger.accounts import Settlement, is_payment_valid
 from hearthline.protocol.records import RoundRecord, compute_body_digest
-from hearthline.protocol.tensors import decode_model
 from tests.support.operations import call_pool, invoke_command, invoke_json, run_training_round
 from tests.support.pools import create_tiny_pool
 

@@ -9,7 +9,7 @@ from hearthline.bench.simulation.timing import Timing
 from hearthline.protocol import entries
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.records import Phase, compute_header_digest
-from hearthline.protocol.scoring import ZeroReason
+from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.simulation import (
     advance_time,
     apply_entry,

@@ -9,7 +9,7 @@ from hearthline.bench.coalition.strategies import STRATEGIES
 from hearthline.bench.simulation import world
 from hearthline.bench.simulation.audit import find_violations
 from hearthline.bench.simulation.pool import start_hostile_round
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.committees.assignment import Assignment
 from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.entries import ModelEntry, SumEntry
 from hearthline.protocol.records import Phase

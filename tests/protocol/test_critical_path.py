@@ -4,12 +4,12 @@ import pytest
 
 from hearthline.bench.simulation import world
 from hearthline.bench.simulation.audit import find_violations
-from hearthline.protocol import tasks
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.assignment import Assignment
+from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.entries import HeartbeatEntry, ReportEntry, SumEntry
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.protocol.step_search import compute_step_part_count
 from tests.support.simulation import apply_entry, create_pool
 
 GRACE_MS = 2000

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from hearthline.protocol import duplicates
-from hearthline.protocol.duplicates import MAX_DUPLICATE_DISTANCE, DuplicateIndex
+from hearthline.protocol.scoring import duplicates
+from hearthline.protocol.scoring.duplicates import MAX_DUPLICATE_DISTANCE, DuplicateIndex
 from tests.support.sketches import draw_projections, pack_sketches
 
 

@@ -1,9 +1,9 @@
 """Worker results that are built ahead of finality."""
 
 from hearthline.bench.simulation import world
-from hearthline.protocol import finality
 from hearthline.protocol import machine as machine_module
 from hearthline.protocol.records import compute_body_digest
+from hearthline.protocol.rounds import finality
 from tests.support.simulation import create_pool
 
 

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from hearthline.bench.simulation import world
 from hearthline.bench.simulation.pool import start_hostile_round
 from hearthline.protocol import entries
-from hearthline.protocol.admission import solve_ticket
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.machine import RELEASE_DELAY_MS
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring import ZeroReason
+from hearthline.protocol.rounds.admission import solve_ticket
+from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.simulation import advance_time, apply_entry, create_pool, open_machine
 
 WORKER, OTHER_WORKER = world.build_keys("worker", 2)

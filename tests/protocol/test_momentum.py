@@ -5,10 +5,10 @@ import pytest
 
 from hearthline.bench.simulation import world
 from hearthline.bench.simulation.audit import find_violations
+from hearthline.protocol.arithmetic.merge import apply_momentum
 from hearthline.protocol.entries import Batch, ModelEntry, SetParameters
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.machine import StateMachine
-from hearthline.protocol.merge import apply_momentum
 from hearthline.protocol.parameters import MAX_MOMENTUM
 from hearthline.protocol.records import build_recipe
 from tests.support.simulation import apply_entry, build_parameters, create_pool, open_machine

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from hearthline.bench.simulation import world
+from hearthline.protocol.committees.task_registry import OpenReportTask, TaskRegistry
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.messages import MAX_REPORT_VALUE, Report, encode_rows
-from hearthline.protocol.task_registry import OpenReportTask, TaskRegistry
 
 KEY = "1" * 64
 

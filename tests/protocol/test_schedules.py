@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from hearthline.bench.simulation import world
 from hearthline.bench.simulation.audit import find_violations
-from hearthline.protocol import entries, tasks
+from hearthline.protocol import entries
+from hearthline.protocol.committees import tasks
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import Receipt, compute_commitment, encode_rows

@@ -4,10 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hearthline.protocol.credit import explain_zero, judge_update
-from hearthline.protocol.reference import advance_reference, build_reference
-from hearthline.protocol.scoring import Measurement, ScoringConfig, ZeroReason
-from hearthline.protocol.scoring_rules import compute_rules
+from hearthline.protocol.scoring.credit import explain_zero, judge_update
+from hearthline.protocol.scoring.measurements import Measurement, ScoringConfig, ZeroReason
+from hearthline.protocol.scoring.reference import advance_reference, build_reference
+from hearthline.protocol.scoring.rules import compute_rules
 
 CONFIG = ScoringConfig(mode="bounded")
 REFERENCE = build_reference(

@@ -1,8 +1,12 @@
 import numpy as np
 import pytest
 
-from hearthline.protocol.merge import CHECKSUM_MODULUS, combine_checksums, compute_weighted_sum
-from hearthline.protocol.sketch import BLOCK_LENGTH, SketchKey
+from hearthline.protocol.arithmetic.merge import (
+    CHECKSUM_MODULUS,
+    combine_checksums,
+    compute_weighted_sum,
+)
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, SketchKey
 from tests.support.sketches import compute_checksum, compute_sketch
 
 KEY = SketchKey(b"secret")

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.bench.simulation import world
+from hearthline.protocol.committees.step_search import StepSearch, open_evaluation_vote
+from hearthline.protocol.committees.task_registry import TaskRegistry
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.step_search import StepSearch, open_evaluation_vote
-from hearthline.protocol.task_registry import TaskRegistry
 
 
 @pytest.mark.parametrize("open_vote", [StepSearch, open_evaluation_vote])

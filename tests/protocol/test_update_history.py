@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.bench.simulation import world
-from hearthline.protocol import entries, finality
-from hearthline.protocol.scoring import ZeroReason
+from hearthline.protocol import entries
+from hearthline.protocol.rounds import finality
+from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.simulation import apply_entry, create_pool
 
 WORKERS = world.build_keys("worker", 4)

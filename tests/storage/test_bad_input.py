@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.protocol.committees.tasks import SumTask
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.tasks import SumTask
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"

@@ -7,7 +7,7 @@ import pytest
 from hearthline.client import models
 from hearthline.client.hedging import Attempt
 from hearthline.client.models import ModelFollower
-from hearthline.protocol import tensors
+from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.errors import RefusedError
 from hearthline.storage import means, node
 from tests.support.storage_cluster import run_cluster, wait_until

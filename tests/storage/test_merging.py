@@ -5,16 +5,16 @@ import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from hearthline.protocol import tensors
-from hearthline.protocol.crypto import compute_digest, sign_message
-from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import (
+from hearthline.protocol.arithmetic import tensors
+from hearthline.protocol.arithmetic.merge import (
     CHECKSUM_MODULUS,
     apply_momentum,
     apply_step,
     compute_mean,
 )
+from hearthline.protocol.crypto import compute_digest, sign_message
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import MAX_MOMENTUM
 from tests.support.storage_cluster import run_cluster, wait_until
 

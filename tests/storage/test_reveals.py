@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol import tensors
+from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring import ZeroReason
+from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.storage.reveals import MAX_UPLOADS_PER_DIGEST
 from tests.support.storage_cluster import read_raw_response
 

@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.sketch import BLOCK_LENGTH
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
 from tests.support.storage_cluster import wait_until

@@ -11,8 +11,8 @@ import numpy as np
 
 from hearthline.model.adapter import quantize_update
 from hearthline.model.network import set_thread_count
-from hearthline.protocol.scoring import Measurement
-from hearthline.protocol.scoring_rules import compute_loss_tolerance
+from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.scoring.rules import compute_loss_tolerance
 from tests.support.scoring import build_key
 
 # (thread count, instruction set limits of PyTorch, oneDNN and MKL)

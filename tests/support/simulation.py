@@ -5,7 +5,7 @@ from hearthline.bench.simulation.pool import SimulatedPool
 from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import ScoringConfig
+from hearthline.protocol.scoring.measurements import ScoringConfig
 
 SECRET = bytes(32)
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hearthline.protocol.sketch import BLOCK_LENGTH, ChecksumBuilder, SketchBuilder
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, ChecksumBuilder, SketchBuilder
 
 
 def add_blocks(builder, values):

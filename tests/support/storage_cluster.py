@@ -26,11 +26,13 @@ from hearthline.local.pool import LocalPool
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory, derive_signing_key
 from hearthline.pool.files import write_to_store
-from hearthline.protocol import entries, tasks, tensors
+from hearthline.protocol import entries
+from hearthline.protocol.arithmetic import tensors
+from hearthline.protocol.arithmetic.merge import compute_weighted_sum
+from hearthline.protocol.committees import tasks
 from hearthline.protocol.crypto import Signed, compute_digest, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, TensorSpec
-from hearthline.protocol.merge import compute_weighted_sum
 from hearthline.protocol.messages import (
     Commit,
     Report,

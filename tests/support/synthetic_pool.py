@@ -18,14 +18,15 @@ from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory, derive_signing_key
 from hearthline.pool.files import move_to_store, write_atomically
 from hearthline.pool.held_out import write_held_out_file
-from hearthline.protocol import entries, tasks
+from hearthline.protocol import entries
+from hearthline.protocol.committees import tasks
 from hearthline.protocol.crypto import get_public_key, hash_tagged, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, DataSegment
 from hearthline.protocol.messages import Report, encode_rows
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring import Measurement
+from hearthline.protocol.scoring.measurements import Measurement
 
 SECRET = bytes(range(32))
 HOUR_MS = 3_600_000

@@ -18,13 +18,13 @@ from hearthline.model.adapter import build_lora_config, dequantize_update, unfla
 from hearthline.model.network import MAX_LOSS, Network, load_base_model
 from hearthline.model.scorer import RoundScorer
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.protocol.credit import judge_update
+from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.crypto import hash_tagged, sign_message
 from hearthline.protocol.entries import RetireValidator
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring import LOSS_SCALE
-from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
-from hearthline.protocol.tensors import encode_update
+from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
+from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.worker.connection import connect_pool
 from hearthline.worker.round import TrainingRound
 from tests.support.live_pool import (

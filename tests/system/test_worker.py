@@ -19,11 +19,11 @@ from hearthline.model.network import Network
 from hearthline.model.training import train_update
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import compute_blob_ref
+from hearthline.protocol.arithmetic.tensors import encode_model
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import StorageNode
-from hearthline.protocol.tensors import encode_model
 from hearthline.worker.api import RoundOutcome, join_pool
 from hearthline.worker.connection import connect_pool
 from tests.support.live_pool import derive_public_key, start_live_pool

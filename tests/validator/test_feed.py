@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from hearthline.protocol import tasks
+from hearthline.protocol.committees import tasks
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.scoring import Measurement
+from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.validator.round import ValidatorRound
 from tests.support.live_pool import VALIDATOR_NAMES, start_live_pool
 

@@ -3,7 +3,7 @@
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.scoring import Measurement
+from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.validator import downloads
 from hearthline.validator.measurer import MeasurementFile
 

@@ -4,8 +4,8 @@ import logging
 
 import pytest
 
+from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
-from hearthline.protocol.tensors import build_update_header
 from hearthline.worker import uplink
 
 SPEC = ModelSpec("model", {}, 1, 1, (), (TensorSpec("a", (1, 4096)),), 0, 128, 64, 64, 8, 1e-3)

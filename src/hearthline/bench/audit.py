@@ -18,7 +18,7 @@ from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import UpdateResult
-from hearthline.protocol.scoring import Measurement
+from hearthline.protocol.scoring.measurements import Measurement
 
 _MAX_PROBLEM_COUNT = 20  # per event, which bounds the size of the output
 

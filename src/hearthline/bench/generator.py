@@ -37,11 +37,11 @@ from hearthline.model.network import Network, set_thread_count
 from hearthline.model.training import train_update
 from hearthline.pool.files import write_atomically
 from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.arithmetic.tensors import decode_update
+from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase, RoundOpening
-from hearthline.protocol.sampling import compute_shard
-from hearthline.protocol.tensors import decode_update
 
 _PAST_ROUND_COUNT = 2
 _PAST_UPDATE_COUNT = 8

@@ -29,7 +29,7 @@ from hearthline.bench.history import History
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import HONEST
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring import LOSS_SCALE
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 Report = dict[str, Any]
 MAX_VIOLATIONS_PER_RULE = 20

@@ -10,11 +10,11 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.retries import retry_request
 from hearthline.client.storage import StorageClient
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal, compute_commitment
 from hearthline.protocol.records import RoundOpening, UpdateResult
-from hearthline.protocol.tensors import Buffer
 
 
 async def fetch_result(

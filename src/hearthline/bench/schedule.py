@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from hearthline.bench.coalition.knowledge import Coalition, RoundKnowledge
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.watcher import PoolWatcher
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.committees.assignment import Assignment
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase, RoundOpening

@@ -20,7 +20,7 @@ from hearthline.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
-    from hearthline.protocol.ledger import Account
+    from hearthline.protocol.ledger.accounts import Account
     from hearthline.protocol.records import Stake, UpdateResult, ValidatorResult
 
 ResultT = TypeVar("ResultT")
@@ -49,8 +49,8 @@ def _print_account(account: "Account") -> None:
 
 
 def _print_worker_rounds(rounds: "Mapping[int, UpdateResult | None]") -> None:
-    from hearthline.protocol.credit import explain_zero
-    from hearthline.protocol.scoring import LOSS_SCALE
+    from hearthline.protocol.scoring.credit import explain_zero
+    from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
     rows = [
         (

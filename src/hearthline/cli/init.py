@@ -193,8 +193,8 @@ def _build_config(
 
 def _print_summary(pool: "PoolDirectory", as_json: bool) -> None:
     from hearthline.operations.administration import compute_forecast
+    from hearthline.protocol.arithmetic.tensors import build_update_header
     from hearthline.protocol.pool_state import build_initial_state
-    from hearthline.protocol.tensors import build_update_header
 
     genesis, spec = pool.genesis, pool.genesis.model
     round_count = build_initial_state(genesis).remaining_round_count

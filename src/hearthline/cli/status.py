@@ -46,7 +46,7 @@ def _describe_extension(extension: "Extension") -> str:
 
 
 def _describe_header(header: "RoundHeader") -> str:
-    from hearthline.protocol.scoring import LOSS_SCALE
+    from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
     if header.abandon_reason is not None:
         return f"round {header.round_number} was abandoned ({header.abandon_reason})"

@@ -12,7 +12,7 @@ from hearthline.client.authentication import fetch_authentic_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.ledger import Account
+from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.messages import LeaveRequest, PayoutAddress
 from hearthline.protocol.records import Phase
 

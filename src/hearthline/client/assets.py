@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 from hearthline.client.storage import StorageClient
 from hearthline.pool.files import compute_blob_ref, lock_file, replace_durably
 from hearthline.pool.training_set import TrainingSet, map_training_tokens
+from hearthline.protocol.arithmetic.tensors import decode_model, decode_tokens, decode_velocity
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec
-from hearthline.protocol.tensors import decode_model, decode_tokens, decode_velocity
 
 # Data files only: a pool can make its clients store neither code nor pickles.
 BASE_FILE_PATTERN = re.compile(r"\w[\w.-]*\.(json|safetensors|txt|model|jinja|tiktoken)")

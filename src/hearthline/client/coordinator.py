@@ -17,11 +17,12 @@ from hearthline.client.batching import RequestBatcher
 from hearthline.client.failover import BUSY_DELAY_S, MAX_SILENCE_S, Failover
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.pool.files import compute_blob_ref
+from hearthline.protocol.committees.tasks import Feed
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import DataSegment
-from hearthline.protocol.ledger import Account, Balance, Settlement
+from hearthline.protocol.ledger.accounts import Account, Balance, Settlement
 from hearthline.protocol.messages import (
     Commit,
     LeaveRequest,
@@ -47,7 +48,6 @@ from hearthline.protocol.records import (
     ValidatorResult,
     WorkerStatement,
 )
-from hearthline.protocol.tasks import Feed
 
 T = TypeVar("T")
 

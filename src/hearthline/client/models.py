@@ -16,18 +16,18 @@ from numpy.typing import NDArray
 
 from hearthline.client.hedging import Attempt, cancel_task
 from hearthline.client.storage import StorageClient
-from hearthline.protocol.crypto import Digest
-from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.merge import apply_momentum, apply_step
-from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.tensors import (
+from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.tensors import (
     build_mean_header,
     build_model_header,
     decode_mean,
     decode_model,
     decode_velocity,
 )
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.records import RoundOpening
 
 MEAN_STALL_TIMEOUT_S = 1.0  # without bytes once the model is needed, before it is downloaded
 

@@ -25,13 +25,13 @@ from hearthline.client.hedging import (
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import CHUNK_SIZE, StorageTransport, split_buffer
 from hearthline.pool.files import compute_file_digest
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal, SumClaim
 from hearthline.protocol.placement import list_relay_leaves
 from hearthline.protocol.records import Phase
-from hearthline.protocol.tensors import Buffer
 
 ResultT = TypeVar("ResultT")
 

@@ -15,10 +15,10 @@ from hearthline.client.hedging import (
     cancel_task,
 )
 from hearthline.client.storage_transport import StorageTransport, split_buffer
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.protocol.tensors import Buffer
 
 # A node that has never answered is left sooner than one that has. All delays together stay below
 # the default `failover_ms`, unless the next node is overloaded too.

@@ -15,12 +15,12 @@ from hearthline.client.hedging import (
     NodeHealth,
 )
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Status
-from hearthline.protocol.tensors import Buffer
 
 ResultT = TypeVar("ResultT")
 

@@ -27,7 +27,7 @@ from hearthline.protocol.entries import (
     StorageEntry,
 )
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, Refusal, RefusedError
-from hearthline.protocol.ledger import Account
+from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.machine import Outcome
 from hearthline.protocol.messages import (
     Commit,

@@ -9,7 +9,7 @@ from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.round_api import PageSize
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.ledger import Account, Balance, Settlement
+from hearthline.protocol.ledger.accounts import Account, Balance, Settlement
 from hearthline.protocol.records import Stake
 
 ENDPOINTS = EndpointTable()

@@ -9,7 +9,7 @@ from msgspec import Raw
 from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogPosition, LogRecord
 from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.ledger import Account, Balance, LedgerEntry, build_settlement
+from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry, build_settlement
 from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundRecord, Stake
 

@@ -22,6 +22,7 @@ from hearthline.coordinator import queries
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable, LongPollQuery
 from hearthline.coordinator.follower import MAX_LONG_POLLS
+from hearthline.protocol.committees.tasks import Feed
 from hearthline.protocol.crypto import Count, PublicKey, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import DataSegment
@@ -42,7 +43,6 @@ from hearthline.protocol.records import (
     ValidatorResult,
     WorkerStatement,
 )
-from hearthline.protocol.tasks import Feed
 from hearthline.service import RetryAfterError, is_operator
 from hearthline.service.connections import get_open_file_limit, is_above_high_water_mark
 

@@ -37,8 +37,7 @@ from hearthline.model.training import compute_proof, train_difference
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, ModelSpec, TensorSpec
-from hearthline.protocol.reference import build_reference
-from hearthline.protocol.scoring import (
+from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
     NORM_LIMIT_PERCENT,
@@ -47,7 +46,8 @@ from hearthline.protocol.scoring import (
     ScoringConfig,
     ScoringRules,
 )
-from hearthline.protocol.scoring_rules import compute_rules
+from hearthline.protocol.scoring.reference import build_reference
+from hearthline.protocol.scoring.rules import compute_rules
 
 _SEED = hash_tagged("calibration")
 _TRIAL_COUNT = 3

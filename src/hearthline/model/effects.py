@@ -10,7 +10,7 @@ from torch import Tensor
 
 from hearthline.model.network import Network, Tokens, compute_token_losses
 from hearthline.model.slices import count_typical_tokens
-from hearthline.protocol.scoring import RATIO_SCALE, ScoringRules
+from hearthline.protocol.scoring.measurements import RATIO_SCALE, ScoringRules
 
 
 class Effect(NamedTuple):

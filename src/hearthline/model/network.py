@@ -19,7 +19,7 @@ from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
 from hearthline.model.layers import LoraLinear, find_target_layers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.scoring import GRADIENT_PASS_COST, LOSS_SCALE
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, LOSS_SCALE
 
 Tokens = NDArray[np.int32]
 MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss

@@ -15,7 +15,7 @@ from torch import Tensor
 
 from hearthline.protocol.crypto import PublicKey, Seed, expand_seed
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring import PROOF_BITS_PER_TOKEN
+from hearthline.protocol.scoring.measurements import PROOF_BITS_PER_TOKEN
 
 # Shape (sequence count, length, PROOF_BITS_PER_TOKEN), with values of magnitude near 1.
 Projections = NDArray[np.float32]

@@ -9,17 +9,17 @@ from hearthline.model.effects import Effect, EffectEstimator
 from hearthline.model.network import Network, Tokens
 from hearthline.model.slices import draw_slice
 from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import RoundChallenge
-from hearthline.protocol.scoring import (
+from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     MALFORMED_NORM,
     RATIO_SCALE,
     Measurement,
     ScoringRules,
 )
-from hearthline.protocol.tensors import Buffer, decode_update
 
 
 def _clamp_value(value: float, limit: int) -> int:

@@ -7,14 +7,19 @@ from hearthline.model.adapter import Adapter
 from hearthline.model.network import Network, Tokens
 from hearthline.model.scorer import RoundScorer
 from hearthline.pool.training_set import TrainingSet
+from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.protocol.committees.sampling import draw_integers
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis, ModelSpec
 from hearthline.protocol.records import RoundChallenge
-from hearthline.protocol.sampling import draw_integers
-from hearthline.protocol.scoring import Measurement, Reference, ScoringConfig, ScoringRules
-from hearthline.protocol.scoring_rules import compute_rules
-from hearthline.protocol.tensors import encode_update
+from hearthline.protocol.scoring.measurements import (
+    Measurement,
+    Reference,
+    ScoringConfig,
+    ScoringRules,
+)
+from hearthline.protocol.scoring.rules import compute_rules
 
 _SEED = hash_tagged("self-test")
 _CASE_COUNT = 3

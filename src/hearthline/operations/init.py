@@ -26,10 +26,10 @@ from hearthline.pool.files import fill_empty_directory, write_atomically, write_
 from hearthline.pool.keys import load_or_create_key
 from hearthline.pool.segments import write_segment_record
 from hearthline.pool.training_set import map_training_tokens
+from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.crypto import PublicKey, get_public_key
 from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.tensors import encode_model, encode_tokens
 
 EVALUATION_TIME_FACTOR = 3  # how much slower than this machine a supported validator may be
 MIN_EVALUATION_TIME_MS = 50

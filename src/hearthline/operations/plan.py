@@ -5,15 +5,15 @@ import math
 import msgspec
 
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.agreement import SPARE_PART_COUNT
-from hearthline.protocol.assignment import compute_updates_per_validator
+from hearthline.protocol.committees.agreement import SPARE_PART_COUNT
+from hearthline.protocol.committees.assignment import compute_updates_per_validator
+from hearthline.protocol.committees.sampling import compute_leaf_count
+from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
-from hearthline.protocol.reference import build_reference
-from hearthline.protocol.sampling import compute_leaf_count
-from hearthline.protocol.scoring import ScoringRules
-from hearthline.protocol.scoring_rules import compute_rules
-from hearthline.protocol.step_search import compute_step_part_count
+from hearthline.protocol.scoring.measurements import ScoringRules
+from hearthline.protocol.scoring.reference import build_reference
+from hearthline.protocol.scoring.rules import compute_rules
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
 

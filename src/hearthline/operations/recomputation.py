@@ -8,12 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.client.storage import StorageClient
-from hearthline.protocol.crypto import compute_digest
-from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.merge import apply_momentum, apply_step, compute_mean, compute_weighted_sum
-from hearthline.protocol.records import RoundHeader, RoundRecord, UpdateResult
-from hearthline.protocol.tensors import (
+from hearthline.protocol.arithmetic.merge import (
+    apply_momentum,
+    apply_step,
+    compute_mean,
+    compute_weighted_sum,
+)
+from hearthline.protocol.arithmetic.tensors import (
     Buffer,
     decode_model,
     decode_update,
@@ -21,6 +22,10 @@ from hearthline.protocol.tensors import (
     encode_model,
     encode_velocity,
 )
+from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.records import RoundHeader, RoundRecord, UpdateResult
 
 _CONCURRENT_FETCH_COUNT = 8
 _GROUP_SIZE = 2**25  # bytes of updates that one fetcher collects before it adds them to the sum

@@ -2,10 +2,8 @@
 
 from collections.abc import Iterator
 
-from hearthline.protocol.assignment import compute_round_rules
-from hearthline.protocol.credit import judge_update
+from hearthline.protocol.committees.assignment import compute_round_rules
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
-from hearthline.protocol.finality import compute_next_reference
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id
 from hearthline.protocol.messages import compute_commitment
 from hearthline.protocol.parameters import compute_score_quorum
@@ -17,13 +15,15 @@ from hearthline.protocol.records import (
     compute_body_digest,
     compute_header_digest,
 )
-from hearthline.protocol.rewards import (
+from hearthline.protocol.rounds.finality import compute_next_reference
+from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.rewards import (
     choose_step,
     compute_reward_pools,
     compute_weight,
     split_reward,
 )
-from hearthline.protocol.scoring import ZeroReason
 
 
 def find_record_problems(

@@ -2,7 +2,7 @@
 
 from math import comb
 
-from hearthline.protocol.agreement import EXTRA_SPARE_COUNT, SPARE_PART_COUNT
+from hearthline.protocol.committees.agreement import EXTRA_SPARE_COUNT, SPARE_PART_COUNT
 from hearthline.protocol.parameters import Parameters, compute_score_quorum
 
 

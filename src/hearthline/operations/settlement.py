@@ -6,7 +6,7 @@ import re
 
 from hearthline.operations.connection import Connection
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.ledger import Settlement, build_settlement
+from hearthline.protocol.ledger.accounts import Settlement, build_settlement
 
 _SHARED_COLUMNS = ("first_round", "last_round", "pool_id", "payment_count", "root")
 # Text that a spreadsheet would evaluate, or convert to a number, a date or a truth value.

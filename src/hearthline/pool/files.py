@@ -11,10 +11,10 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.tensors import Buffer
 
 _LOCK_POLL_INTERVAL_S = 0.05
 _READ_SIZE = 2**20

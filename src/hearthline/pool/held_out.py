@@ -9,12 +9,12 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.tensors import build_tokens_header, decode_tokens, encode_tokens
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment, ModelSpec
 from hearthline.protocol.merkle import MerkleTree, hash_leaf, is_proof_valid
 from hearthline.protocol.records import HeldOutBatch
-from hearthline.protocol.tensors import build_tokens_header, decode_tokens, encode_tokens
 
 _FORMAT_TAG = b"hearthline/1/held-out\n"
 _DIGEST_SIZE = 32

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from hearthline.protocol.arithmetic.tensors import decode_tokens
 from hearthline.protocol.genesis import DataSegment
-from hearthline.protocol.tensors import decode_tokens
 
 
 class TrainingSet:

@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.protocol.crypto import Count, Digest, PublicKey, hash_tagged
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import Measurement, Reference
+from hearthline.protocol.scoring.measurements import Measurement, Reference
 
 
 class BlobRef(msgspec.Struct, frozen=True):

@@ -5,10 +5,9 @@ from typing import Any, NamedTuple
 import msgspec
 
 from hearthline.protocol import entries
+from hearthline.protocol.committees.tasks import Feed
 from hearthline.protocol.crypto import PublicKey, Signed
-from hearthline.protocol.duplicates import SKETCH_SIZE
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.finality import WorkerResults, build_worker_results, finalize_round
 from hearthline.protocol.genesis import Genesis, compute_pool_id
 from hearthline.protocol.messages import Commit, LeaveRequest, Receipt, Reveal
 from hearthline.protocol.pool_state import BATCHES_PER_ROUND, PoolState, build_initial_state
@@ -21,8 +20,9 @@ from hearthline.protocol.records import (
     Status,
     TreeView,
 )
-from hearthline.protocol.round import Round
-from hearthline.protocol.tasks import Feed
+from hearthline.protocol.rounds.finality import WorkerResults, build_worker_results, finalize_round
+from hearthline.protocol.rounds.round import Round
+from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.scoring import ScoringConfig
+from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.settings import describe_setting
 
 MAX_MOMENTUM = 950  # keeps velocities below 2**20, so that their products fit in int32

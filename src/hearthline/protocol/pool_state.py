@@ -11,8 +11,8 @@ from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode, compute_pool_id
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Stake
-from hearthline.protocol.scoring import Reference
-from hearthline.protocol.storage_health import StorageHealth
+from hearthline.protocol.rounds.storage_health import StorageHealth
+from hearthline.protocol.scoring.measurements import Reference
 
 BATCHES_PER_ROUND = 2
 

@@ -18,7 +18,12 @@ from hearthline.protocol.crypto import (
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode
 from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import Measurement, Reference, ScoringRules, ZeroReason
+from hearthline.protocol.scoring.measurements import (
+    Measurement,
+    Reference,
+    ScoringRules,
+    ZeroReason,
+)
 
 BatchPurpose = Literal["score", "step"]
 

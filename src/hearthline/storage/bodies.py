@@ -10,8 +10,8 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.sketch import BLOCK_LENGTH
 
 IDLE_TIMEOUT_S = 10.0
 MIN_BYTES_PER_S = 8192

@@ -8,12 +8,12 @@ from typing import Any, TypeVar
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.arithmetic.sketch import SketchKey
 from hearthline.protocol.crypto import Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.parameters import compute_write_quorum
 from hearthline.protocol.records import Phase, Status
-from hearthline.protocol.sketch import SketchKey
 from hearthline.storage.store import BlobStore
 
 ResultT = TypeVar("ResultT")

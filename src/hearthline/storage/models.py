@@ -10,13 +10,17 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, SketchBuilder
+from hearthline.protocol.arithmetic.tensors import (
+    build_mean_header,
+    build_model_header,
+    build_velocity_header,
+)
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_momentum, apply_step
 from hearthline.protocol.records import ModelRecipe, Status
-from hearthline.protocol.sketch import BLOCK_LENGTH, SketchBuilder
-from hearthline.protocol.tensors import build_mean_header, build_model_header, build_velocity_header
 from hearthline.storage.appender import EntryAppender
 from hearthline.storage.context import NodeContext
 from hearthline.storage.replication import Replicator

@@ -7,13 +7,13 @@ from collections import Counter
 from aiohttp import web
 
 from hearthline.client.storage_reveals import UploadState
+from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase
-from hearthline.protocol.tensors import build_update_header
 from hearthline.storage.appender import EntryAppender
 from hearthline.storage.arrivals import ArrivalClock, UnloggedArrivals
 from hearthline.storage.bodies import check_body_size

@@ -6,14 +6,18 @@ from aiohttp import web
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.merge import compute_mean
+from hearthline.protocol.arithmetic.sketch import (
+    MAX_CHECKED_MAGNITUDE,
+    ChecksumBuilder,
+    SketchBuilder,
+)
+from hearthline.protocol.arithmetic.tensors import build_mean_header, build_sum_header
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.entries import SumEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import compute_mean
 from hearthline.protocol.messages import SumClaim
-from hearthline.protocol.sketch import MAX_CHECKED_MAGNITUDE, ChecksumBuilder, SketchBuilder
-from hearthline.protocol.tensors import build_mean_header, build_sum_header
 from hearthline.storage.appender import EntryAppender
 from hearthline.storage.bodies import VectorParser, check_body_size, read_chunks
 from hearthline.storage.context import NodeContext

@@ -8,10 +8,10 @@ import numpy as np
 from aiohttp import web
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.sketch import ChecksumBuilder, SketchBuilder
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
-from hearthline.protocol.sketch import ChecksumBuilder, SketchBuilder
 from hearthline.storage.arrivals import ArrivalClock
 from hearthline.storage.bodies import VectorParser, read_chunks
 from hearthline.storage.context import NodeContext

@@ -10,10 +10,10 @@ from pathlib import Path
 import numpy as np
 
 from hearthline.client.storage import StorageClient
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.tensors import Buffer
 
 MEMORY_LIMIT = 2**30  # bytes of updates held in memory; the rest go to a temporary file
 MAX_CONCURRENT_DOWNLOADS = 8

@@ -8,10 +8,10 @@ from typing import Literal
 import msgspec
 
 from hearthline.model.scorer import RoundScorer
+from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.committees.tasks import UpdateRevealed
 from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged
-from hearthline.protocol.scoring import Measurement
-from hearthline.protocol.tasks import UpdateRevealed
-from hearthline.protocol.tensors import Buffer
+from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.usage import append_line

@@ -10,20 +10,20 @@ from numpy.typing import NDArray
 
 from hearthline.model.scorer import RoundScorer
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.protocol import tasks
-from hearthline.protocol.crypto import compute_digest, sign_message
-from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
-from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_momentum, apply_step, compute_weighted_sum
-from hearthline.protocol.messages import Report, SumClaim, encode_rows
-from hearthline.protocol.records import BatchPurpose, RoundOpening
-from hearthline.protocol.tensors import (
+from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step, compute_weighted_sum
+from hearthline.protocol.arithmetic.tensors import (
     build_update_header,
     decode_mean,
     decode_sum,
     decode_update,
     encode_sum,
 )
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.crypto import compute_digest, sign_message
+from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.messages import Report, SumClaim, encode_rows
+from hearthline.protocol.records import BatchPurpose, RoundOpening
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import Measurer

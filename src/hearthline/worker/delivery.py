@@ -9,13 +9,13 @@ from nacl.signing import SigningKey
 
 from hearthline.client.hedging import cancel_task
 from hearthline.client.retries import retry_request
-from hearthline.protocol.admission import solve_ticket
-from hearthline.protocol.credit import explain_zero
 from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader, UpdateResult
-from hearthline.protocol.scoring import LOSS_SCALE, ZeroReason
+from hearthline.protocol.rounds.admission import solve_ticket
+from hearthline.protocol.scoring.credit import explain_zero
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
 from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_limit, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome

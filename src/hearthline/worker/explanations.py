@@ -1,12 +1,12 @@
 """The measured values and limits behind a zero reward."""
 
-from hearthline.protocol.credit import (
+from hearthline.protocol.scoring.credit import (
     compute_max_divergence,
     compute_max_loss_increase,
     compute_min_score,
     estimate_loss_increase,
 )
-from hearthline.protocol.scoring import (
+from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     RATIO_SCALE,
     Measurement,

@@ -10,7 +10,7 @@ from hearthline.pool.files import write_atomically
 from hearthline.pool.keys import load_or_create_key
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.messages import Receipt
-from hearthline.protocol.scoring import Measurement
+from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.worker.submission import SignedSubmission
 
 _logger = logging.getLogger(__name__)

@@ -5,7 +5,7 @@ import hmac
 import msgspec
 from nacl.signing import SigningKey
 
-from hearthline.protocol.admission import solve_ticket
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import (
     Digest,
     Seed,
@@ -16,7 +16,7 @@ from hearthline.protocol.crypto import (
 )
 from hearthline.protocol.messages import Commit, Reveal, compute_commitment
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.tensors import Buffer
+from hearthline.protocol.rounds.admission import solve_ticket
 
 
 class SignedSubmission(msgspec.Struct, frozen=True):

@@ -5,8 +5,8 @@ import math
 
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.client.uplink import measure_uplink
+from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.tensors import build_update_header
 from hearthline.worker.explanations import describe_uplink
 
 _RATE_TOLERANCE = 1.25  # a measured rate may be wrong by this factor in either direction

@@ -5,14 +5,19 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from hearthline.bench.coalition.strategies import HONEST, STRATEGIES, Action, Seat, SeatKind
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.committees.assignment import Assignment
+from hearthline.protocol.committees.tasks import EvaluationTask, ScoreTask, SumTask, Task
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import compute_score_quorum
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.scoring import RATIO_SCALE, Measurement, Reference, ScoringRules
-from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
-from hearthline.protocol.tasks import EvaluationTask, ScoreTask, SumTask, Task
+from hearthline.protocol.scoring.measurements import (
+    RATIO_SCALE,
+    Measurement,
+    Reference,
+    ScoringRules,
+)
+from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 
 
 @dataclass(frozen=True)

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from hearthline.bench.coalition.knowledge import Coalition, RoundKnowledge, distort_loss
 from hearthline.bench.coalition.strategies import Action
-from hearthline.protocol import tasks
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.assignment import Assignment
 from hearthline.protocol.crypto import PublicKey, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Report, encode_rows

@@ -1,13 +1,13 @@
 """Compares a simulated round's record with the right answers."""
 
 from hearthline.bench.simulation import world
+from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import combine_checksums
 from hearthline.protocol.parameters import compute_score_quorum
 from hearthline.protocol.records import RoundRecord, build_recipe
-from hearthline.protocol.rewards import choose_step
-from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
+from hearthline.protocol.scoring.rewards import choose_step
+from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 
 
 def count_wrong_scores(record: RoundRecord) -> int:

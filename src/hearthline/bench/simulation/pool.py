@@ -14,7 +14,7 @@ from hearthline.bench.simulation.validator import RoundContext, SimulatedValidat
 from hearthline.coordinator.writer import get_batch_interval_s
 from hearthline.operations.plan import BURST_SHARE
 from hearthline.protocol import entries
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol.committees.assignment import Assignment
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from hearthline.operations import plan
 from hearthline.protocol.entries import Entry, ReportEntry
-from hearthline.protocol.scoring import Measurement
+from hearthline.protocol.scoring.measurements import Measurement
 
 _ROW_SIZE = 4 * len(Measurement._fields)
 

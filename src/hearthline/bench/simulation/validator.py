@@ -10,8 +10,9 @@ from hearthline.bench.coalition.strategies import HONEST, Action
 from hearthline.bench.simulation import world
 from hearthline.bench.simulation.events import EventQueue, ModelPass, ModelThread
 from hearthline.bench.simulation.timing import Timing
-from hearthline.protocol import entries, tasks
-from hearthline.protocol.assignment import Assignment
+from hearthline.protocol import entries
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.assignment import Assignment
 from hearthline.protocol.records import RoundOpening
 
 

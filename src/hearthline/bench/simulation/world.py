@@ -8,8 +8,10 @@ import random
 
 from hearthline.bench.coalition.knowledge import build_typical_measurement
 from hearthline.protocol import entries
+from hearthline.protocol.arithmetic.merge import CHECKSUM_MODULUS, combine_checksums
+from hearthline.protocol.arithmetic.tensors import build_update_header
+from hearthline.protocol.committees.tasks import EvaluationTask, StepTask, SumTask
 from hearthline.protocol.crypto import BodyT, PublicKey, Signed, expand_seed, hash_tagged
-from hearthline.protocol.duplicates import SKETCH_SIZE
 from hearthline.protocol.genesis import (
     BlobRef,
     DataSegment,
@@ -18,7 +20,6 @@ from hearthline.protocol.genesis import (
     StorageNode,
     TensorSpec,
 )
-from hearthline.protocol.merge import CHECKSUM_MODULUS, combine_checksums
 from hearthline.protocol.messages import (
     Commit,
     Report,
@@ -29,11 +30,10 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelRecipe, RoundOpening
-from hearthline.protocol.reference import build_reference
-from hearthline.protocol.scoring import Measurement, ScoringRules
-from hearthline.protocol.scoring_rules import LOSS_TOLERANCE
-from hearthline.protocol.tasks import EvaluationTask, StepTask, SumTask
-from hearthline.protocol.tensors import build_update_header
+from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
+from hearthline.protocol.scoring.measurements import Measurement, ScoringRules
+from hearthline.protocol.scoring.reference import build_reference
+from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 
 STORAGE_NODES = tuple(StorageNode(f"storage-{index}", "") for index in range(3))
 BEST_STEP = 1500

@@ -19,12 +19,12 @@ from hearthline.pool.config import build_local_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.held_out import decode_held_out_batch, read_held_out_batch
 from hearthline.pool.training_set import TrainingSet, map_training_tokens
+from hearthline.protocol.arithmetic.sketch import SketchKey
+from hearthline.protocol.arithmetic.tensors import decode_model
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import BATCHES_PER_ROUND
-from hearthline.protocol.scoring import Reference
-from hearthline.protocol.sketch import SketchKey
-from hearthline.protocol.tensors import decode_model
+from hearthline.protocol.scoring.measurements import Reference
 
 _HELD_OUT_PERCENT = 35
 _EVALUATION_BATCH_COUNT = 8

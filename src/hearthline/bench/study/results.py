@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hearthline.protocol.scoring import Measurement, Reference, ZeroReason
+from hearthline.protocol.scoring.measurements import Measurement, Reference, ZeroReason
 
 
 class UpdateOutcome(msgspec.Struct):

@@ -14,23 +14,23 @@ from hearthline.bench.study.settings import Cohort, StudySettings, WeightedUpdat
 from hearthline.bench.workers.behavior import BehaviorContext, PastRound, Submission, load_behavior
 from hearthline.model.adapter import dequantize_update
 from hearthline.model.scorer import RoundScorer
-from hearthline.protocol.credit import judge_update
+from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.sketch import Block, SketchBuilder
+from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
-from hearthline.protocol.duplicates import DuplicateIndex
-from hearthline.protocol.finality import MEAN_HISTORY_ROUNDS, MIN_UPDATE_HISTORY_ROUNDS
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.merge import apply_momentum, apply_step
 from hearthline.protocol.records import RoundChallenge, RoundOpening
-from hearthline.protocol.reference import advance_reference
-from hearthline.protocol.rewards import (
+from hearthline.protocol.rounds.finality import MEAN_HISTORY_ROUNDS, MIN_UPDATE_HISTORY_ROUNDS
+from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.duplicates import DuplicateIndex
+from hearthline.protocol.scoring.reference import advance_reference
+from hearthline.protocol.scoring.rewards import (
     choose_step,
     compute_reward_pools,
     compute_weight,
     split_reward,
 )
-from hearthline.protocol.scoring_rules import compute_rules
-from hearthline.protocol.sketch import Block, SketchBuilder
-from hearthline.protocol.tensors import decode_update
+from hearthline.protocol.scoring.rules import compute_rules
 
 _PUBLIC_UPDATE_COUNT = 8  # accepted updates per round that behaviors can copy
 # The study keeps a full-size pool's duplicate history, and behaviors reach one round beyond it.

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.merge import compute_mean, compute_weighted_sum
+from hearthline.protocol.arithmetic.merge import compute_mean, compute_weighted_sum
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import ScoringConfig
+from hearthline.protocol.scoring.measurements import ScoringConfig
 
 WeightedUpdates = Sequence[tuple[NDArray[np.int16], int]]
 

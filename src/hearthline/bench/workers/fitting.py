@@ -15,7 +15,7 @@ from hearthline.bench.workers.toolkit import (
 )
 from hearthline.model.adapter import Adapter
 from hearthline.model.network import Tokens, compute_token_losses
-from hearthline.protocol.scoring import LOSS_SCALE
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 # Tokens, and a mask of the same shape: the positions whose next-token prediction is targeted.
 TargetedBatch = tuple[Tokens, NDArray[np.bool_]]

@@ -1,6 +1,6 @@
 """Turns an agreed measurement into a credit, or into a zero with its reason."""
 
-from hearthline.protocol.scoring import (
+from hearthline.protocol.scoring.measurements import (
     MAX_DIVERGENCE_RELIEF,
     MAX_GAIN_FACTOR,
     NORM_LIMIT_PERCENT,

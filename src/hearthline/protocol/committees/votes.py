@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from hearthline.protocol.grace import MAX_TIMEOUT_COUNT, compute_backoff_ms
-from hearthline.protocol.task_registry import OpenReportTask, Rows, TaskRegistry
-from hearthline.protocol.tasks import Event
+from hearthline.protocol.committees.grace import MAX_TIMEOUT_COUNT, compute_backoff_ms
+from hearthline.protocol.committees.task_registry import OpenReportTask, Rows, TaskRegistry
+from hearthline.protocol.committees.tasks import Event
 
 # Votes agree within tolerance / 8, so hostile voters move a verdict by at most tolerance / 4.
 # An honest report is within tolerance / 16 of every other, and conviction starts at tolerance / 2.

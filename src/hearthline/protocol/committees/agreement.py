@@ -6,15 +6,15 @@ from collections import defaultdict
 
 import numpy as np
 
-from hearthline.protocol.assignment import Assignment
-from hearthline.protocol.disputes import Disputes
-from hearthline.protocol.grace import Progress
-from hearthline.protocol.leaves import Leaf
+from hearthline.protocol.committees.assignment import Assignment
+from hearthline.protocol.committees.disputes import Disputes
+from hearthline.protocol.committees.grace import Progress
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.task_registry import OpenReportTask, Rows, TaskRegistry
+from hearthline.protocol.committees.tasks import ScoreTask
 from hearthline.protocol.parameters import Parameters, compute_score_quorum
 from hearthline.protocol.records import LeafView
-from hearthline.protocol.submissions import RevealedUpdate
-from hearthline.protocol.task_registry import OpenReportTask, Rows, TaskRegistry
-from hearthline.protocol.tasks import ScoreTask
+from hearthline.protocol.rounds.submissions import RevealedUpdate
 
 LEAF_PAY_UNITS = 16  # a vote, a sum or a spare's report is 1
 SPARE_PART_COUNT = 24  # a missing seat is split among this many spares, to finish sooner

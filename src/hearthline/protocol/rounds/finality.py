@@ -4,9 +4,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from hearthline.protocol.attempt import Attempt, ScoredUpdate
+from hearthline.protocol.committees.attempt import Attempt, ScoredUpdate
 from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.duplicates import SKETCH_SIZE
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     RoundBody,
@@ -17,10 +16,11 @@ from hearthline.protocol.records import (
     compute_body_digest,
     compute_header_digest,
 )
-from hearthline.protocol.reference import advance_reference
-from hearthline.protocol.rewards import choose_step, compute_reward_pools, split_reward
-from hearthline.protocol.round import Round
-from hearthline.protocol.scoring import Reference, ZeroReason
+from hearthline.protocol.rounds.round import Round
+from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
+from hearthline.protocol.scoring.measurements import Reference, ZeroReason
+from hearthline.protocol.scoring.reference import advance_reference
+from hearthline.protocol.scoring.rewards import choose_step, compute_reward_pools, split_reward
 
 MIN_UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
 UPDATE_HISTORY_SKETCH_COUNT = 2**14  # older rounds are kept while the total fits this count

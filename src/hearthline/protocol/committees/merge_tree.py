@@ -4,14 +4,14 @@ import functools
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
+from hearthline.protocol.arithmetic.merge import combine_checksums
+from hearthline.protocol.committees.grace import CostModel, compute_backoff_ms
+from hearthline.protocol.committees.task_registry import OpenSumTask, TaskRegistry
+from hearthline.protocol.committees.tasks import SumTask
 from hearthline.protocol.entries import SumEntry
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.grace import CostModel, compute_backoff_ms
-from hearthline.protocol.merge import combine_checksums
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.submissions import RevealedUpdate
-from hearthline.protocol.task_registry import OpenSumTask, TaskRegistry
-from hearthline.protocol.tasks import SumTask
+from hearthline.protocol.rounds.submissions import RevealedUpdate
 
 LOST_INPUT_TIMEOUT_COUNT = 3
 INNER_SEAT_COUNT = 2  # at the start of a task; most leaf tasks have slack, and start with one

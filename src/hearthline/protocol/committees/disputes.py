@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass
 
-from hearthline.protocol.leaves import Conflict, Leaf
+from hearthline.protocol.committees.leaves import Conflict, Leaf
+from hearthline.protocol.committees.task_registry import Rows, TaskRegistry
+from hearthline.protocol.committees.tasks import ScoreTask
+from hearthline.protocol.committees.votes import Verdict, Vote
 from hearthline.protocol.records import JuryRecord
-from hearthline.protocol.submissions import RevealedUpdate
-from hearthline.protocol.task_registry import Rows, TaskRegistry
-from hearthline.protocol.tasks import ScoreTask
-from hearthline.protocol.votes import Verdict, Vote
+from hearthline.protocol.rounds.submissions import RevealedUpdate
 
 
 @dataclass(slots=True)

@@ -1,6 +1,6 @@
 """The moving average of the reference workers' measurements, which sets each round's limits."""
 
-from hearthline.protocol.scoring import (
+from hearthline.protocol.scoring.measurements import (
     NORM_LIMIT_PERCENT,
     RATIO_SCALE,
     Measurement,

@@ -6,9 +6,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.protocol.committees.task_registry import Rows
+from hearthline.protocol.committees.votes import Verdict
 from hearthline.protocol.messages import MAX_REPORT_VALUE
-from hearthline.protocol.task_registry import Rows
-from hearthline.protocol.votes import Verdict
 
 
 class Conflict(NamedTuple):

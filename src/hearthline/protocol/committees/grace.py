@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import ScoringRules
+from hearthline.protocol.scoring.measurements import ScoringRules
 
 MAX_TIMEOUT_COUNT = 5
 

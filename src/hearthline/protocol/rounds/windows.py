@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Extension, ExtensionCause, Phase
-from hearthline.protocol.storage_health import StorageHealth
+from hearthline.protocol.rounds.storage_health import StorageHealth
 
 
 @dataclass(slots=True)

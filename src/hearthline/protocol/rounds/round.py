@@ -3,14 +3,17 @@
 from collections import Counter
 from typing import NamedTuple
 
-from hearthline.protocol.assignment import Assignment, compute_updates_per_validator
-from hearthline.protocol.attempt import Attempt
+from hearthline.protocol.committees.assignment import Assignment, compute_updates_per_validator
+from hearthline.protocol.committees.attempt import Attempt
+from hearthline.protocol.committees.grace import CostModel
+from hearthline.protocol.committees.step_search import open_evaluation_vote
+from hearthline.protocol.committees.task_registry import TaskRegistry
+from hearthline.protocol.committees.tasks import LeafAssigned
+from hearthline.protocol.committees.votes import Vote
 from hearthline.protocol.crypto import Digest, derive_seed, hash_tagged
-from hearthline.protocol.duplicates import DuplicateIndex
 from hearthline.protocol.entries import HeartbeatEntry, ModelEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.grace import CostModel
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
@@ -24,13 +27,10 @@ from hearthline.protocol.records import (
     TreeView,
     build_recipe,
 )
-from hearthline.protocol.rewards import choose_step
-from hearthline.protocol.step_search import open_evaluation_vote
-from hearthline.protocol.submissions import Submissions
-from hearthline.protocol.task_registry import TaskRegistry
-from hearthline.protocol.tasks import LeafAssigned
-from hearthline.protocol.votes import Vote
-from hearthline.protocol.windows import Windows
+from hearthline.protocol.rounds.submissions import Submissions
+from hearthline.protocol.rounds.windows import Windows
+from hearthline.protocol.scoring.duplicates import DuplicateIndex
+from hearthline.protocol.scoring.rewards import choose_step
 
 RETRY_TIMEOUT_FACTOR = 10  # task timeouts between a mass suspension and the next attempt
 OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a round is overdue

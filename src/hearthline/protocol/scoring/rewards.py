@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
-from hearthline.protocol.merge import MAX_WEIGHT
+from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.parameters import Parameters
 
 

@@ -2,18 +2,18 @@
 
 from typing import NamedTuple
 
-from hearthline.protocol.agreement import ScoreAgreement
-from hearthline.protocol.assignment import Assignment
-from hearthline.protocol.credit import judge_update
-from hearthline.protocol.grace import compute_backoff_ms
-from hearthline.protocol.leaves import Leaf
-from hearthline.protocol.merge_tree import MergeTree
+from hearthline.protocol.committees.agreement import ScoreAgreement
+from hearthline.protocol.committees.assignment import Assignment
+from hearthline.protocol.committees.grace import compute_backoff_ms
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.merge_tree import MergeTree
+from hearthline.protocol.committees.step_search import StepSearch
+from hearthline.protocol.committees.task_registry import TaskRegistry
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.rewards import compute_weight
-from hearthline.protocol.scoring import Measurement, ZeroReason
-from hearthline.protocol.step_search import StepSearch
-from hearthline.protocol.submissions import RevealedUpdate
-from hearthline.protocol.task_registry import TaskRegistry
+from hearthline.protocol.rounds.submissions import RevealedUpdate
+from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.measurements import Measurement, ZeroReason
+from hearthline.protocol.scoring.rewards import compute_weight
 
 
 class ScoredUpdate(NamedTuple):

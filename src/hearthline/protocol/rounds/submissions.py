@@ -4,15 +4,15 @@ import functools
 from dataclasses import dataclass
 from typing import Literal
 
-from hearthline.protocol.admission import Admission
+from hearthline.protocol.arithmetic.tensors import build_update_header
+from hearthline.protocol.committees.tasks import UpdateRevealed
 from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Commit, Receipt, Reveal, compute_commitment
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.tasks import UpdateRevealed
-from hearthline.protocol.tensors import build_update_header
+from hearthline.protocol.rounds.admission import Admission
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,13 +5,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hearthline.protocol.committees.task_registry import Rows, TaskRegistry
+from hearthline.protocol.committees.tasks import EvaluationTask, Event, StepTask
+from hearthline.protocol.committees.votes import Vote
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring import Reference
-from hearthline.protocol.scoring_rules import compute_loss_tolerance
-from hearthline.protocol.task_registry import Rows, TaskRegistry
-from hearthline.protocol.tasks import EvaluationTask, Event, StepTask
-from hearthline.protocol.votes import Vote
+from hearthline.protocol.scoring.measurements import Reference
+from hearthline.protocol.scoring.rules import compute_loss_tolerance
 
 MAX_STEP_PART_COUNT = 4  # smaller parts have larger rounding errors
 

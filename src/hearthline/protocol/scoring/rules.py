@@ -2,7 +2,7 @@
 
 from math import isqrt
 
-from hearthline.protocol.scoring import (
+from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     MAX_GAIN_FACTOR,
     NORM_LIMIT_PERCENT,

@@ -1,0 +1,1 @@
+"""Tensor files, exact sums and sketches."""

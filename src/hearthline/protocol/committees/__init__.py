@@ -1,0 +1,1 @@
+"""The validators' tasks: draws, quorums, disputes, sums and audits."""

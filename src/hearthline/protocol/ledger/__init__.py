@@ -1,0 +1,1 @@
+"""Awards, vesting, accounts and settlements."""

@@ -1,0 +1,1 @@
+"""One round: admission, deadlines, submissions and finality."""

@@ -1,0 +1,1 @@
+"""From measurements to credits, weights and rewards."""
