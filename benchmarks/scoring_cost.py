@@ -14,8 +14,8 @@ from hearthline.bench.study.settings import Cohort
 from hearthline.model.adapter import dequantize_update
 from hearthline.model.layers import multiply_transposed
 from hearthline.protocol.arithmetic.tensors import decode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.sampling import compute_shard
 
 
 def run_scorer(pool, state, submissions, mode, update_count):

@@ -6,7 +6,7 @@ import numpy as np
 
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.model.training import train_difference
-from hearthline.protocol.committees.sampling import compute_shard
+from hearthline.protocol.sampling import compute_shard
 from tests.support.scoring import SHARD_SEED, build_key, calibrate_round
 
 NONCE_COUNT = 24

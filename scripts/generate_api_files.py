@@ -11,11 +11,11 @@ from hearthline.coordinator.node import ENDPOINTS
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.protocol import messages
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import compute_digest, encode_tagged, get_public_key, sign_message
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
 from hearthline.protocol.ledger.accounts import build_settlement
 from hearthline.protocol.rounds.admission import solve_ticket
+from hearthline.protocol.sampling import compute_shard
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
 POOL_ID, MODEL_DIGEST, SHARD_SEED, SALT = (digit * 64 for digit in "1234")

@@ -9,10 +9,10 @@ from hearthline.bench.simulation.pool import SimulatedPool, start_hostile_round
 from hearthline.bench.simulation.timing import STORM_TIMING
 from hearthline.operations.plan import Deployment, compute_plan
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.committees.sampling import deal_committees
 from hearthline.protocol.committees.task_registry import TaskRegistry
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.sampling import deal_committees
 from tests.support.simulation import create_pool
 
 

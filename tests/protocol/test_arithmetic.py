@@ -13,11 +13,11 @@ from nacl.signing import SigningKey
 from hearthline.bench.simulation import world
 from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT, compute_mean, compute_weighted_sum
-from hearthline.protocol.committees.sampling import deal_committees, deal_leaves
 from hearthline.protocol.crypto import is_signature_valid, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.messages import LeaveRequest
+from hearthline.protocol.sampling import deal_committees, deal_leaves
 from hearthline.protocol.scoring.rewards import choose_step, split_reward
 
 SEED = "a" * 64

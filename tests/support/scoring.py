@@ -14,10 +14,10 @@ from hearthline.model.standard_library import list_pool_files
 from hearthline.model.training import compute_proof, train_update
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundChallenge
+from hearthline.protocol.sampling import compute_shard
 from hearthline.protocol.scoring.credit import judge_update
 from hearthline.protocol.scoring.measurements import Reference, ScoringConfig
 from hearthline.protocol.scoring.rules import compute_rules

@@ -6,9 +6,9 @@ from hearthline.client.assets import AssetCache
 from hearthline.model.network import Network
 from hearthline.model.training import train_update
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.sampling import compute_shard
 from hearthline.worker.submission import derive_shard_nonce, sign_submission
 from tests.support.live_pool import derive_key, derive_public_key
 

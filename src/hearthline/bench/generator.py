@@ -38,10 +38,10 @@ from hearthline.model.training import train_update
 from hearthline.pool.files import write_atomically
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.arithmetic.tensors import decode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase, RoundOpening
+from hearthline.protocol.sampling import compute_shard
 
 _PAST_ROUND_COUNT = 2
 _PAST_UPDATE_COUNT = 8

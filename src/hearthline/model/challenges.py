@@ -7,9 +7,9 @@ from torch import Tensor
 from hearthline.model.network import Network, Tokens
 from hearthline.model.proof import Projections, ProofRecorder, compute_agreement
 from hearthline.pool.training_set import TrainingSet
-from hearthline.protocol.committees.sampling import compute_shard, draw_integers
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.records import RoundChallenge
+from hearthline.protocol.sampling import compute_shard, draw_integers
 
 
 def record_passes(

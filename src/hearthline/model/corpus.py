@@ -28,11 +28,11 @@ from hearthline.pool.files import create_temporary_file, move_to_store
 from hearthline.pool.held_out import write_held_out_file
 from hearthline.pool.segments import SegmentRecord
 from hearthline.protocol.arithmetic.tensors import build_tokens_header
-from hearthline.protocol.committees.sampling import compute_shuffle
 from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment
 from hearthline.protocol.pool_state import BATCHES_PER_ROUND
+from hearthline.protocol.sampling import compute_shuffle
 
 
 class NoNewDocumentsError(HearthlineError):

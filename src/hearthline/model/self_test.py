@@ -8,11 +8,11 @@ from hearthline.model.network import Network, Tokens
 from hearthline.model.scorer import RoundScorer
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.committees.sampling import draw_integers
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis, ModelSpec
 from hearthline.protocol.records import RoundChallenge
+from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.measurements import (
     Measurement,
     Reference,

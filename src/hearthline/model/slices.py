@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.model.network import Tokens
-from hearthline.protocol.committees.sampling import compute_shuffle, draw_integers
 from hearthline.protocol.crypto import Seed
+from hearthline.protocol.sampling import compute_shuffle, draw_integers
 
 _MIN_TYPICAL_COUNT = 64  # on fewer tokens, honest updates exceed the divergence limit by chance
 _WINDOW_LENGTH = 8

@@ -7,10 +7,10 @@ import msgspec
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
 from hearthline.protocol.committees.agreement import SPARE_PART_COUNT
 from hearthline.protocol.committees.assignment import compute_updates_per_validator
-from hearthline.protocol.committees.sampling import compute_leaf_count
 from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
+from hearthline.protocol.sampling import compute_leaf_count
 from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.scoring.reference import build_reference
 from hearthline.protocol.scoring.rules import compute_rules

@@ -19,11 +19,11 @@ from hearthline.model.adapter import build_lora_config
 from hearthline.model.network import load_base_model
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.records import Phase, RoundOpening, Status
+from hearthline.protocol.sampling import compute_shard
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.worker.connection import PoolConnection, connect_pool
 from hearthline.worker.delivery import Delivery

@@ -11,8 +11,8 @@ from hearthline.model.adapter import Adapter, dequantize_update, quantize_update
 from hearthline.model.network import Tokens
 from hearthline.model.training import compute_proof, train_difference, train_update
 from hearthline.protocol.arithmetic.tensors import PROOF_BYTES_PER_TOKEN, encode_update
-from hearthline.protocol.committees.sampling import compute_shard
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.sampling import compute_shard
 from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT
 
 Proof = NDArray[np.uint8]

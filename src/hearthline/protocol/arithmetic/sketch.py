@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.merge import CHECKSUM_MODULUS
-from hearthline.protocol.committees.sampling import compute_shuffle, draw_integers
 from hearthline.protocol.crypto import derive_seed, expand_seed
+from hearthline.protocol.sampling import compute_shuffle, draw_integers
 from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
 
 BLOCK_LENGTH = 2**16

@@ -1,10 +1,10 @@
 """The assignment of commitments to leaves and committees, made when commits close."""
 
 from hearthline.protocol.committees.grace import Backlog, CostModel
-from hearthline.protocol.committees.sampling import compute_leaf_count, deal_committees, deal_leaves
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.sampling import compute_leaf_count, deal_committees, deal_leaves
 from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.scoring.rules import compute_rules
 

@@ -6,12 +6,12 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.committees.sampling import compute_shuffle
 from hearthline.protocol.committees.tasks import Event, TaskClosed
 from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.entries import SumEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.sampling import compute_shuffle
 
 Rows = NDArray[np.int64]
 

@@ -9,7 +9,7 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.committees.sampling import compute_shuffle
+from hearthline.protocol.sampling import compute_shuffle
 
 SKETCH_SIZE = 128
 MAX_DUPLICATE_DISTANCE = 147  # differing bits expected at cosine 0.9: 1024 * acos(0.9) / pi
