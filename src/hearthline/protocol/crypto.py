@@ -52,6 +52,16 @@ def derive_seed(secret: bytes, purpose: str, round_number: int = 0) -> Seed:
     return hmac.new(secret, encode_tagged("seed", purpose, round_number), "sha256").hexdigest()
 
 
+def derive_signing_key(secret: bytes) -> SigningKey:
+    """Return the key with which coordinators sign receipts and headers."""
+    return SigningKey(bytes.fromhex(derive_seed(secret, "signing-key")))
+
+
+def derive_storage_token(secret: bytes, node_name: str, token_version: int) -> str:
+    """Return the bearer token of one storage node: the only secret on its disk."""
+    return derive_seed(secret, f"storage-token/{node_name}", token_version)
+
+
 def expand_seed(seed: Seed, byte_count: int, *labels: object) -> bytes:
     """Return `byte_count` pseudorandom bytes that are equal on every platform."""
     return blake3(encode_tagged("expand", seed, *labels)).digest(byte_count)

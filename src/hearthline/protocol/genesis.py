@@ -1,6 +1,7 @@
 """The genesis record: everything about a pool that is fixed when it is created."""
 
 import math
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -8,6 +9,7 @@ import msgspec
 from hearthline.protocol.crypto import Count, Digest, PublicKey, hash_tagged
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import Measurement, Reference
+from hearthline.protocol.training.procedure import ReplayTest
 
 
 class BlobRef(msgspec.Struct, frozen=True):
@@ -37,9 +39,6 @@ class ModelSpec(msgspec.Struct, frozen=True):
     scale_exponent: int  # an update's real value is its int16 value times 2**-scale_exponent
     sequence_length: int  # tokens per stored sequence
     batch_sequence_count: int  # sequences per held-out batch, which defines one evaluation
-    shard_sequence_count: int  # sequences per worker shard
-    training_batch_size: int  # sequences per optimizer step of the standard worker
-    learning_rate: float
 
     @property
     def value_count(self) -> int:
@@ -60,6 +59,7 @@ class DataSegment(msgspec.Struct, frozen=True):
     held_out_digest: Digest  # the private file that coordinators hold
     held_out_root: Digest  # Merkle root over the held-out batches
     held_out_batch_count: Count
+    is_withdrawn: bool = False  # no shard or batch is drawn from it
 
 
 class StorageNode(msgspec.Struct, frozen=True):
@@ -67,23 +67,41 @@ class StorageNode(msgspec.Struct, frozen=True):
 
     name: str
     url: str
+    token_version: Count = 0  # raising it revokes the node's token
+
+
+class Configuration(msgspec.Struct, frozen=True, kw_only=True):
+    """What `init` or an upgrade calibrates for the current protocol version."""
+
+    parameters: Parameters
+    reference: Reference
+    self_test: tuple[Measurement, ...]  # known answers that a validator must reproduce
+    replay_test: ReplayTest  # a known answer that workers and auditors must reproduce
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
-    """The public, immutable description of a pool."""
+    """The public, immutable identity of a pool. Version 1 has further fields, which are ignored."""
 
-    format_version: Literal[1] = 1
-    pool_key: PublicKey  # verifies receipts
+    format_version: Literal[1, 2] = 2
+    pool_key: PublicKey  # verifies receipts and headers
     model: ModelSpec
     initial_model: BlobRef
     data: DataSegment
     evaluation_set: BlobRef  # one fixed public batch outside the training data; never affects pay
-    self_test: tuple[Measurement, ...]  # known answers that a validator must reproduce
-    reference: Reference
-    parameters: Parameters
     stakes: dict[PublicKey, Count]  # validators that are drawn from round 1
+    configuration: Configuration | None = None  # None in version 1
 
 
-def compute_pool_id(genesis: Genesis) -> Digest:
-    """Return the identifier that every signature in the pool covers."""
-    return hash_tagged("genesis", genesis)
+def decode_genesis(genesis_json: bytes) -> Genesis:
+    """Decode the content of genesis.json."""
+    return msgspec.json.decode(genesis_json, type=Genesis)
+
+
+def compute_pool_id(genesis_json: bytes) -> Digest:
+    """Return the identifier that every signature covers. Only whitespace does not affect it."""
+    return hash_tagged("genesis", msgspec.Raw(msgspec.json.format(genesis_json, indent=-1)))
+
+
+def count_training_sequences(data: Iterable[DataSegment]) -> int:
+    """Return the number of sequences that shards index: those of the segments not withdrawn."""
+    return sum(segment.training_sequence_count for segment in data if not segment.is_withdrawn)

@@ -1,5 +1,6 @@
 """Parameters that an operator may change at a round boundary."""
 
+import re
 from typing import Annotated
 
 import msgspec
@@ -8,6 +9,7 @@ from msgspec import Meta
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.settings import describe_setting
+from hearthline.protocol.training.procedure import TrainingConfig
 
 MAX_MOMENTUM = 950  # keeps velocities below 2**20, so that their products fit in int32
 
@@ -28,7 +30,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 3_000
     failover_ms: Annotated[
         int,
-        describe_setting("Time that a worker needs to leave a failed node and repeat its message."),
+        describe_setting("Time from send-by to the deadline; a longer fault is an outage."),
     ] = 5_000
     grace_ms: Annotated[int, describe_setting("Grace period for each silent seat of a leaf.")] = 300
     task_timeout_ms: Annotated[
@@ -72,17 +74,58 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         25_000
     )
     reserved_percent: Annotated[
-        int,
-        describe_setting("Largest share of slots held for keys paid in the last round.", 0, 100),
+        int, describe_setting("Largest share of slots held for keys without vested pay.", 0, 100)
     ] = 80
-    max_ticket_bits: Annotated[
-        int, describe_setting("Hashcash difficulty of the last slot.", 0, 32)
-    ] = 18
+    slot_retention_rounds: Annotated[
+        int, describe_setting("Rounds without a reward after which a key loses its slot.")
+    ] = 24
+    min_ticket_bits: Annotated[
+        int, describe_setting("Hashcash difficulty of a slot while slots are not short.", 0, 32)
+    ] = 12
+    draw_percent: Annotated[
+        int, describe_setting("Share of the commit window before open slots are drawn.", 0, 50)
+    ] = 5
     reference_workers: Annotated[
         tuple[PublicKey, ...], Meta(description="The operator's workers that set the thresholds.")
     ] = ()
 
-    round_reward: Annotated[int, describe_setting("Reward units per round.", 0)] = 1_000_000_000
+    replays_per_validator: Annotated[
+        int, describe_setting("Shards that a validator replays per round, at most.", 1, 10_000)
+    ] = 8
+    first_audit_size: Annotated[
+        int, describe_setting("Matching replays for a key that has no held pay to lose.", 1, 64)
+    ] = 6
+    audit_size: Annotated[
+        int, describe_setting("Matching replays for a key that has held pay to lose.", 1, 64)
+    ] = 2
+    audit_tolerance: Annotated[
+        float, Meta(description="Largest distance from a replay, relative to its norm.", ge=0, le=1)
+    ] = 0.003
+
+    total_budget: Annotated[
+        int, describe_setting("Reward units of all rounds together; 0 is unlimited.", 0, 2**53)
+    ] = 0
+    max_rounds: Annotated[
+        int, describe_setting("Rounds that train the model; 0 is unlimited.", 0)
+    ] = 0
+    target_loss: Annotated[
+        float, Meta(description="Evaluation loss, in nats, at which training stops.", ge=0, le=1000)
+    ] = 0.0
+    plateau_rounds: Annotated[
+        int, describe_setting("Trained rounds without progress that stop training; 0 never.", 0)
+    ] = 20
+    plateau_improvement: Annotated[
+        float,
+        Meta(description="Fall of the evaluation loss, in nats, that is progress.", ge=0, le=1000),
+    ] = 0.002
+
+    round_reward: Annotated[int, describe_setting("Reward units per round, at most.", 0)] = (
+        1_000_000_000
+    )
+    full_reward_worker_count: Annotated[
+        int,
+        describe_setting("Typical updates that earn all of round_reward; 0 is the capacity.", 0),
+    ] = 0
     validator_percent: Annotated[
         int, describe_setting("Validators' share of the reward.", 0, 100)
     ] = 10
@@ -94,6 +137,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         describe_setting("Rounds before new stake is drawn, and before leaving stake is free.", 0),
     ] = 2
     slash_percent: Annotated[int, describe_setting("Stake lost for a gross error.", 0, 100)] = 50
+    payout_address_pattern: Annotated[
+        str, Meta(description="Regular expression that a whole payout address must match.")
+    ] = r"[A-Za-z0-9][!-~]*"
 
     replica_count: Annotated[
         int, describe_setting("Stored copies of each reveal and model.", 1, 9)
@@ -103,19 +149,22 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 0
 
     scoring: ScoringConfig = msgspec.field(default_factory=ScoringConfig)
+    training: TrainingConfig = msgspec.field(default_factory=TrainingConfig)
 
     def __post_init__(self) -> None:
         if self.quorum_size > self.committee_size:
             raise ValueError(
                 f"quorum_size ({self.quorum_size}) exceeds committee_size ({self.committee_size})"
             )
+        try:
+            re.compile(self.payout_address_pattern)
+        except re.error as error:
+            raise ValueError(f"payout_address_pattern is invalid: {error}") from error
 
 
 def compute_write_quorum(replica_count: int, storage_node_count: int) -> int:
-    """Return how many fsynced copies an acknowledgement needs."""
-    return min(replica_count, storage_node_count) // 2 + 1
+    """Return the least number of fsynced copies for an acknowledgement.
 
-
-def compute_score_quorum(parameters: Parameters, validator_count: int) -> int:
-    """Return how many matching reports a score needs; a small pool needs its majority."""
-    return min(parameters.quorum_size, validator_count // 2 + 1)
+    That is every copy, unless the loss of a minority of the nodes would then stop the pool.
+    """
+    return min(replica_count, storage_node_count // 2 + 1)

@@ -1,22 +1,28 @@
 """Public records of open and final rounds."""
 
 from enum import StrEnum
-from typing import Literal
+from functools import cached_property
 
 import msgspec
-from blake3 import blake3
 
+from hearthline.protocol.committees.records import (
+    AuditResult,
+    DisputeRecord,
+    Evidence,
+    ValidatorResult,
+)
 from hearthline.protocol.crypto import (
     Digest,
     PublicKey,
     Seed,
     Signature,
     Signed,
-    encode_tagged,
     hash_tagged,
+    is_signature_valid,
 )
-from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode
-from hearthline.protocol.messages import Commit, Reveal
+from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode, decode_genesis
+from hearthline.protocol.ledger.transfers import Transfer
+from hearthline.protocol.messages import Commit, HeaderStatement, Reveal
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import (
     Measurement,
@@ -24,8 +30,10 @@ from hearthline.protocol.scoring.measurements import (
     ScoringRules,
     ZeroReason,
 )
+from hearthline.protocol.training.procedure import ReplayTest, ScheduleState, TrainingProcedure
+from hearthline.protocol.version import PROTOCOL_VERSION
 
-BatchPurpose = Literal["score", "step"]
+BatchId = tuple[int, int]  # (segment index, batch index) of a held-out batch
 
 
 class Phase(StrEnum):
@@ -42,11 +50,7 @@ class ExtensionCause(StrEnum):
     """The faults that move a deadline."""
 
     LOG_OUTAGE = "log_outage"
-    LOG_STALL = "log_stall"
     NO_WRITE_QUORUM = "no_write_quorum"
-    STORAGE_DOWN = "storage_down"
-    STORAGE_ERROR = "storage_error"
-    STORAGE_STALL = "storage_stall"
 
 
 class Extension(msgspec.Struct, frozen=True):
@@ -54,39 +58,71 @@ class Extension(msgspec.Struct, frozen=True):
 
     phase: Phase
     cause: ExtensionCause
-    node: str | None  # the storage node, if the cause is the fault of one
     duration_ms: int
 
 
-class PoolInfo(msgspec.Struct, frozen=True):
+class Deadlines(msgspec.Struct, frozen=True):
+    """The last pool times at which a round's messages are timely."""
+
+    draw_deadline_ms: int  # for a ticket to take part in the draw of the open slots
+    commit_deadline_ms: int
+    send_by_ms: int  # a reveal that is sent by then can be repeated if a node fails
+    reveal_deadline_ms: int  # for the last byte of a reveal
+
+
+class PoolInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """What a client needs to join."""
 
+    protocol_version: int
     pool_id: Digest
-    genesis: Genesis
+    genesis_json: str  # the stored text, which `pool_id` hashes
     coordinator_urls: tuple[str, ...]
     urls_signature: Signature  # of `CoordinatorUrls`, by `genesis.pool_key`
     storage_nodes: tuple[StorageNode, ...]
+    self_test: tuple[Measurement, ...]
+    replay_test: ReplayTest | None  # None until a version 1 pool is upgraded
+
+    @cached_property
+    def genesis(self) -> Genesis:
+        """The decoded `genesis_json`."""
+        return decode_genesis(self.genesis_json.encode())
 
 
-class RoundOpening(msgspec.Struct, frozen=True):
+class StorageKeys(msgspec.Struct, frozen=True):
+    """The secrets that a storage node obtains with its token, and keeps only in memory."""
+
+    round_number: int
+    checksum_seed: Seed  # of round `round_number`
+    storage_version: int
+    peer_token: str  # for requests between the storage nodes of `storage_version`
+
+
+class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     """What is fixed when a round opens. Rounds are numbered from 1."""
 
+    protocol_version: int = PROTOCOL_VERSION
     round_number: int
     previous_digest: Digest  # of the previous round's header; the pool ID for the first round
     model: BlobRef
-    shard_seed: Seed
-    seed_digest: Digest  # hash_tagged("round-seed", seed)
+    velocity: BlobRef | None  # of the previous round; None stands for zeros
+    public_seed: Seed  # of tickets, and of whatever all workers' training shares
+    seed_digest: Digest  # hash_tagged("round-seed", RoundBody.seed)
+    deadlines: Deadlines  # as published; only an outage moves them
+    capacity: int  # slots for workers; 0 in a round that only audits
+    ticket_bits: int  # the least difficulty of a ticket
+    reward_budget: int  # the most that the round pays
     validators: tuple[PublicKey, ...]
     data: tuple[DataSegment, ...]
     parameters: Parameters
     reference: Reference
-    velocity: BlobRef | None = None  # of the previous round; None stands for zeros
+    schedule: ScheduleState
+    procedure: TrainingProcedure
 
 
 class RoundChallenge(msgspec.Struct, frozen=True):
     """What is disclosed when commits close."""
 
-    seed: Seed
+    seed: Seed  # of the slice and of the updates' sketches; it tells nothing about assignments
     rules: ScoringRules
 
 
@@ -109,15 +145,18 @@ class ModelRecipe(msgspec.Struct, frozen=True):
     momentum: int
 
 
-class Status(msgspec.Struct, frozen=True):
+class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The latest round. Before round 1 opens, it is round 0 in phase `final`."""
 
+    protocol_version: int
     version: int  # grows when the round, phase, a deadline, mean, recipe or storage nodes change
     now_ms: int  # pool time: monotonic, and unrelated to any wall clock
     round_number: int
     phase: Phase
     model: BlobRef  # the latest final model
+    draw_deadline_ms: int
     commit_deadline_ms: int
+    send_by_ms: int
     reveal_deadline_ms: int
     extension_ms: int  # how far faults have moved the deadlines
     commit_count: int
@@ -127,6 +166,10 @@ class Status(msgspec.Struct, frozen=True):
     storage_version: int  # grows when the list of storage nodes changes
     down_storage_nodes: tuple[str, ...]
     is_paused: bool
+    stop_reason: str | None  # why the pool no longer trains; it audits until no pay is pending
+    spent_amount: int  # all rewards that were not forfeited
+    pending_amount: int  # the part of `spent_amount` that has not vested
+    lost_rounds: tuple[tuple[int, int], ...]  # (first, last) of the rounds that restores skipped
     remaining_round_count: int  # rounds that the unused held-out data can still serve
     waiting_for: str | None
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
@@ -144,41 +187,20 @@ class UpdateResult(msgspec.Struct, frozen=True, gc=False):
 
     commit: Signed[Commit]
     reveal: Reveal | None
+    arrival_ms: int | None  # pool time of the reveal's last byte
     measurement: Measurement | None
+    has_false_row: bool  # a row check failed, and the committee confirmed it
     scorers: tuple[int, ...]  # indexes into the round's validators whose reports were counted
     zero_reason: ZeroReason | None
     credit: int  # the score after caps; weight and reward are proportional to it
     weight: int
-    reward: int
-
-
-class ValidatorResult(msgspec.Struct, frozen=True):
-    """One validator's statement for a round."""
-
-    key: PublicKey
-    valid_report_count: int
-    missed_seat_count: int
-    dispute_count: int
-    token_count: int  # self-reported
-    conviction: str | None  # why the validator was suspended
-    slashed: int
-    reward: int
-
-
-class JuryRecord(msgspec.Struct, frozen=True):
-    """One dispute. Validators are indexes into the round's validators."""
-
-    leaf_index: int
-    update_index: int
-    parties: tuple[int, int]
-    convicted: tuple[int, ...]
-    is_closed: bool
+    reward: int  # pending until a `Transfer` settles it
 
 
 class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     """The hash-chained summary of a final round. Losses are in units of 1e-9 nats."""
 
-    format_version: Literal[1] = 1
+    protocol_version: int = PROTOCOL_VERSION
     round_number: int
     previous_digest: Digest
     body_digest: Digest
@@ -193,24 +215,39 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     jury_count: int
     worker_reward: int
     validator_reward: int
-    max_token_count: int  # the largest self-reported count of an unconvicted validator
+    passed_audit_count: int
+    failed_audit_count: int
+    vested_amount: int
+    forfeited_amount: int
+    deadlines: Deadlines  # after extensions
     extension_ms: int
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
-    # Pool time of opened, commit_deadline, reveal_deadline, sealed, scored, final and others.
-    timeline_ms: dict[str, int]
     abandon_reason: str | None = None  # set if the operator ended the round without scores or pay
 
 
-class RoundBody(msgspec.Struct, frozen=True):
+class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     """Everything from which a round can be recomputed."""
 
     opening: RoundOpening
+    seed: Seed  # of shards and committees; secret until the round is final
     challenge: RoundChallenge
-    batches: dict[BatchPurpose, tuple[int, int]]  # (segment index, batch index)
+    score_batches: tuple[BatchId, ...]
+    step_batch: BatchId | None
     updates: list[UpdateResult]  # by update index
     validators: list[ValidatorResult]  # in the order of `opening.validators`
-    juries: list[JuryRecord]
+    juries: list[DisputeRecord]
+    audits: list[AuditResult]
+    transfers: list[Transfer]
+    evidence: Evidence
+
+
+class RoundDiagnostics(msgspec.Struct, frozen=True):
+    """Observations that no digest covers, so they can change without a new protocol version."""
+
+    # Pool time of opened, commit_deadline, reveal_deadline, sealed, scored, final and others.
+    timeline_ms: dict[str, int]
     reveals_per_second: list[int]  # from the commit deadline on
+    max_token_count: int  # the largest self-reported count of an unsuspended validator
 
 
 class RoundRecord(msgspec.Struct, frozen=True):
@@ -218,6 +255,8 @@ class RoundRecord(msgspec.Struct, frozen=True):
 
     header: RoundHeader
     body: RoundBody
+    signature: Signature  # of `HeaderStatement`, by the pool key
+    diagnostics: RoundDiagnostics
 
 
 class WorkerStatement(msgspec.Struct, frozen=True):
@@ -225,7 +264,9 @@ class WorkerStatement(msgspec.Struct, frozen=True):
 
     status: Status
     header: RoundHeader | None = None
+    signature: Signature | None = None  # of `header`
     result: UpdateResult | None = None  # None if the key did not commit
+    transfers: tuple[Transfer, ...] = ()  # of this key in this round
     next_opening: RoundOpening | None = None  # of the open round in `status`; no `validators`
 
 
@@ -238,44 +279,28 @@ class Stake(msgspec.Struct, frozen=True):
     is_ejected: bool = False
 
 
-class LeafView(msgspec.Struct, frozen=True):
-    """One leaf of the open round. Reported values stay hidden."""
-
-    update_count: int
-    seat_count: int
-    report_count: int
-    is_locked: bool
-
-
-class TreeView(msgspec.Struct, frozen=True):
-    """Progress of the latest round's task tree, for display."""
-
-    round_number: int
-    leaves: list[LeafView]
-    sums: list[list[bool]]  # per level, whether each sum is done
-    juries: list[JuryRecord]
-    token_counts: list[int]
-    reveals_per_second: list[int]
-
-
 def build_recipe(opening: RoundOpening, mean: BlobRef, step: int) -> ModelRecipe:
     """Return the recipe of the round of `opening`."""
-    return ModelRecipe(opening.model, mean, step, opening.velocity, opening.parameters.momentum)
+    return ModelRecipe(opening.model, mean, step, opening.velocity, opening.procedure.momentum)
 
 
-def compute_header_digest(header: RoundHeader) -> Digest:
-    """Return the digest that the next round's `previous_digest` repeats."""
+def derive_challenge_seed(round_seed: Seed) -> Seed:
+    """Return `RoundChallenge.seed`."""
+    return hash_tagged("challenge-seed", round_seed)
+
+
+def compute_header_digest(header: RoundHeader | msgspec.Raw) -> Digest:
+    """Return the next round's `previous_digest`. Pass a stored header as its stored JSON."""
     return hash_tagged("round-header", header)
 
 
-def compute_body_digest(body: RoundBody, encoded_updates: bytes | None = None) -> Digest:
-    """Return the digest that `RoundHeader.body_digest` holds.
+def compute_body_digest(body: RoundBody | msgspec.Raw) -> Digest:
+    """Return `RoundHeader.body_digest`. Pass a stored body as its stored JSON."""
+    return hash_tagged("round-body", body)
 
-    `encoded_updates` is the JSON of `body.updates`, which then is neither encoded nor copied.
-    """
-    if encoded_updates is None:
-        return hash_tagged("round-body", body)
-    marker = b"\0"  # which JSON never contains
-    outline = msgspec.structs.replace(body, updates=msgspec.Raw(marker))
-    prefix, suffix = encode_tagged("round-body", outline).split(marker)
-    return blake3(prefix).update(encoded_updates).update(suffix).hexdigest()
+
+def is_header_signed(
+    pool_id: Digest, pool_key: PublicKey, statement: HeaderStatement, signature: Signature
+) -> bool:
+    """Return whether `signature` is the pool's signature of `statement`."""
+    return is_signature_valid(pool_id, Signed(statement, pool_key, signature))

@@ -1,0 +1,1 @@
+"""The training procedure, its schedule, and the rules that stop a pool."""

@@ -1,0 +1,46 @@
+"""The records of training: the operator's settings, their adaptation, and a round's procedure."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from hearthline.protocol.settings import describe_setting
+
+TrainingMode = Literal["replayed", "open"]
+
+
+class TrainingConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The operator's training settings."""
+
+    mode: Annotated[
+        TrainingMode,
+        Meta(description='"replayed": audits repeat the training. "open": any optimizer.'),
+    ] = "replayed"
+    shard_sequence_count: Annotated[int, describe_setting("Sequences per worker shard.")] = 64
+    training_batch_size: Annotated[int, describe_setting("Sequences per optimizer step.")] = 8
+    learning_rate: Annotated[float, Meta(description="Initial inner rate.", gt=0)] = 3e-4
+
+
+class ScheduleState(msgspec.Struct, frozen=True, kw_only=True):
+    """What the pool has learned about its procedure from earlier rounds."""
+
+    trained_round_count: int = 0
+
+
+class TrainingProcedure(msgspec.Struct, frozen=True, kw_only=True):
+    """With the round's model and a shard, this determines an honest update."""
+
+    mode: TrainingMode
+    shard_sequence_count: int
+    training_batch_size: int
+    learning_rate: float
+    step_candidates: tuple[int, ...]
+    momentum: int
+
+
+class ReplayTest(msgspec.Struct, frozen=True, kw_only=True):
+    """The result of `procedure` on the initial model and the evaluation set."""
+
+    procedure: TrainingProcedure
+    sketch: bytes

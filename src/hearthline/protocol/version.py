@@ -1,0 +1,3 @@
+"""The version of the rules and messages. Any change to either needs a new one."""
+
+PROTOCOL_VERSION = 2
