@@ -53,11 +53,11 @@ async def run_soak(group: LocalPool, round_count: int) -> None:
         balances = await client.get_balances()
 
     node = group.pool.config.coordinators[0]
-    group.kill(node.name)
+    group.kill_node(node.name)
     shutil.rmtree(group.pool.get_node_directory(node.name))
     group.get_log_path(node.name).unlink()
     start_s = time.monotonic()
-    group.restart(node.name)
+    group.restart_node(node.name)
     async with CoordinatorClient(node.url) as client:
         assert await client.get_balances() == balances
         print(f"an empty coordinator served the ledger after {time.monotonic() - start_s:.1f} s")

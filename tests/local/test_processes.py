@@ -26,34 +26,34 @@ def wait_for_child(directory):
 
 @pytest.fixture
 def child(group, tmp_path):
-    group.start("node", f"{TARGETS}:run_with_child", {"directory": tmp_path})
+    group.start_node("node", f"{TARGETS}:run_with_child", {"directory": tmp_path})
     return wait_for_child(tmp_path)
 
 
 def test_kill_ends_the_node_and_its_child_without_cleanup(group, child, tmp_path):
-    group.kill("node")
+    group.kill_node("node")
     assert group.get_exit_codes() == {"node": -signal.SIGKILL}
     assert not is_process_alive(child)
     assert not (tmp_path / "cancelled").exists()
 
 
 def test_stop_cancels_the_node_and_ends_its_child(group, child, tmp_path):
-    group.stop("node")
+    group.stop_node("node")
     assert group.get_exit_codes() == {"node": 0}
     assert (tmp_path / "cancelled").exists()
     wait_until(lambda: not is_process_alive(child))
 
 
 def test_pause_and_resume_reach_the_child(group, child):
-    group.pause("node")
+    group.pause_node("node")
     wait_until(lambda: is_stopped(child) and is_stopped(child.parent()))
     assert group.is_running("node")
-    group.resume("node")
+    group.resume_node("node")
     wait_until(lambda: not is_stopped(child) and not is_stopped(child.parent()))
 
 
 def test_restart_reuses_the_arguments(group, child, tmp_path):
-    group.restart("node")
+    group.restart_node("node")
     assert wait_for_child(tmp_path).ppid() == group.get_pid("node")
     assert not is_process_alive(child)
     assert group.get_exit_codes() == {}
@@ -61,13 +61,13 @@ def test_restart_reuses_the_arguments(group, child, tmp_path):
 
 def test_close_ends_a_paused_node_and_the_fork_server(group, child):
     processes = [child, *child.parents()[:2]]
-    group.pause("node")
+    group.pause_node("node")
     group.close()
     assert not any(map(is_process_alive, processes))
 
 
 def test_nothing_outlives_a_killed_owner(group, tmp_path):
-    group.start("owner", f"{TARGETS}:run_group_owner", {"directory": tmp_path})
+    group.start_node("owner", f"{TARGETS}:run_group_owner", {"directory": tmp_path})
     child = wait_for_child(tmp_path)
     processes = [child, *child.parents()[:2]]
     os.kill(group.get_pid("owner"), signal.SIGKILL)
@@ -76,7 +76,7 @@ def test_nothing_outlives_a_killed_owner(group, tmp_path):
 
 def test_start_refuses_the_name_of_a_running_node(group, child):
     with pytest.raises(ValueError, match="already running"):
-        group.start("node", f"{TARGETS}:raise_error")
+        group.start_node("node", f"{TARGETS}:raise_error")
 
 
 @pytest.mark.parametrize(
@@ -84,7 +84,7 @@ def test_start_refuses_the_name_of_a_running_node(group, child):
     [(f"{TARGETS}:raise_error", "disk is full"), ("absent_module:run", "absent_module")],
 )
 def test_a_failed_node_is_reported_with_its_log(group, target, expected):
-    group.start("node", target, {"message": "disk is full"})
+    group.start_node("node", target, {"message": "disk is full"})
     wait_until(group.get_exit_codes)
     with pytest.raises(HearthlineError, match=expected):
         group.check_exit_codes()

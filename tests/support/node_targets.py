@@ -26,7 +26,7 @@ def run_group_owner(directory):
     from hearthline.local.processes import ProcessGroup
 
     with ProcessGroup(directory) as group:
-        group.start("inner", f"{__name__}:run_with_child", {"directory": directory})
+        group.start_node("inner", f"{__name__}:run_with_child", {"directory": directory})
         time.sleep(600)
 
 

@@ -25,12 +25,12 @@ def delete_blobs(nodes, blobs):
     """Restart all storage nodes without any copy of `blobs`."""
     names = [node.name for node in nodes.pool.config.storage]
     for name in filter(nodes.is_running, names):
-        nodes.kill(name)
+        nodes.kill_node(name)
     for blob in blobs:
         for path in list(nodes.pool.path.rglob(blob.digest)):
             path.unlink()
     for name in names:
-        nodes.restart(name)
+        nodes.restart_node(name)
 
     async def wait_for_nodes(connection):
         while len(await fetch_storage_reports(connection.storage, names)) < len(names):
@@ -50,7 +50,7 @@ def test_rounds_verify_after_a_storage_crash_lost_outputs_and_disabled_momentum(
     with LocalPool(pool) as nodes:
         nodes.start_all()
         crashed_name = run_training_round(pool).header.velocity.holders[0]
-        nodes.kill(crashed_name)
+        nodes.kill_node(crashed_name)
         record = run_round_with_velocity(pool)
         header, number = record.header, record.header.round_number
         assert crashed_name not in header.velocity.holders
@@ -92,7 +92,7 @@ def test_operator_abandons_a_round_that_lost_most_of_its_validators(tmp_path):
         nodes.start_all()
         url, model = nodes.urls[0], run_training_round(pool).header.model
         for name in ("validator-1", "validator-2"):
-            nodes.kill(name)
+            nodes.kill_node(name)
         invoke_json("pool", "set", pool.path, "task_timeout_ms=200")
         invoke_json("pool", "resume", pool.path)
 

@@ -1,6 +1,5 @@
 """`hearthline up`: every node of a pool on this machine."""
 
-import os
 import signal
 from collections import defaultdict
 from typing import TYPE_CHECKING, Annotated
@@ -31,8 +30,6 @@ def start_pool(
     from hearthline.pool.files import lock_directory
 
     pool = PoolDirectory(pool_path)
-    if pool.config.ca_file:
-        os.environ["SSL_CERT_FILE"] = pool.config.ca_file  # for validators and workers
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with lock_directory(pool.path), LocalPool(pool) as local_pool:
         check_single_machine(pool.config)

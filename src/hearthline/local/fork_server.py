@@ -16,7 +16,7 @@ import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
@@ -47,7 +47,7 @@ class NodeSpec(NamedTuple):
 class ForkServer:
     """The owner's handle of a server that imports `preloaded_modules` in the background."""
 
-    def __init__(self, preloaded_modules: Sequence[str]) -> None:
+    def __init__(self, preloaded_modules: Sequence[str], environment: Mapping[str, str]) -> None:
         self._lock = threading.Lock()
         self._connection, server_end = Pipe()
         with server_end:
@@ -55,6 +55,7 @@ class ForkServer:
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", source],  # -P: no imports from the working directory
                 env=os.environ
+                | dict(environment)
                 | _SINGLE_THREAD_ENVIRONMENT
                 | {"PYTHONPATH": os.pathsep.join(sys.path)},
                 pass_fds=[server_end.fileno()],

@@ -38,7 +38,9 @@ class LocalPool(ProcessGroup):
     """Starts the nodes of `pool` by name. Logs go to `log_directory`, by default `POOL/logs`."""
 
     def __init__(self, pool: PoolDirectory, log_directory: Path | None = None) -> None:
-        super().__init__(log_directory or pool.path / "logs")
+        # Validators and workers do not read pool.toml, so they get its authority this way.
+        environment = {"SSL_CERT_FILE": pool.config.ca_file} if pool.config.ca_file else {}
+        super().__init__(log_directory or pool.path / "logs", environment)
         self.pool = pool
         self.model_niceness = 0
 
@@ -88,7 +90,7 @@ class LocalPool(ProcessGroup):
         self._start_client(name, "hearthline.worker.node:run_worker", options)
 
     def _start_server(self, name: str, target: str, options: dict[str, object]) -> None:
-        self.start(name, target, {"pool": PoolDirectory(self.pool.path), "name": name} | options)
+        self.start_node(name, target, {"pool": PoolDirectory(self.pool.path), "name": name} | options)
 
     def _start_client(self, name: str, target: str, options: dict[str, object]) -> None:
         defaults = {
@@ -96,4 +98,4 @@ class LocalPool(ProcessGroup):
             "directory": self.pool.get_node_directory(name),
             "cache_directory": self.pool.public_directory,
         }
-        self.start(name, target, defaults | options, uses_torch=True, niceness=self.model_niceness)
+        self.start_node(name, target, defaults | options, uses_torch=True, niceness=self.model_niceness)

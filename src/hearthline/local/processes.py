@@ -27,10 +27,12 @@ class ProcessGroup:
     """Runs functions as named processes. None of them outlives `close` or the calling process.
 
     Signals reach a node's children too, such as a coordinator's etcd member. Methods block for
-    milliseconds, except that the first `start` of each target waits for its imports.
+    milliseconds, except that the first `start_node` of each target waits for its imports.
     """
 
-    def __init__(self, log_directory: Path) -> None:
+    def __init__(self, log_directory: Path, environment: Mapping[str, str] | None = None) -> None:
+        """Nodes get the variables of `environment` in addition to those of this process."""
+        self._environment = environment or {}
         log_directory.mkdir(parents=True, exist_ok=True)
         self._log_directory = log_directory
         self._servers: dict[bool, ForkServer] = {}  # by `uses_torch`
@@ -53,7 +55,7 @@ class ProcessGroup:
         """Begin importing torch in the background, ahead of the first node that needs it."""
         self._get_server(uses_torch=True)
 
-    def start(
+    def start_node(
         self,
         name: str,
         target: str,
@@ -71,16 +73,16 @@ class ProcessGroup:
         pickled_arguments = pickle.dumps(dict(arguments or {}))
         spec = NodeSpec(name, target, pickled_arguments, self.get_log_path(name), niceness)
         self._specs[name] = (self._get_server(uses_torch), spec)
-        self.restart(name)
+        self.restart_node(name)
 
-    def restart(self, name: str) -> None:
+    def restart_node(self, name: str) -> None:
         """Kill node `name` if it is running, and start it with its last arguments."""
-        self.kill(name)
+        self.kill_node(name)
         server, spec = self._specs[name]
         self._pids[name] = server.fork_node(spec)
         self._exit_codes.pop(name, None)
 
-    def kill(self, name: str) -> None:
+    def kill_node(self, name: str) -> None:
         """Crash node `name` with SIGKILL, and wait until its ports and files are released."""
         if self.is_running(name):
             children = _list_descendants(self._pids[name])
@@ -89,16 +91,16 @@ class ProcessGroup:
                 lambda: not self.is_running(name) and not any(map(is_process_alive, children))
             )
 
-    def stop(self, name: str) -> None:
+    def stop_node(self, name: str) -> None:
         """Send SIGTERM to node `name`, and kill it if it still runs after STOP_TIMEOUT_S."""
         self._terminate_nodes([name])
-        self.kill(name)
+        self.kill_node(name)
 
-    def pause(self, name: str) -> None:
+    def pause_node(self, name: str) -> None:
         """Suspend node `name` with SIGSTOP."""
         self._send_signal(name, signal.SIGSTOP)
 
-    def resume(self, name: str) -> None:
+    def resume_node(self, name: str) -> None:
         """Continue node `name` with SIGCONT."""
         self._send_signal(name, signal.SIGCONT)
 
@@ -149,7 +151,8 @@ class ProcessGroup:
 
     def _get_server(self, uses_torch: bool) -> ForkServer:
         if uses_torch not in self._servers:
-            self._servers[uses_torch] = ForkServer(_TORCH_MODULES if uses_torch else ())
+            modules = _TORCH_MODULES if uses_torch else ()
+            self._servers[uses_torch] = ForkServer(modules, self._environment)
         return self._servers[uses_torch]
 
     def _send_signal(self, name: str, signal_number: int) -> None:
@@ -161,7 +164,7 @@ class ProcessGroup:
     def _terminate_nodes(self, names: list[str]) -> None:
         for name in names:
             self._send_signal(name, signal.SIGTERM)
-            self.resume(name)
+            self.resume_node(name)
         _wait_until(lambda: self.get_exit_codes().keys() >= set(names), STOP_TIMEOUT_S)
 
 

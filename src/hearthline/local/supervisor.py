@@ -60,7 +60,7 @@ class Supervisor:
             self._failure_counts[name] += exit_code > 0
             if self._failure_counts[name] == _MAX_CONSECUTIVE_FAILURES:
                 self._local_pool.check_exit_codes()
-            self._local_pool.restart(name)
+            self._local_pool.restart_node(name)
             self._start_times_s[name] = time.monotonic()
             states[name] = f"restarted after exit code {exit_code}"
         return states
