@@ -3,23 +3,36 @@
 import asyncio
 import os
 import re
-from collections.abc import Sequence
+import threading
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from hearthline.client.storage import StorageClient
 from hearthline.pool.files import compute_blob_ref, lock_file, replace_durably
-from hearthline.pool.training_set import TrainingSet, map_training_tokens
-from hearthline.protocol.arithmetic.tensors import decode_model, decode_tokens, decode_velocity
+from hearthline.pool.row_tree import NODE_SIZE, compute_root, list_proof_nodes
+from hearthline.pool.training_set import TrainingSet, locate_rows, map_training_tokens
+from hearthline.protocol.arithmetic.tensors import (
+    build_tokens_header,
+    decode_model,
+    decode_tokens,
+    decode_velocity,
+)
 from hearthline.protocol.crypto import Digest, hash_tagged
-from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec, RowTree
+from hearthline.protocol.tokens import Tokens
 
 # Data files only: a pool can make its clients store neither code nor pickles.
 BASE_FILE_PATTERN = re.compile(r"\w[\w.-]*\.(json|safetensors|txt|model|jinja|tiktoken)")
+
+_ROWS_PER_REQUEST = 128
+_ROW_ATTEMPT_COUNT = 16
+_MAX_CACHED_TOKEN_COUNT = 2**21
 
 
 def get_default_cache_directory() -> Path:
@@ -59,6 +72,7 @@ class AssetCache:
         self._genesis = genesis
         self._directory = cache_directory or get_default_cache_directory()
         self._verified_digests: set[Digest] = set()
+        self._recent_rows: OrderedDict[tuple[Digest, int], Tokens] = OrderedDict()
 
     async def fetch_file(self, blob: BlobRef) -> Path:
         """Return the cached file of `blob`; download it first if it is missing or corrupt."""
@@ -85,12 +99,72 @@ class AssetCache:
         return directory
 
     async def fetch_training_set(self, segments: Sequence[DataSegment]) -> TrainingSet:
-        """Return the memory-mapped training sequences of `segments`."""
+        """Download and map all sequences of `segments`. `fetch_rows` then needs no request."""
+        segments = [segment for segment in segments if not segment.is_withdrawn]
         await asyncio.gather(*(self.fetch_file(segment.training) for segment in segments))
         length = self._genesis.model.sequence_length
         return TrainingSet(
             [map_training_tokens(self._directory, segment, length) for segment in segments]
         )
+
+    async def fetch_rows(self, segments: Sequence[DataSegment], indexes: ArrayLike) -> Tokens:
+        """Return the verified sequences at `indexes` of those `segments` that are not withdrawn."""
+        segments = [segment for segment in segments if not segment.is_withdrawn]
+        counts = [segment.training_sequence_count for segment in segments]
+        tokens = np.empty((np.size(indexes), self._genesis.model.sequence_length), np.int32)
+        for segment_index, mask, rows in locate_rows(counts, indexes):
+            tokens[mask] = await self._fetch_segment_rows(segments[segment_index], rows.tolist())
+        return tokens
+
+    def build_row_reader(self, segments: Sequence[DataSegment]) -> Callable[[ArrayLike], Tokens]:
+        """Return a blocking `fetch_rows` for threads other than the running event loop's."""
+        loop, loop_thread = asyncio.get_running_loop(), threading.current_thread()
+
+        def read_rows(indexes: ArrayLike) -> Tokens:
+            if threading.current_thread() is loop_thread:
+                raise RuntimeError("read_rows would block its own event loop; await fetch_rows")
+            request = self.fetch_rows(segments, indexes)
+            return asyncio.run_coroutine_threadsafe(request, loop).result()
+
+        return read_rows
+
+    async def _fetch_segment_rows(self, segment: DataSegment, indexes: list[int]) -> Tokens:
+        digest, length = segment.training.digest, self._genesis.model.sequence_length
+        if segment.row_tree is None or (self._directory / digest).exists():
+            await self.fetch_file(segment.training)
+            return map_training_tokens(self._directory, segment, length)[indexes]
+        rows = {
+            index: row
+            for index in set(indexes)
+            if (row := self._recent_rows.get((digest, index))) is not None
+        }
+        missing = sorted(set(indexes) - rows.keys())
+        for start in range(0, len(missing), _ROWS_PER_REQUEST):
+            page = missing[start : start + _ROWS_PER_REQUEST]
+            downloaded = await self._download_rows(segment, segment.row_tree, page)
+            for index, row in zip(page, downloaded, strict=True):
+                rows[index] = self._recent_rows[digest, index] = row
+        while len(self._recent_rows) * length > _MAX_CACHED_TOKEN_COUNT:
+            self._recent_rows.popitem(last=False)
+        return np.stack([rows[index] for index in indexes])
+
+    async def _download_rows(
+        self, segment: DataSegment, tree: RowTree, indexes: list[int]
+    ) -> Tokens:
+        """Fetch rows with their proof. Each attempt reads from random holders of the two files."""
+        row_count, length = segment.training_sequence_count, self._genesis.model.sequence_length
+        header, _ = build_tokens_header(row_count, length)
+        node_indexes = list_proof_nodes(row_count, indexes)
+        for _ in range(_ROW_ATTEMPT_COUNT):
+            data, proof = await asyncio.gather(
+                self._storage.fetch_items(segment.training, len(header), 4 * length, indexes),
+                self._storage.fetch_items(tree.nodes, 0, NODE_SIZE, node_indexes),
+            )
+            rows = np.frombuffer(data, "<i4").reshape(len(indexes), length)
+            if compute_root(segment, indexes, rows, proof) == tree.root:
+                return rows
+        message = f"storage nodes sent corrupt rows of training file {segment.training.digest}"
+        raise RefusedError(ErrorCode.UNAVAILABLE, message)
 
     async def fetch_evaluation_tokens(self) -> NDArray[np.int32]:
         """Return the pool's fixed evaluation batch."""

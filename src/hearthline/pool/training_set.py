@@ -1,6 +1,7 @@
 """The public training sequences of all data segments, under one index."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -10,23 +11,33 @@ from hearthline.protocol.arithmetic.tensors import decode_tokens
 from hearthline.protocol.genesis import DataSegment
 
 
+def locate_rows(
+    row_counts: Sequence[int], indexes: ArrayLike
+) -> Iterator[tuple[int, NDArray[np.bool_], NDArray[np.int64]]]:
+    """Split `indexes` among consecutive segments with `row_counts` rows.
+
+    Yields a segment's index, the mask of the `indexes` that fall into it, and their rows in it.
+    """
+    rows, offsets = np.asarray(indexes, np.int64), np.cumsum([0, *row_counts])
+    if rows.size and not 0 <= rows.min() <= rows.max() < offsets[-1]:
+        raise IndexError(f"indexes must be in [0, {offsets[-1]})")
+    for segment_index, (start, end) in enumerate(itertools.pairwise(offsets)):
+        if (mask := (rows >= start) & (rows < end)).any():
+            yield segment_index, mask, rows[mask] - start
+
+
 class TrainingSet:
     """The concatenation of `arrays`, each of shape (sequence count, sequence length)."""
 
     def __init__(self, arrays: Sequence[NDArray[np.int32]]) -> None:
         self._arrays = list(arrays)
-        self._offsets = np.cumsum([0, *map(len, arrays)])
-        self.sequence_count = int(self._offsets[-1])
+        self.sequence_count = sum(map(len, arrays))
 
     def get_sequences(self, indexes: ArrayLike) -> NDArray[np.int32]:
         """Return a copy of the sequences at `indexes`, one per row."""
-        rows = np.asarray(indexes, np.int64)
-        if rows.size and not 0 <= rows.min() <= rows.max() < self.sequence_count:
-            raise IndexError(f"indexes must be in [0, {self.sequence_count})")
-        sequences = np.empty((len(rows), self._arrays[0].shape[1]), np.int32)
-        for array, offset in zip(self._arrays, self._offsets, strict=False):
-            mask = (rows >= offset) & (rows < offset + len(array))
-            sequences[mask] = array[rows[mask] - offset]
+        sequences = np.empty((np.size(indexes), self._arrays[0].shape[1]), np.int32)
+        for segment_index, mask, rows in locate_rows(list(map(len, self._arrays)), indexes):
+            sequences[mask] = self._arrays[segment_index][rows]
         return sequences
 
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -51,6 +51,13 @@ class ModelSpec(msgspec.Struct, frozen=True):
         return self.batch_sequence_count * self.sequence_length
 
 
+class RowTree(msgspec.Struct, frozen=True):
+    """A hash tree over the rows of a training file, with which clients verify single rows."""
+
+    nodes: BlobRef
+    root: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+
+
 class DataSegment(msgspec.Struct, frozen=True):
     """Tokenized data from `init` or from one later addition."""
 
@@ -60,6 +67,12 @@ class DataSegment(msgspec.Struct, frozen=True):
     held_out_root: Digest  # Merkle root over the held-out batches
     held_out_batch_count: Count
     is_withdrawn: bool = False  # no shard or batch is drawn from it
+    row_tree: RowTree | None = None  # None in version 1, until the upgrade adds it
+
+    @property
+    def public_blobs(self) -> tuple[BlobRef, ...]:
+        """The segment's files that storage nodes serve."""
+        return (self.training, self.row_tree.nodes) if self.row_tree else (self.training,)
 
 
 class StorageNode(msgspec.Struct, frozen=True):
