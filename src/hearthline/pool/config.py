@@ -5,14 +5,15 @@ import random
 import socket
 from collections import Counter
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta
 
+from hearthline.compat.v1.parameters import has_removed_settings, remove_obsolete_settings
 from hearthline.pool.files import write_atomically
-from hearthline.pool.toml_file import format_toml, read_toml
+from hearthline.pool.toml_file import convert_table, format_toml, read_table
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
@@ -59,6 +60,9 @@ class StorageConfig(_Section, frozen=True):
     name: _Name
     url: _Url
     listen: _Listen
+    token_version: Annotated[
+        int, Meta(description="Raised by `pool rotate-token` to revoke its token.", ge=0, le=2**53)
+    ] = 0
 
     def __post_init__(self) -> None:
         _check_addresses(self.url, self.listen)
@@ -129,7 +133,7 @@ class PoolConfig(_Section, frozen=True):
     allow_cleartext: Annotated[
         bool, Meta(description="Allow http URLs beyond loopback; only for a trusted network.")
     ] = False
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
 
     def __post_init__(self) -> None:
         nodes: list[CoordinatorConfig | StorageConfig] = [*self.coordinators, *self.storage]
@@ -169,12 +173,30 @@ class PoolConfig(_Section, frozen=True):
     @property
     def storage_nodes(self) -> tuple[StorageNode, ...]:
         """The storage nodes as the log records them."""
-        return tuple(StorageNode(node.name, node.url) for node in self.storage)
+        return tuple(StorageNode(node.name, node.url, node.token_version) for node in self.storage)
+
+    def get_storage_config(self, name: str) -> StorageConfig:
+        """Return the storage node `name`."""
+        for node in self.storage:
+            if node.name == name:
+                return node
+        names = ", ".join(node.name for node in self.storage)
+        raise HearthlineError(f"pool.toml has no storage node {name!r}; it has {names}")
+
+
+def convert_config(table: dict[str, Any], source: str) -> PoolConfig:
+    """Validate the content of a pool.toml of either format version. Errors start with `source`."""
+    parameters = table.get("parameters")
+    parameters = parameters if isinstance(parameters, dict) else {}
+    if table.get("format_version", 1 if has_removed_settings(parameters) else 2) == 1:
+        remove_obsolete_settings(parameters)
+        table["format_version"] = 2
+    return convert_table(table, PoolConfig, source)
 
 
 def read_config(path: Path) -> PoolConfig:
     """Read and validate pool.toml at `path`, and make its TLS paths absolute."""
-    config = read_toml(path, PoolConfig)
+    config = convert_config(read_table(path), str(path))
     if config.tls is None:
         return config
     file_paths = {

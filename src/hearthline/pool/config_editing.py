@@ -12,13 +12,13 @@ import tomlkit
 
 from hearthline.pool.config import (
     CoordinatorConfig,
-    PoolConfig,
     StorageConfig,
+    convert_config,
     is_loopback_url,
     read_config,
 )
 from hearthline.pool.files import write_atomically
-from hearthline.pool.toml_file import build_table, explain_validation_error
+from hearthline.pool.toml_file import build_table, convert_table
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 
@@ -52,12 +52,30 @@ def build_coordinator_config(name: str, url: str, *, is_replicated: bool) -> Coo
     return CoordinatorConfig(name, addresses.url, addresses.listen, *etcd_urls)
 
 
+def _locate_parameter(name: str) -> list[str]:
+    """Return the path of the parameter `name`. Its table may be omitted if only one defines it."""
+    path = name.removeprefix("parameters.").split(".")
+    if len(path) > 1 or path[0] in Parameters.__struct_fields__:
+        return path
+    table_names = [
+        field.name
+        for field in msgspec.structs.fields(Parameters)
+        if path[0] in getattr(field.type, "__struct_fields__", ())
+    ]
+    if len(table_names) > 1:
+        choices = " or ".join(f"{table_name}.{path[0]}" for table_name in table_names)
+        raise HearthlineError(f"{name} is ambiguous; write {choices}")
+    return [*table_names, *path]
+
+
 def _assign_values(parameters: MutableMapping[str, Any], assignments: Iterable[str]) -> None:
     for assignment in assignments:
         name, separator, text = map(str.strip, assignment.partition("="))
-        *table_names, field_name = name.removeprefix("parameters.").split(".")
-        if not separator or table_names not in ([], ["scoring"]):
-            raise HearthlineError(f"{assignment!r} is neither NAME=VALUE nor scoring.NAME=VALUE")
+        *table_names, field_name = _locate_parameter(name)
+        if not separator or table_names not in ([], ["scoring"], ["training"]):
+            raise HearthlineError(
+                f"{assignment!r} is not NAME=VALUE, scoring.NAME=VALUE or training.NAME=VALUE"
+            )
         try:
             value = tomllib.loads(f"value = {text}")["value"]
         except tomllib.TOMLDecodeError:
@@ -73,11 +91,7 @@ def override_parameters(parameters: Parameters, assignments: Iterable[str]) -> P
     """Return `parameters` with `assignments` such as `scoring.mode=exact` applied."""
     values = msgspec.to_builtins(parameters)
     _assign_values(values, assignments)
-    try:
-        return msgspec.convert(values, Parameters)
-    except msgspec.ValidationError as error:
-        message = explain_validation_error(error, Parameters)
-        raise HearthlineError(f"invalid parameter: {message}") from error
+    return convert_table(values, Parameters, "invalid parameter")
 
 
 @contextmanager
@@ -87,10 +101,11 @@ def _edit_document(path: Path) -> Iterator[Any]:
     document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
     yield document
     text = tomlkit.dumps(document)
+    source = f"the change would make {path} invalid"
     try:
-        msgspec.convert(tomllib.loads(text), PoolConfig)
-    except (msgspec.ValidationError, tomllib.TOMLDecodeError) as error:
-        raise HearthlineError(f"the change would make {path} invalid: {error}") from error
+        convert_config(tomllib.loads(text), source)
+    except tomllib.TOMLDecodeError as error:
+        raise HearthlineError(f"{source}: {error}") from error
     write_atomically(path, text.encode())
 
 

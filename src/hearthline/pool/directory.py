@@ -7,9 +7,14 @@ import msgspec
 from nacl.signing import SigningKey
 
 from hearthline.pool.config import PoolConfig, read_config
-from hearthline.protocol.crypto import derive_seed, get_public_key
+from hearthline.protocol.crypto import (
+    derive_seed,
+    derive_signing_key,
+    derive_storage_token,
+    get_public_key,
+)
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import Genesis, compute_pool_id
+from hearthline.protocol.genesis import compute_pool_id, decode_genesis
 
 GENESIS_FILE = "genesis.json"
 CONFIG_FILE = "pool.toml"
@@ -20,11 +25,7 @@ CORPUS_DIRECTORY = "corpus"
 CHAT_TEMPLATE_FILE = f"{CORPUS_DIRECTORY}/chat_template.jinja"
 DATA_LOCK_FILE = "data.lock"
 NODES_DIRECTORY = "nodes"
-
-
-def derive_signing_key(secret: bytes) -> SigningKey:
-    """Return the key with which coordinators sign receipts."""
-    return SigningKey(bytes.fromhex(derive_seed(secret, "signing-key")))
+TOKENS_DIRECTORY = "tokens"
 
 
 class PoolDirectory:
@@ -41,13 +42,14 @@ class PoolDirectory:
                 f"{path} is not a pool directory: it has no {GENESIS_FILE}; "
                 "create one with `hearthline init`"
             )
+        self.genesis_json = genesis_path.read_bytes()
         try:
-            self.genesis = msgspec.json.decode(genesis_path.read_bytes(), type=Genesis)
+            self.genesis = decode_genesis(self.genesis_json)
         except msgspec.DecodeError as error:
             raise HearthlineError(
                 f"{genesis_path} is corrupt or has an unsupported format version: {error}"
             ) from error
-        self.pool_id = compute_pool_id(self.genesis)
+        self.pool_id = compute_pool_id(self.genesis_json)
 
     @cached_property
     def config(self) -> PoolConfig:
@@ -68,13 +70,28 @@ class PoolDirectory:
 
     @cached_property
     def signing_key(self) -> SigningKey:
-        """The key that signs receipts."""
+        """The key that signs receipts and headers."""
         return derive_signing_key(self.secret)
 
     @cached_property
     def operator_token(self) -> str:
-        """The bearer token of operator commands and of requests between the operator's nodes."""
+        """The bearer token of operator commands and of requests between coordinators."""
         return derive_seed(self.secret, "operator-token")
+
+    def get_storage_token(self, name: str) -> str:
+        """Return the token of storage node `name`: from its token file, or else from the secret."""
+        path = self.path / TOKENS_DIRECTORY / name
+        if path.exists():
+            try:
+                return bytes.fromhex(path.read_text(encoding="utf-8-sig")).hex()
+            except (OSError, ValueError) as error:
+                raise HearthlineError(f"cannot read the storage token {path}: {error}") from error
+        node = self.config.get_storage_config(name)
+        if not (self.path / SECRET_FILE).exists():
+            raise HearthlineError(
+                f"{path} does not exist; write it with `hearthline pool storage-files`"
+            )
+        return derive_storage_token(self.secret, name, node.token_version)
 
     def get_node_directory(self, name: str) -> Path:
         """Return the default data directory of node `name`. It may not exist yet."""

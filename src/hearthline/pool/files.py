@@ -1,14 +1,15 @@
 """Durable file writes and file digests."""
 
 import asyncio
-import fcntl
 import os
 import shutil
+import sys
 import tempfile
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
+import filelock
 from blake3 import blake3
 
 from hearthline.protocol.arithmetic.tensors import Buffer
@@ -22,7 +23,10 @@ _READ_SIZE = 2**20
 
 def sync_path(path: Path) -> None:
     """Fsync the file or directory at `path`."""
-    descriptor = os.open(path, os.O_RDONLY)
+    is_windows = sys.platform == "win32"  # it syncs only files, and only with write access
+    if is_windows and path.is_dir():
+        return
+    descriptor = os.open(path, os.O_RDWR if is_windows else os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -45,12 +49,18 @@ def create_temporary_file(directory: Path) -> Iterator[Path]:
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create the data `directory` of a node, and exclude other nodes from it."""
     directory.mkdir(parents=True, exist_ok=True)
-    with (directory / "lock").open("a") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise HearthlineError(f"another node is running in {directory}") from None
+    if (lock := _try_lock(directory / "lock")) is None:
+        raise HearthlineError(f"another node is running in {directory}")
+    with lock:
         yield
+
+
+def _try_lock(path: Path) -> filelock.AcquireReturnProxy | None:
+    """Lock `path` and return the context that releases it, or None if it is already locked."""
+    try:
+        return filelock.FileLock(path, thread_local=False).acquire(blocking=False)
+    except filelock.Timeout:
+        return None
 
 
 def replace_durably(source: Path, path: Path, mode: int = 0o644) -> None:
@@ -127,11 +137,7 @@ def fill_empty_directory(path: Path) -> Iterator[None]:
 @asynccontextmanager
 async def lock_file(path: Path) -> AsyncIterator[None]:
     """Hold an exclusive lock on `path`. Polling keeps the wait cancellable."""
-    with path.open("a") as file:
-        while True:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
+    while (lock := _try_lock(path)) is None:
+        await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
+    with lock:
         yield

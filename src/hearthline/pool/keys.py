@@ -1,30 +1,49 @@
-"""Key files: the 32-byte Ed25519 seed as 64 hexadecimal digits."""
+"""Key files: Ed25519 private keys in PEM, which nobody can mistake for a hexadecimal public key."""
 
 import os
 from contextlib import suppress
 from pathlib import Path
 
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nacl.signing import SigningKey
 
 from hearthline.pool.files import create_temporary_file, sync_path
 from hearthline.protocol.errors import HearthlineError
 
 
+def encode_key(signing_key: SigningKey) -> bytes:
+    """Return the content of the key file of `signing_key`."""
+    return Ed25519PrivateKey.from_private_bytes(bytes(signing_key)).private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
 def load_key(path: Path) -> SigningKey:
-    """Read the key file at `path`."""
+    """Read the key file at `path`. Release 0.1.0 wrote the seed as 64 hexadecimal digits."""
     try:
-        return SigningKey(bytes.fromhex(path.read_text(encoding="utf-8-sig")))
+        text = path.read_text(encoding="utf-8-sig")
+        if "-----BEGIN" not in text:
+            return SigningKey(bytes.fromhex(text))
+        key = serialization.load_pem_private_key(text.encode(), password=None)
+        if not isinstance(key, Ed25519PrivateKey):
+            raise TypeError(f"the key is a {type(key).__name__}")
+        return SigningKey(key.private_bytes_raw())
     except OSError as error:
         raise HearthlineError(f"cannot read key file {path}: {error.strerror}") from error
-    except ValueError as error:
-        raise HearthlineError(f"key file {path} must contain 64 hexadecimal digits") from error
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise HearthlineError(
+            f"key file {path} must contain an unencrypted Ed25519 private key in PEM, "
+            "or 64 hexadecimal digits"
+        ) from error
 
 
 def load_or_create_key(path: Path) -> SigningKey:
     """Read the key file at `path`, first creating it with mode 0600 if it does not exist."""
     if not path.exists():
         with create_temporary_file(path.parent) as temporary_path:
-            temporary_path.write_text(bytes(SigningKey.generate()).hex() + "\n")
+            temporary_path.write_bytes(encode_key(SigningKey.generate()))
             sync_path(temporary_path)
             # Unlike a rename, a link never replaces a key that another process just created.
             with suppress(FileExistsError):

@@ -18,16 +18,28 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
     """Read the TOML file at `path`. Errors name the file and the field."""
+    return convert_table(read_table(path), struct_type, str(path))
+
+
+def read_table(path: Path) -> dict[str, Any]:
+    """Return the unvalidated content of the TOML file at `path`."""
     try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), struct_type)
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise HearthlineError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise HearthlineError(f"{path} is not UTF-8 text; save it as UTF-8") from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:
         raise HearthlineError(f"{path} is not valid TOML: {error}") from error
+
+
+def convert_table(table: dict[str, Any], struct_type: type[StructT], source: str) -> StructT:
+    """Validate `table`. An error starts with `source` and names the field."""
+    try:
+        return msgspec.convert(table, struct_type)
     except msgspec.ValidationError as error:
-        raise HearthlineError(f"{path}: {explain_validation_error(error, struct_type)}") from error
+        message = explain_validation_error(error, struct_type)
+        raise HearthlineError(f"{source}: {message}") from error
 
 
 def explain_validation_error(error: msgspec.ValidationError, struct_type: type[Any]) -> str:

@@ -1,0 +1,1 @@
+"""Reads what earlier releases stored. Live rules never import it."""
