@@ -1,39 +1,57 @@
 """The pool's state machine: a pure function of the genesis record, the secret and the log."""
 
+import re
 from typing import Any, NamedTuple
 
 import msgspec
 
 from hearthline.protocol import entries
+from hearthline.protocol.arithmetic.sketch import SKETCH_SIZE
+from hearthline.protocol.committees.committees import Committees
+from hearthline.protocol.committees.entries import ReportEntry, SchedulerEntry, SumEntry
+from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.committees.tasks import Feed
-from hearthline.protocol.crypto import PublicKey, Signed
+from hearthline.protocol.crypto import PublicKey, Signed, derive_seed
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.genesis import Genesis, compute_pool_id
-from hearthline.protocol.messages import Commit, LeaveRequest, Receipt, Reveal
-from hearthline.protocol.pool_state import BATCHES_PER_ROUND, PoolState, build_initial_state
+from hearthline.protocol.genesis import compute_pool_id, decode_genesis
+from hearthline.protocol.messages import (
+    Commit,
+    LeaveRequest,
+    PayoutAddress,
+    Receipt,
+    Reservation,
+    Reveal,
+    Slot,
+)
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.pool_state import PoolState, build_initial_state
 from hearthline.protocol.records import (
-    BatchPurpose,
+    Deadlines,
+    DisclosedBatches,
     Phase,
     RoundChallenge,
     RoundOpening,
     RoundRecord,
     Status,
-    TreeView,
+    StorageKeys,
 )
-from hearthline.protocol.rounds.finality import WorkerResults, build_worker_results, finalize_round
+from hearthline.protocol.rounds.finality import finalize_round
 from hearthline.protocol.rounds.round import Round
-from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
-STEP_DISPATCH_MS = 200  # after the merge, by when validators have read their step tasks
-RELEASE_DELAY_MS = 5000  # freeing a round takes 2.5 µs per worker, which would delay the results
 VERSIONS_PER_ROUND = 2**20  # keeps `Status.version` growing across rounds skipped after a restore
 
-_LATE_CODES: dict[type, ErrorCode] = {Commit: ErrorCode.COMMIT_LATE, Reveal: ErrorCode.REVEAL_LATE}
-_MALFORMED_SKETCH = Refusal(ErrorCode.MALFORMED, f"sketch must have {SKETCH_SIZE} bytes")
+_LATE_CODES: dict[type, ErrorCode] = {
+    Reservation: ErrorCode.COMMIT_LATE,
+    Commit: ErrorCode.COMMIT_LATE,
+    Reveal: ErrorCode.REVEAL_LATE,
+}
 
-Outcome = Receipt | Refusal | None
+Outcome = Slot | Receipt | Refusal | None
+_RoundEntry = (
+    entries.ReservationEntry | entries.CommitEntry | entries.RevealEntry | ReportEntry | SumEntry
+)
 
 
 class BatchResult(NamedTuple):
@@ -46,20 +64,28 @@ class BatchResult(NamedTuple):
 class StateMachine:
     """Applies log batches. Between rounds, its whole state is `pool`."""
 
-    def __init__(self, genesis: Genesis, secret: bytes, checkpoint: bytes | None = None) -> None:
-        self.pool_id = compute_pool_id(genesis)
-        self.pool = (
-            build_initial_state(genesis)
-            if checkpoint is None
-            else msgspec.msgpack.decode(checkpoint, type=PoolState)
-        )
-        self._spec = genesis.model
+    def __init__(self, genesis_json: bytes, secret: bytes, pool: PoolState | None = None) -> None:
+        genesis = decode_genesis(genesis_json)
+        self.pool_id = compute_pool_id(genesis_json)
+        if pool is None:
+            if genesis.configuration is None:
+                raise ValueError("a version 1 genesis record needs a converted `pool` state")
+            pool = build_initial_state(genesis, self.pool_id, genesis.configuration)
+        self.pool = pool
+        self.spec = genesis.model
         self._secret = secret
         self._round: Round | None = None
-        self._worker_results: WorkerResults | None = None
         self._final_tree_view: TreeView | None = None
-        self._unreleased_round: Round | None = None
-        self._release_ms = 0
+
+    @property
+    def committees(self) -> Committees | None:
+        """The committees of the open round."""
+        return self._round.committees if self._round else None
+
+    @property
+    def parameters(self) -> Parameters:
+        """The parameters in force: those of the open round, else those of the next."""
+        return self._round.opening.parameters if self._round else self.pool.parameters
 
     @property
     def time_ms(self) -> int:
@@ -76,7 +102,8 @@ class StateMachine:
         """Whether the open round's reveal deadline passed in the last FAST_TICK_DURATION_MS."""
         if self._round is None:
             return False
-        return 0 < self.time_ms - self._round.windows.reveal_deadline_ms <= FAST_TICK_DURATION_MS
+        deadline_ms = self._round.windows.deadlines.reveal_deadline_ms
+        return 0 < self.time_ms - deadline_ms <= FAST_TICK_DURATION_MS
 
     def apply_batch(self, batch: entries.Batch) -> BatchResult:
         """Apply the next batch of the log."""
@@ -84,22 +111,13 @@ class StateMachine:
         self._process_time(batch.time_ms)
         outcomes = [self._process_entry(entry) for entry in batch.entries]
         record = None
-        if pool.time_ms >= self._release_ms:
-            self._unreleased_round = None
         if self._round is not None:
-            self._round.advance()
+            self._round.advance_phase()
             if self._round.final_model is not None:
-                record = finalize_round(pool, self._round, self._worker_results)
-                self._unreleased_round = self._round
-                self._release_ms = pool.time_ms + RELEASE_DELAY_MS
+                record = finalize_round(self.pool_id, self._secret, pool, self._round)
                 self._final_tree_view, self._round = self._round.build_tree_view(), None
-                self._worker_results = None
-            elif self._worker_results is None and _is_step_search_running(
-                self._round, pool.time_ms
-            ):
-                self._worker_results = build_worker_results(self._round)
         elif pool.get_opening_blocker() is None:
-            self._round = Round(self.pool_id, self._spec, self._secret, pool)
+            self._round = Round(self.pool_id, self.spec, self._secret, pool)
             pool.status_version = max(pool.status_version, self._round.number * VERSIONS_PER_ROUND)
             pool.advance_round_number()
         pool.status_version += self._get_status_key() != previous_key
@@ -111,6 +129,8 @@ class StateMachine:
         The signature is not checked.
         """
         body, round_ = message.body, self._round
+        if isinstance(body, PayoutAddress):
+            return self._check_payout_address(body.address)
         latest_number = round_.number if round_ else self.pool.final_round_number
         if body.round_number > latest_number:
             return Refusal(ErrorCode.WRONG_ROUND, f"round {body.round_number} has not opened")
@@ -119,11 +139,13 @@ class StateMachine:
         if round_ is None or body.round_number < latest_number:
             code = _LATE_CODES.get(type(body), ErrorCode.TASK_CLOSED)
             return Refusal(code, f"round {body.round_number} is over")
+        if isinstance(body, Reservation):
+            return round_.submissions.check_reservation(message)
         if isinstance(body, Commit):
             return round_.submissions.check_commit(message)
         if isinstance(body, Reveal):
             return round_.submissions.check_reveal(message)
-        return round_.registry.check_answer(message)
+        return round_.committees.check_answer(message)
 
     def get_checkpoint(self) -> bytes | None:
         """Return the serialized state between rounds, or None while a round is open."""
@@ -134,9 +156,7 @@ class StateMachine:
         interval_ms = self._get_idle_interval_ms()
         if self._round is None:
             return interval_ms if self.pool.get_opening_blocker() else 0
-        windows, is_commit = self._round.windows, self._round.phase is Phase.COMMIT
-        deadline_ms = windows.commit_deadline_ms if is_commit else windows.reveal_deadline_ms
-        remaining_ms = deadline_ms + 1 - self.time_ms
+        remaining_ms = self._round.next_deadline_ms + 1 - self.time_ms
         if remaining_ms < -FAST_TICK_DURATION_MS:
             return interval_ms
         return min(interval_ms, remaining_ms if remaining_ms > 0 else FAST_TICK_MS)
@@ -144,23 +164,32 @@ class StateMachine:
     def get_status(self) -> Status:
         """Return the status at the time of the last batch."""
         pool, round_ = self.pool, self._round
+        deadlines = round_.windows.deadlines if round_ else Deadlines(0, 0, 0, 0)
+        is_training = round_ is not None and round_.opening.capacity > 0
         return Status(
+            protocol_version=pool.protocol_version,
             version=pool.status_version,
             now_ms=pool.time_ms,
             round_number=round_.number if round_ else pool.final_round_number,
             phase=round_.phase if round_ else Phase.FINAL,
             model=pool.model,
-            commit_deadline_ms=round_.windows.commit_deadline_ms if round_ else 0,
-            reveal_deadline_ms=round_.windows.reveal_deadline_ms if round_ else 0,
+            draw_deadline_ms=deadlines.draw_deadline_ms,
+            commit_deadline_ms=deadlines.commit_deadline_ms,
+            send_by_ms=deadlines.send_by_ms,
+            reveal_deadline_ms=deadlines.reveal_deadline_ms,
             extension_ms=round_.windows.extension_ms if round_ else 0,
             commit_count=len(round_.submissions.commits) if round_ else 0,
             reveal_count=len(round_.submissions.reveals) if round_ else 0,
             ticket_bits=round_.submissions.admission.ticket_bits if round_ else 0,
             recipe=round_.recipe if round_ else None,
-            mean=round_.mean if round_ else None,
+            mean=round_.committees.mean if round_ else None,
             storage_version=pool.storage_version,
-            down_storage_nodes=self._get_down_storage_nodes(),
+            down_storage_nodes=self.get_down_storage_nodes(),
             is_paused=pool.is_paused,
+            stop_reason=None if is_training else pool.get_stop_reason(),
+            spent_amount=pool.progress.spent_amount,
+            pending_amount=pool.vesting.pending_amount,
+            lost_rounds=pool.lost_rounds,
             remaining_round_count=pool.remaining_round_count,
             waiting_for=round_.describe_delay() if round_ else pool.get_opening_blocker(),
             extensions=round_.windows.extensions if round_ else (),
@@ -175,26 +204,29 @@ class StateMachine:
         """Return the seed and rules of the open round, once its commits have closed."""
         return self._round.challenge if self._round else None
 
-    def get_disclosed_batches(self) -> dict[BatchPurpose, tuple[int, int]]:
-        """Return (segment index, batch index) of each batch that the open round has disclosed."""
-        return self._round.disclosed_batches if self._round else {}
+    def get_disclosed_batches(self) -> DisclosedBatches:
+        """Return the held-out batches that the open round has disclosed."""
+        return self._round.disclosed_batches if self._round else DisclosedBatches()
+
+    def get_storage_keys(self) -> StorageKeys:
+        """Return the secrets that storage nodes need in the latest round."""
+        number, version = self.pool.next_round_number - 1, self.pool.storage_version
+        return StorageKeys(
+            round_number=number,
+            checksum_seed=derive_seed(self._secret, "checksum", number),
+            storage_version=version,
+            peer_token=derive_seed(self._secret, "storage-peer", version),
+        )
 
     def get_feed(self, round_number: int, key: PublicKey, cursor: int) -> Feed:
         """Return the events of validator `key` from index `cursor` on."""
         if self._round is None or self._round.number != round_number:
             return Feed([], is_finished=round_number < self.pool.next_round_number)
-        registry = self._round.registry
-        validator = registry.indexes.get(key)
-        events = [] if validator is None else registry.feeds[validator][cursor:]
-        return Feed(events, is_finished=False)
+        return Feed(self._round.committees.get_feed(key, cursor), is_finished=False)
 
     def pop_notified_validators(self) -> set[PublicKey]:
         """Return the validators whose feeds have grown since the last call."""
-        if self._round is None:
-            return set()
-        registry = self._round.registry
-        notified, registry.notified = registry.notified, set()
-        return {registry.keys[validator] for validator in notified}
+        return self._round.committees.pop_notified_validators() if self._round else set()
 
     def get_tree_view(self) -> TreeView | None:
         """Return the open round's tree once its commits close, else the last final round's."""
@@ -202,39 +234,39 @@ class StateMachine:
             return self._round.build_tree_view()
         return self._final_tree_view
 
-    def _get_down_storage_nodes(self) -> tuple[str, ...]:
-        return self.pool.storage_health.get_down_nodes(self.pool.parameters.storage_timeout_ms)
+    def get_down_storage_nodes(self) -> tuple[str, ...]:
+        """Return the storage nodes without a recent heartbeat."""
+        return self.pool.storage_health.get_down_nodes(self.parameters.storage_timeout_ms)
 
     def _get_status_key(self) -> tuple[object, ...]:
         pool, round_ = self.pool, self._round
-        key = (pool.is_paused, pool.storage_version, self._get_down_storage_nodes())
+        key = (pool.is_paused, pool.storage_version, self.get_down_storage_nodes())
         if round_ is None:
-            return key
-        progress = (round_.phase, round_.mean, round_.recipe)
+            return (*key, pool.protocol_version, pool.lost_rounds)
+        progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
         return (*key, round_.number, round_.windows.extension_ms, *progress)
 
     def _process_time(self, time_ms: int) -> None:
         elapsed_ms = max(0, time_ms - self.pool.time_ms)
         self.pool.time_ms += elapsed_ms
         # One tick of every gap counts as uptime, so a log that is always slow still ends rounds.
-        is_outage = elapsed_ms > self.pool.parameters.outage_threshold_ms
+        is_outage = elapsed_ms > self.parameters.outage_threshold_ms
         uptime_ms = self._get_idle_interval_ms() if is_outage else elapsed_ms
         self.pool.storage_health.add_elapsed_time(uptime_ms)
         if self._round is not None:
-            self._round.process_time(uptime_ms, outage_ms=elapsed_ms - uptime_ms)
+            self._round.process_time(elapsed_ms, uptime_ms)
 
     def _get_idle_interval_ms(self) -> int:
-        return max(1, self.pool.parameters.outage_threshold_ms // 4)
+        return max(1, self.parameters.outage_threshold_ms // 4)
 
     def _process_entry(self, entry: entries.Entry) -> Outcome:
+        if isinstance(entry, _RoundEntry):
+            return self.check_message(entry.message) or self._process_round_entry(entry)
+        if isinstance(entry, SchedulerEntry):
+            if self._round is None or self._round.number != entry.round_number:
+                return Refusal(ErrorCode.WRONG_ROUND, f"round {entry.round_number} is not open")
+            return self._round.committees.process_entry(entry)
         match entry:
-            case (
-                entries.CommitEntry()
-                | entries.RevealEntry()
-                | entries.ReportEntry()
-                | entries.SumEntry()
-            ):
-                return self.check_message(entry.message) or self._process_round_entry(entry)
             case entries.HeartbeatEntry() if entry.round_number >= self.pool.next_round_number:
                 # The node counts as down, so no round with public seeds and batches finishes again.
                 return Refusal(
@@ -243,20 +275,15 @@ class StateMachine:
                     "coordinators have lost their log; run `hearthline pool restore`",
                 )
             case entries.HeartbeatEntry():
-                if self._round is not None:
-                    self._round.process_heartbeat(entry)
-                health = self.pool.storage_health
-                health.process_heartbeat(entry.node, entry.drained_ms, self.time_ms)
+                self.pool.storage_health.process_heartbeat(entry, self.time_ms)
             case entries.ModelEntry():
-                if any(len(sketch) != SKETCH_SIZE for sketch in entry.sketches):
-                    return _MALFORMED_SKETCH
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.process_model(entry)
             case entries.LeaveEntry():
                 refusal = self.check_message(entry.message)
                 return refusal or self.pool.retire_validator(entry.message.key)
             case entries.PayoutAddressEntry():
-                pass
+                return self.check_message(entry.message)
             case entries.AbandonRound():
                 return self._abandon_round(entry)
             case _:
@@ -265,23 +292,18 @@ class StateMachine:
                 return self.pool.process_operator_entry(entry)
         return None
 
-    def _process_round_entry(
-        self,
-        entry: entries.CommitEntry | entries.RevealEntry | entries.ReportEntry | entries.SumEntry,
-    ) -> Outcome:
+    def _process_round_entry(self, entry: _RoundEntry) -> Outcome:
         assert self._round is not None
         match entry:
+            case entries.ReservationEntry():
+                return self._round.submissions.add_reservation(entry.message)
             case entries.CommitEntry():
                 return self._round.submissions.add_commit(entry.message)
-            case entries.RevealEntry() if len(entry.sketch) == SKETCH_SIZE:
+            case entries.RevealEntry():
+                if len(entry.sketch) != SKETCH_SIZE:
+                    return Refusal(ErrorCode.MALFORMED, f"sketch must have {SKETCH_SIZE} bytes")
                 return self._round.process_reveal(entry)
-            case entries.ReportEntry():
-                self._round.registry.process_report(entry.message)
-            case entries.SumEntry() if len(entry.sketch) in (0, SKETCH_SIZE):
-                self._round.registry.process_sum(entry)
-            case _:
-                return _MALFORMED_SKETCH
-        return None
+        return self._round.committees.process_entry(entry)
 
     def _abandon_round(self, entry: entries.AbandonRound) -> Refusal | None:
         round_, number = self._round, entry.round_number
@@ -293,14 +315,20 @@ class StateMachine:
                 f"round {number} is not overdue; without further progress, it can be abandoned "
                 f"in {-(round_.overdue_ms // 1000)} s",
             )
-        round_.abandon(entry.reason)
+        round_.abandon_round(entry.reason)
         self.pool.is_paused = True
         return None
 
     def _discard_round(self, next_round_number: int) -> None:
         if self._round is not None and self._round.number < next_round_number:
-            self.pool.used_batch_count += BATCHES_PER_ROUND - len(self._round.disclosed_batches)
+            self.pool.skip_batches(self._round.count_undisclosed_batches())
             self._round = None
+
+    def _check_payout_address(self, address: str) -> Refusal | None:
+        pattern = self.pool.parameters.payout_address_pattern
+        if re.fullmatch(pattern, address, re.ASCII):
+            return None
+        return Refusal(ErrorCode.MALFORMED, f"the address must match the pool's format: {pattern}")
 
     def _check_leave_request(
         self, message: Signed[LeaveRequest], latest_number: int
@@ -313,9 +341,3 @@ class StateMachine:
                 f"round_number is {message.body.round_number}, expected {latest_number}",
             )
         return None
-
-
-def _is_step_search_running(round_: Round, now_ms: int) -> bool:
-    """Return whether the scores are fixed and coordinators are idle until validators vote."""
-    is_merged = round_.attempt is not None and round_.attempt.tree.is_complete
-    return is_merged and now_ms >= round_.timeline_ms["merged"] + STEP_DISPATCH_MS

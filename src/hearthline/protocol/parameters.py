@@ -77,7 +77,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int, describe_setting("Largest share of slots held for keys without vested pay.", 0, 100)
     ] = 80
     slot_retention_rounds: Annotated[
-        int, describe_setting("Rounds without a reward after which a key loses its slot.")
+        int, describe_setting("Most rounds for which past rewards hold a slot.")
     ] = 24
     min_ticket_bits: Annotated[
         int, describe_setting("Hashcash difficulty of a slot while slots are not short.", 0, 32)
@@ -116,7 +116,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 20
     plateau_improvement: Annotated[
         float,
-        Meta(description="Fall of the evaluation loss, in nats, that is progress.", ge=0, le=1000),
+        Meta(description="Fall of the loss, in nats, that is progress.", ge=0, le=1000),
     ] = 0.002
 
     round_reward: Annotated[int, describe_setting("Reward units per round, at most.", 0)] = (
@@ -157,7 +157,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
                 f"quorum_size ({self.quorum_size}) exceeds committee_size ({self.committee_size})"
             )
         try:
-            re.compile(self.payout_address_pattern)
+            re.compile(self.payout_address_pattern, re.ASCII)
         except re.error as error:
             raise ValueError(f"payout_address_pattern is invalid: {error}") from error
 

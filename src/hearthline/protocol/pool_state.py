@@ -8,28 +8,44 @@ from msgspec.structs import replace
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode, compute_pool_id
+from hearthline.protocol.genesis import (
+    BlobRef,
+    Configuration,
+    DataSegment,
+    Genesis,
+    StorageNode,
+    count_training_sequences,
+)
+from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Stake
+from hearthline.protocol.records import BatchId, Stake
+from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.rounds.storage_health import StorageHealth
-from hearthline.protocol.scoring.measurements import Reference
-
-BATCHES_PER_ROUND = 2
+from hearthline.protocol.scoring.measurements import Measurement, Reference
+from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
+from hearthline.protocol.training.stopping import TrainingProgress
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 class PoolState(msgspec.Struct, kw_only=True):
     """The content of a checkpoint."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
+    protocol_version: int = PROTOCOL_VERSION  # a lower one opens no round until it is upgraded
     time_ms: int = 0
     status_version: int = 0
     final_round_number: int = 0
     next_round_number: int = 1
+    lost_rounds: tuple[tuple[int, int], ...] = ()  # (first, last) of the rounds of each restore
     previous_digest: Digest
     model: BlobRef
     velocity: BlobRef | None = None
-    reference: Reference
     parameters: Parameters
+    reference: Reference
+    self_test: tuple[Measurement, ...] = ()
+    replay_test: ReplayTest | None = None
+    schedule: ScheduleState = msgspec.field(default_factory=ScheduleState)
+    progress: TrainingProgress = msgspec.field(default_factory=TrainingProgress)
     is_paused: bool = False
     stakes: dict[PublicKey, Stake]
     deposit_ids: list[str] = []
@@ -37,34 +53,48 @@ class PoolState(msgspec.Struct, kw_only=True):
     storage_version: int = 0
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
     data: tuple[DataSegment, ...]
-    used_batch_count: int = 0
-    paid_workers: list[str] = []  # of the last round that paid any, highest credit first
-    update_sketches: list[bytes] = []  # one concatenation per recent round
-    mean_sketches: list[bytes] = []  # per round: of its mean, direction and velocity
+    used_batch_count: int = 0  # the index of the next batch, counted through all segments
+    ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
+    last_commit_count: int = 0
+    established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
+    vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
+    settled_rounds: list[int] = []  # the last round of each recorded settlement
+
+    @property
+    def batches_per_round(self) -> int:
+        """The most held-out batches that a round uses: the gradient's, and one for the step."""
+        return self.parameters.scoring.gradient_batch_count + 1
 
     @property
     def remaining_round_count(self) -> int:
         """The number of rounds that the unused held-out batches can serve."""
-        batch_count = sum(segment.held_out_batch_count for segment in self.data)
-        return max(0, batch_count - self.used_batch_count) // BATCHES_PER_ROUND
+        batch_count = sum(len(unused) for _, _, unused in self._list_unused_batches(self.data))
+        return batch_count // self.batches_per_round
 
-    def take_batch(self) -> tuple[int, int]:
-        """Mark the next held-out batch as used and return its (segment index, batch index)."""
-        segment_index, batch_index = 0, self.used_batch_count
-        while batch_index >= self.data[segment_index].held_out_batch_count:
-            batch_index -= self.data[segment_index].held_out_batch_count
-            segment_index += 1
-        self.used_batch_count += 1
-        return segment_index, batch_index
+    def take_batches(self, data: tuple[DataSegment, ...], count: int) -> tuple[BatchId, ...]:
+        """Mark up to `count` further held-out batches of `data` as used, and return them."""
+        taken: list[BatchId] = []
+        for segment_index, offset, unused in self._list_unused_batches(data):
+            for batch_index in unused[: count - len(taken)]:
+                taken.append((segment_index, batch_index))
+                self.used_batch_count = offset + batch_index + 1
+        return tuple(taken)
+
+    def skip_batches(self, count: int) -> None:
+        """Mark `count` batches as used, including those of segments that are added later."""
+        missing_count = count - len(self.take_batches(self.data, count))
+        if missing_count:
+            batch_count = sum(segment.held_out_batch_count for segment in self.data)
+            self.used_batch_count = max(self.used_batch_count, batch_count) + missing_count
 
     def get_active_validators(self) -> tuple[PublicKey, ...]:
         """Return the validators of the next round, sorted.
 
-        If all stake is waiting, it is drawn at once: no round would open to end its delay.
+        Waiting stake is drawn at once if the quorum needs it: no round would end its delay.
         """
-        keys = [key for key, stake in sorted(self.stakes.items()) if self._is_seated(stake)]
+        keys = [key for key, stake in sorted(self.stakes.items()) if self._is_active(stake)]
         due_keys = [key for key in keys if self.stakes[key].first_round <= self.next_round_number]
-        return tuple(due_keys or keys)
+        return tuple(due_keys if len(due_keys) >= self.parameters.quorum_size else keys)
 
     def advance_round_number(self) -> None:
         """Record that round `next_round_number` has opened, which ends its validators' delays."""
@@ -73,16 +103,25 @@ class PoolState(msgspec.Struct, kw_only=True):
                 self.stakes[key] = replace(self.stakes[key], first_round=self.next_round_number)
         self.next_round_number += 1
 
+    def get_stop_reason(self) -> str | None:
+        """Return why the next round cannot train, if it cannot."""
+        if not self.remaining_round_count or not count_training_sequences(self.data):
+            return "no unused held-out batch or no training data is left; add data to continue"
+        return self.progress.get_stop_reason(self.parameters)
+
     def get_opening_blocker(self) -> str | None:
         """Return what the next round is waiting for, if it cannot open."""
+        if self.protocol_version != PROTOCOL_VERSION:
+            return "the operator to run `hearthline pool upgrade`"
         if self.is_paused:
             return "the operator to resume the paused pool"
         if not self.storage_nodes:
             return "a storage node to be registered"
-        if not self.remaining_round_count:
-            return "the operator to add data: every held-out batch has been used"
-        if not self.get_active_validators():
-            return "a validator with active stake"
+        if (stop_reason := self.get_stop_reason()) and not self.vesting.pending_amount:
+            return f"the operator: {stop_reason}"
+        count, quorum_size = len(self.get_active_validators()), self.parameters.quorum_size
+        if count < quorum_size:
+            return f"{quorum_size} validators (quorum_size) with active stake; the pool has {count}"
         return None
 
     def retire_validator(self, key: PublicKey) -> Refusal | None:
@@ -109,7 +148,7 @@ class PoolState(msgspec.Struct, kw_only=True):
                 if not (entry.is_initial and self.storage_nodes):
                     self.parameters = entry.parameters
             case entries.SetPaused():
-                self.is_paused = entry.is_paused
+                return self._set_paused(entry.is_paused)
             case entries.SetStorageNodes():
                 return self._set_storage_nodes(entry)
             case entries.RegisterValidator():
@@ -119,13 +158,87 @@ class PoolState(msgspec.Struct, kw_only=True):
             case entries.AddData():
                 if all(entry.segment.held_out_root != known.held_out_root for known in self.data):
                     self.data += (entry.segment,)
+            case entries.WithdrawData():
+                return self._withdraw_data(entry.segment_index)
+            case entries.RecordSettlement():
+                return self._record_settlement(entry)
+            case entries.UpgradeProtocol():
+                return self._upgrade_protocol(entry)
             case entries.SkipRounds():
-                skipped_count = max(0, entry.next_round_number - self.next_round_number)
-                self.next_round_number += skipped_count
-                self.used_batch_count += skipped_count * BATCHES_PER_ROUND
+                self._skip_rounds(entry.next_round_number)
         return None
 
-    def _is_seated(self, stake: Stake) -> bool:
+    def _set_paused(self, is_paused: bool) -> Refusal | None:
+        if not is_paused:
+            if self.protocol_version != PROTOCOL_VERSION:
+                return Refusal(
+                    ErrorCode.UPGRADE_REQUIRED,
+                    f"the pool has protocol version {self.protocol_version}; run "
+                    "`hearthline pool upgrade` before resuming it",
+                )
+            if self.progress.plateau_round_count >= self.parameters.plateau_rounds:
+                self.progress.plateau_round_count = 0
+        self.is_paused = is_paused
+        return None
+
+    def _withdraw_data(self, index: int) -> Refusal | None:
+        if index >= len(self.data):
+            message = f"segment_index is {index}, expected 0 to {len(self.data) - 1}"
+            return Refusal(ErrorCode.NOT_FOUND, message)
+        segment = replace(self.data[index], is_withdrawn=True)
+        self.data = (*self.data[:index], segment, *self.data[index + 1 :])
+        return None
+
+    def _record_settlement(self, entry: entries.RecordSettlement) -> Refusal | None:
+        count = len(self.settled_rounds)
+        if 1 <= entry.number <= count:
+            return None
+        if entry.number != count + 1:
+            return Refusal(ErrorCode.MALFORMED, f"number is {entry.number}, expected {count + 1}")
+        settled_round = self.settled_rounds[-1] if count else 0
+        if not settled_round < entry.last_round <= self.final_round_number:
+            return Refusal(
+                ErrorCode.WRONG_ROUND,
+                f"last_round is {entry.last_round}, but rounds up to {settled_round} are settled "
+                f"and rounds up to {self.final_round_number} are final",
+            )
+        self.settled_rounds.append(entry.last_round)
+        return None
+
+    def _upgrade_protocol(self, entry: entries.UpgradeProtocol) -> Refusal | None:
+        if entry.protocol_version != PROTOCOL_VERSION:
+            return Refusal(
+                ErrorCode.UPGRADE_REQUIRED,
+                f"the coordinators support protocol version {PROTOCOL_VERSION}, "
+                f"not {entry.protocol_version}",
+            )
+        if self.protocol_version < PROTOCOL_VERSION:  # such a pool never has an open round
+            self.protocol_version, self.is_paused = PROTOCOL_VERSION, True
+            configuration = entry.configuration
+            self.parameters, self.reference = configuration.parameters, configuration.reference
+            self.self_test, self.replay_test = configuration.self_test, configuration.replay_test
+            self.progress.spent_amount = entry.spent_amount
+        return None
+
+    def _skip_rounds(self, next_round_number: int) -> None:
+        skipped_count = max(0, next_round_number - self.next_round_number)
+        self.next_round_number += skipped_count
+        self.skip_batches(skipped_count * self.batches_per_round)
+        first = max([self.final_round_number, *(last for _, last in self.lost_rounds)]) + 1
+        if first < next_round_number:
+            self.lost_rounds += ((first, next_round_number - 1),)
+
+    def _list_unused_batches(self, data: tuple[DataSegment, ...]) -> list[tuple[int, int, range]]:
+        """Return (index, first batch's overall index, unused batches) of each usable segment."""
+        segments, offset = [], 0
+        for index, segment in enumerate(data):
+            if not segment.is_withdrawn:
+                unused = range(max(0, self.used_batch_count - offset), segment.held_out_batch_count)
+                segments.append((index, offset, unused))
+            offset += segment.held_out_batch_count
+        return segments
+
+    def _is_active(self, stake: Stake) -> bool:
         return stake.release_round is None and stake.amount >= self.parameters.minimum_stake
 
     def _get_delayed_round(self) -> int:
@@ -150,27 +263,42 @@ class PoolState(msgspec.Struct, kw_only=True):
             # The ledger does not record withdrawals, so `stake.amount` may have been refunded.
             message = f"the stake of key {entry.key} is free from round {stake.release_round}"
             return Refusal(ErrorCode.UNAUTHORIZED, f"{message}; use a new key")
+        if stake.amount + entry.amount < self.parameters.minimum_stake:
+            return Refusal(
+                ErrorCode.STAKE_TOO_LOW,
+                f"a stake of {stake.amount + entry.amount} is below the minimum of "
+                f"{self.parameters.minimum_stake} (minimum_stake); nothing was recorded",
+            )
         self.deposit_ids.append(entry.deposit_id)
-        if self._is_seated(stake):
+        if self._is_active(stake):
             first_round = stake.first_round
-        elif any(self._has_served(other) for other in self.stakes.values()):
+        elif sum(map(self._has_served, self.stakes.values())) >= self.parameters.quorum_size:
             first_round = self._get_delayed_round()
-        else:  # without serving validators no round would pass, so a delay would never end
+        else:  # without a serving quorum no round would pass, so a delay would never end
             first_round = self.next_round_number
         self.stakes[entry.key] = Stake(stake.amount + entry.amount, first_round)
         return None
 
     def _has_served(self, stake: Stake) -> bool:
-        return self._is_seated(stake) and stake.first_round < self.next_round_number
+        return self._is_active(stake) and stake.first_round < self.next_round_number
 
 
-def build_initial_state(genesis: Genesis) -> PoolState:
+def build_initial_state(
+    genesis: Genesis, pool_id: Digest, configuration: Configuration
+) -> PoolState:
     """Return the state before the first log entry."""
     return PoolState(
-        previous_digest=compute_pool_id(genesis),
+        previous_digest=pool_id,
         model=genesis.initial_model,
-        reference=genesis.reference,
-        parameters=genesis.parameters,
+        parameters=configuration.parameters,
+        reference=configuration.reference,
+        self_test=configuration.self_test,
+        replay_test=configuration.replay_test,
         stakes={key: Stake(amount, 1) for key, amount in genesis.stakes.items()},
         data=(genesis.data,),
     )
+
+
+def decode_state(checkpoint: bytes) -> PoolState:
+    """Decode the result of `StateMachine.get_checkpoint`."""
+    return msgspec.msgpack.decode(checkpoint, type=PoolState)

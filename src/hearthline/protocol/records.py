@@ -126,6 +126,13 @@ class RoundChallenge(msgspec.Struct, frozen=True):
     rules: ScoringRules
 
 
+class DisclosedBatches(msgspec.Struct, frozen=True):
+    """The held-out batches of an open round: for scores once commits close, for the step later."""
+
+    score: tuple[BatchId, ...] = ()
+    step: BatchId | None = None
+
+
 class HeldOutBatch(msgspec.Struct, frozen=True):
     """A disclosed batch with its Merkle proof against the segment's `held_out_root`."""
 

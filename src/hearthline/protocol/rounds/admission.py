@@ -1,55 +1,110 @@
-"""Admission of commitments: hashcash tickets and reserved slots."""
+"""Admission: the slots of established keys, and a draw of hashcash tickets for the others."""
 
+import heapq
 import itertools
+from collections.abc import Collection
 
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundOpening
+
+_TICKET_BIT_COUNT = 256
 
 
-def count_ticket_bits(shard_seed: Seed, worker: PublicKey, nonce: int) -> int:
+def compute_ticket(public_seed: Seed, worker: PublicKey, nonce: int) -> int:
+    """Return the ticket's hash. The lowest ones win the draw."""
+    return int(hash_tagged("ticket", public_seed, worker, nonce), 16)
+
+
+def count_ticket_bits(public_seed: Seed, worker: PublicKey, nonce: int) -> int:
     """Return the number of leading zero bits in the ticket's hash."""
-    return 256 - int(hash_tagged("ticket", shard_seed, worker, nonce), 16).bit_length()
+    return _TICKET_BIT_COUNT - compute_ticket(public_seed, worker, nonce).bit_length()
 
 
-def solve_ticket(shard_seed: Seed, worker: PublicKey, bits: int) -> int:
-    """Return the lowest nonce whose ticket has at least `bits` leading zero bits."""
-    return next(n for n in itertools.count() if count_ticket_bits(shard_seed, worker, n) >= bits)
+def solve_ticket(public_seed: Seed, worker: PublicKey, bits: int, start_nonce: int = 0) -> int:
+    """Return the first nonce from `start_nonce` whose ticket has `bits` leading zero bits."""
+    nonces = itertools.count(start_nonce)
+    return next(nonce for nonce in nonces if count_ticket_bits(public_seed, worker, nonce) >= bits)
 
 
 class Admission:
-    """One round's slots. Reference workers and recently paid keys need no ticket."""
+    """One round's slots.
 
-    def __init__(
-        self, parameters: Parameters, shard_seed: Seed, paid_workers: list[PublicKey]
-    ) -> None:
-        reserved_limit = parameters.max_workers * parameters.reserved_percent // 100
-        self._reserved = {*parameters.reference_workers, *paid_workers[:reserved_limit]}
-        self._open_slot_count = max(0, parameters.max_workers - len(self._reserved))
-        self._used_slot_count = 0
-        self._parameters = parameters
-        self._shard_seed = shard_seed
+    A key's chance in the draw is proportional to its work, not to its speed. Of N tickets for S
+    slots, only about S * ln(N / S) ever hold one, and the others need no log entry.
+    """
+
+    def __init__(self, opening: RoundOpening, established_workers: Collection[PublicKey]) -> None:
+        self.is_draw_closed = False
+        self._opening = opening
+        self._slot_holders = set(established_workers)
+        self._open_slot_count = opening.capacity - len(self._slot_holders)
+        self._tickets: dict[PublicKey, int] = {}  # of the keys that would win the draw now
+        self._heap: list[tuple[int, PublicKey]] = []  # negated, so the worst ticket is first
+        self._cutoff_bits = 0  # of the last ticket that a better one displaced
 
     @property
     def ticket_bits(self) -> int:
-        """The difficulty: zero until half of the open slots are used, then rising linearly."""
-        excess = max(0, 2 * self._used_slot_count - self._open_slot_count)
-        return self._parameters.max_ticket_bits * excess // max(1, self._open_slot_count)
+        """The difficulty that a ticket needs now to be sure of entering the draw."""
+        if self._tickets and len(self._tickets) >= self._open_slot_count:
+            return _TICKET_BIT_COUNT - self._heap[0][0].bit_length() + 1
+        return self._opening.ticket_bits
 
-    def check_worker(self, worker: PublicKey, nonce: int) -> Refusal | None:
-        """Return why `worker` cannot have a slot, if it cannot."""
-        if worker in self._reserved:
-            return None
-        if self._used_slot_count >= self._open_slot_count:
+    @property
+    def next_ticket_bits(self) -> int:
+        """The next round's difficulty: half the work that this round's slots cost."""
+        return max(self._opening.ticket_bits, self._cutoff_bits) - 1
+
+    def has_slot(self, worker: PublicKey) -> bool:
+        """Return whether `worker` may commit."""
+        return worker in self._slot_holders
+
+    def has_better_ticket(self, worker: PublicKey, nonce: int) -> bool:
+        """Return whether `worker` is in the draw with a ticket at least as good as `nonce`'s."""
+        return worker in self._tickets and self._tickets[worker] <= self._hash_ticket(worker, nonce)
+
+    def check_ticket(self, worker: PublicKey, nonce: int) -> Refusal | None:
+        """Return why the ticket gets no slot and does not enter the draw, if so."""
+        opening, ticket = self._opening, self._hash_ticket(worker, nonce)
+        if not opening.capacity:
+            return Refusal(ErrorCode.POOL_STOPPED, f"round {opening.round_number} only audits")
+        if self._open_slot_count <= 0:
+            return Refusal(ErrorCode.POOL_FULL, f"all {opening.capacity} slots are reserved")
+        if _TICKET_BIT_COUNT - ticket.bit_length() < opening.ticket_bits:
+            return Refusal(
+                ErrorCode.TICKET_TOO_WEAK,
+                f"the ticket needs {opening.ticket_bits} leading zero bits",
+            )
+        if len(self._tickets) >= self._open_slot_count and ticket > -self._heap[0][0]:
             return Refusal(
                 ErrorCode.POOL_FULL,
-                f"all {self._parameters.max_workers} slots (max_workers) are used or reserved",
+                f"better tickets hold all {self._open_slot_count} open slots; one with "
+                f"{self.ticket_bits} leading zero bits would enter the draw",
             )
-        bits = self.ticket_bits
-        if bits and count_ticket_bits(self._shard_seed, worker, nonce) < bits:
-            return Refusal(ErrorCode.TICKET_TOO_WEAK, f"the ticket needs {bits} leading zero bits")
         return None
 
-    def admit_worker(self, worker: PublicKey) -> None:
-        """Give `worker` a slot."""
-        self._used_slot_count += worker not in self._reserved
+    def add_ticket(self, worker: PublicKey, nonce: int) -> None:
+        """Record a ticket that `check_ticket` passed. After the draw, it gets a slot at once."""
+        if self.is_draw_closed:
+            self._grant_slots([worker])
+            return
+        self._tickets[worker] = self._hash_ticket(worker, nonce)
+        heapq.heappush(self._heap, (-self._tickets[worker], worker))
+        if len(self._tickets) > self._open_slot_count:
+            displaced_ticket = self._tickets.pop(self._heap[0][1])
+            self._cutoff_bits = _TICKET_BIT_COUNT - displaced_ticket.bit_length()
+        while self._tickets.get(self._heap[0][1]) != -self._heap[0][0]:  # displaced or improved
+            heapq.heappop(self._heap)
+
+    def close_draw(self) -> None:
+        """Give a slot to every ticket in the draw."""
+        self.is_draw_closed = True
+        self._grant_slots(self._tickets)
+        self._tickets, self._heap = {}, []
+
+    def _grant_slots(self, workers: Collection[PublicKey]) -> None:
+        self._slot_holders.update(workers)
+        self._open_slot_count -= len(workers)
+
+    def _hash_ticket(self, worker: PublicKey, nonce: int) -> int:
+        return compute_ticket(self._opening.public_seed, worker, nonce)

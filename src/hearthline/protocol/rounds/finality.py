@@ -1,187 +1,170 @@
-"""Finalization: the round's record, its rewards and slashes, and the next pool state."""
+"""Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
 
-import msgspec
+from msgspec.structs import replace
 
-from hearthline.protocol.committees.attempt import Attempt, ScoredUpdate
-from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.committees.committees import CommitteeResults, ScoredUpdate
+from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
+from hearthline.protocol.crypto import Digest, Seed, derive_seed, derive_signing_key, sign_message
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     RoundBody,
+    RoundDiagnostics,
     RoundHeader,
     RoundRecord,
     UpdateResult,
-    ValidatorResult,
     compute_body_digest,
     compute_header_digest,
 )
 from hearthline.protocol.rounds.round import Round
-from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
-from hearthline.protocol.scoring.measurements import Reference, ZeroReason
-from hearthline.protocol.scoring.reference import advance_reference
-from hearthline.protocol.scoring.rewards import choose_step, compute_reward_pools, split_reward
-
-MIN_UPDATE_HISTORY_ROUNDS = 2  # rounds whose revealed updates a duplicate is compared with
-UPDATE_HISTORY_SKETCH_COUNT = 2**14  # older rounds are kept while the total fits this count
-MEAN_HISTORY_ROUNDS = 1024  # rounds of means, model differences and velocities
+from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.reference import compute_next_reference
+from hearthline.protocol.scoring.rewards import compute_rewards
+from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
 
-class WorkerResults(NamedTuple):
-    """The results of all commitments according to `attempt`, and what is derived from them."""
-
-    attempt: Attempt | None
-    updates: list[UpdateResult]
-    encoded: bytes  # the JSON of `updates`
-    paid_workers: list[PublicKey]  # by descending credit
-    sketches: bytes  # of the revealed updates
-
-
-def build_worker_results(round_: Round) -> WorkerResults:
-    """Return the costly part of the record of `round_`, which is fixed once its scores are."""
-    updates = _pay_workers(round_)
-    paid = sorted((item for item in updates if item.credit), key=lambda item: -item.credit)
-    return WorkerResults(
-        round_.attempt,
-        updates,
-        msgspec.json.encode(updates),
-        [update.commit.key for update in paid],
-        b"".join(update.entry.sketch for update in round_.submissions.reveals.values()),
-    )
-
-
-def finalize_round(pool: PoolState, round_: Round, results: WorkerResults | None) -> RoundRecord:
-    """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`.
-
-    `results` may have been built in advance; they are used only if they still apply.
-    """
-    if not results or results.attempt is not round_.attempt or round_.abandon_reason is not None:
-        results = build_worker_results(round_)
-    assert round_.challenge is not None
-    view = round_.build_tree_view()
-    body = RoundBody(
-        opening=round_.opening,
-        challenge=round_.challenge,
-        batches=round_.disclosed_batches,
-        updates=results.updates,
-        validators=_pay_and_slash_validators(pool, round_),
-        juries=view.juries,
-        reveals_per_second=view.reveals_per_second,
-    )
-    body_digest = compute_body_digest(body, results.encoded)
-    header = _build_header(round_, body, body_digest, pool.time_ms)
-    pool.final_round_number = round_.number
-    pool.previous_digest = compute_header_digest(header)
-    pool.model, pool.velocity = header.model, header.velocity
-    _record_history(pool, round_, body, results)
-    return RoundRecord(header, body)
-
-
-def _pay_workers(round_: Round) -> list[UpdateResult]:
-    commits, reveals = round_.submissions.commits, round_.submissions.reveals
-    scored, unscored = round_.attempt.updates if round_.attempt else {}, ScoredUpdate()
+def finalize_round(pool_id: Digest, secret: bytes, pool: PoolState, round_: Round) -> RoundRecord:
+    """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`."""
+    results = round_.committees.build_results()
     if round_.abandon_reason is not None:
-        scored, unscored = {}, ScoredUpdate(zero_reason=ZeroReason.ROUND_ABANDONED)
-    outcomes = [scored.get(index, unscored) for index in range(len(commits))]
-    worker_pool, _ = compute_reward_pools(round_.opening.parameters)
-    rewards = split_reward(worker_pool, [outcome.credit for outcome in outcomes])
-    return [
-        UpdateResult(
-            commit,
-            reveals[index].entry.message.body if index in reveals else None,
-            *outcomes[index],
-            rewards[index],
-        )
-        for index, commit in enumerate(commits)
-    ]
-
-
-def _pay_and_slash_validators(pool: PoolState, round_: Round) -> list[ValidatorResult]:
-    parameters, registry = round_.opening.parameters, round_.registry
-    _, validator_pool = compute_reward_pools(parameters)
-    shares = [0 if conduct.conviction else conduct.pay_units for conduct in registry.conduct]
-    is_settled = round_.abandon_reason is None  # else its convictions may be wrong
-    rewards = split_reward(validator_pool * is_settled, shares)
-    return [
-        ValidatorResult(
-            key=key,
-            valid_report_count=conduct.valid_report_count,
-            missed_seat_count=conduct.missed_seat_count,
-            dispute_count=conduct.dispute_count,
-            token_count=conduct.token_count,
-            conviction=conduct.conviction,
-            slashed=(
-                pool.slash_validator(key, parameters.slash_percent)
-                if is_settled and conduct.is_error_gross
-                else 0
-            ),
-            reward=reward,
-        )
-        for key, conduct, reward in zip(registry.keys, registry.conduct, rewards, strict=True)
-    ]
-
-
-def _build_header(round_: Round, body: RoundBody, body_digest: Digest, now_ms: int) -> RoundHeader:
-    assert round_.final_model is not None
-    attempt = round_.attempt if round_.abandon_reason is None else None
-    step_losses = attempt.step_losses if attempt else ()
-    evaluation = round_.evaluation_vote.verdict if round_.evaluation_vote else None
+        results = _discard_outcomes(results)
+    body = _settle_round(pool, round_, results, derive_seed(secret, "audit-samples", round_.number))
+    header = _build_header(round_, body, results.evaluation_loss)
+    _advance_pool(pool, round_, header, body)
+    statement = HeaderStatement(round_.number, pool.previous_digest)
+    signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
     token_counts = [result.token_count for result in body.validators if not result.conviction]
+    diagnostics = RoundDiagnostics(
+        timeline_ms=round_.timeline_ms | {"final": pool.time_ms},
+        reveals_per_second=round_.reveals_per_second,
+        max_token_count=max(token_counts, default=0),
+    )
+    return RoundRecord(header, body, signature, diagnostics)
+
+
+def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
+    """Remove whatever moves money: the fault that stopped the round may have falsified it."""
+    validators = [replace(item, pay_units=0, is_slashable=False) for item in results.validators]
+    return results._replace(updates={}, validators=validators, audits=[], unfinished_audits=[])
+
+
+def _settle_round(
+    pool: PoolState, round_: Round, results: CommitteeResults, sample_seed: Seed
+) -> RoundBody:
+    """Apply the round's slashes, awards and audits to `pool`, and return its body."""
+    assert round_.challenge is not None
+    opening, commits, reveals = (
+        round_.opening,
+        round_.submissions.commits,
+        round_.submissions.reveals,
+    )
+    is_abandoned = round_.abandon_reason is not None
+    zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
+    unscored = ScoredUpdate(None, False, (), zero_reason, 0, 0)
+    outcomes = [results.updates.get(index, unscored) for index in range(len(commits))]
+    worker_rewards, validator_rewards = compute_rewards(
+        opening,
+        round_.challenge.rules,
+        [outcome.credit for outcome in outcomes],
+        [validator.pay_units for validator in results.validators],
+    )
+    updates = []
+    for index, commit in enumerate(commits):
+        entry = reveals.get(index)
+        reveal, arrival_ms = (entry.message.body, entry.arrival_ms) if entry else (None, None)
+        updates.append(
+            UpdateResult(commit, reveal, arrival_ms, *outcomes[index], worker_rewards[index])
+        )
+    return RoundBody(
+        opening=opening,
+        seed=round_.seed,
+        challenge=round_.challenge,
+        score_batches=round_.disclosed_batches.score,
+        step_batch=round_.disclosed_batches.step,
+        updates=updates,
+        validators=[
+            _settle_validator(pool, result, reward, opening.parameters.slash_percent)
+            for result, reward in zip(results.validators, validator_rewards, strict=True)
+        ],
+        juries=results.disputes,
+        audits=results.audits,
+        transfers=_settle_awards(pool, round_, results, worker_rewards, sample_seed),
+        evidence=results.evidence,
+    )
+
+
+def _settle_validator(
+    pool: PoolState, result: ValidatorResult, reward: int, slash_percent: int
+) -> ValidatorResult:
+    slashed = pool.slash_validator(result.key, slash_percent) if result.is_slashable else 0
+    return replace(result, slashed=slashed, reward=reward)
+
+
+def _settle_awards(
+    pool: PoolState,
+    round_: Round,
+    results: CommitteeResults,
+    rewards: Sequence[int],
+    sample_seed: Seed,
+) -> list[Transfer]:
+    number, submissions = round_.number, round_.submissions
+    awards = [
+        (AuditTarget(number, submissions.shards[index], submissions.reveals[index].sketch), reward)
+        for index, reward in enumerate(rewards)
+        if reward
+    ]
+    transfers = []
+    if round_.opening.procedure.mode == "open":
+        reason = TransferReason.OPEN_TRAINING
+        transfers = [
+            Transfer(item.shard.worker, reward, 0, reason, number) for item, reward in awards
+        ]
+        awards = []
+    return transfers + pool.vesting.settle_round(
+        number, sample_seed, awards, results.audits, results.unfinished_audits
+    )
+
+
+def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -> RoundHeader:
+    assert round_.final_model is not None
+    step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
+    passed_audit_count = sum(audit.is_passed for audit in body.audits)
     return RoundHeader(
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
-        body_digest=body_digest,
+        body_digest=compute_body_digest(body),
         model=round_.final_model.model,
         velocity=round_.final_model.velocity,
         step=choose_step(step_losses),
         step_losses=step_losses,
-        evaluation_loss=int(evaluation.row[0]) if evaluation else None,
+        evaluation_loss=evaluation_loss,
         commit_count=len(body.updates),
         reveal_count=len(round_.submissions.reveals),
         accepted_count=sum(update.weight > 0 for update in body.updates),
         jury_count=len(body.juries),
         worker_reward=sum(update.reward for update in body.updates),
         validator_reward=sum(result.reward for result in body.validators),
-        max_token_count=max(token_counts, default=0),
+        passed_audit_count=passed_audit_count,
+        failed_audit_count=len(body.audits) - passed_audit_count,
+        vested_amount=sum(transfer.vested for transfer in body.transfers),
+        forfeited_amount=sum(transfer.forfeited for transfer in body.transfers),
+        deadlines=round_.windows.deadlines,
         extension_ms=round_.windows.extension_ms,
         extensions=round_.windows.extensions,
-        timeline_ms=round_.timeline_ms | {"final": now_ms},
         abandon_reason=round_.abandon_reason,
     )
 
 
-def compute_next_reference(body: RoundBody) -> Reference:
-    """Return the reference with which the round after `body` opens."""
-    parameters, rules = body.opening.parameters, body.challenge.rules
-    measurements = [
-        update.measurement
-        for update in body.updates
-        if update.measurement
-        and update.commit.key in parameters.reference_workers
-        and update.commit.body.sequence_count == rules.shard_sequence_count
-    ]
-    return advance_reference(body.opening.reference, rules, measurements)
-
-
-def _trim_update_history(rounds: list[bytes]) -> list[bytes]:
-    """Drop the oldest of `rounds`, each a concatenation of sketches, that exceed the limits."""
-    excess_size, start = sum(map(len, rounds)) - UPDATE_HISTORY_SKETCH_COUNT * SKETCH_SIZE, 0
-    while excess_size > 0 and len(rounds) - start > MIN_UPDATE_HISTORY_ROUNDS:
-        excess_size -= len(rounds[start])
-        start += 1
-    return rounds[start:]
-
-
-def _record_history(
-    pool: PoolState, round_: Round, body: RoundBody, results: WorkerResults
-) -> None:
-    """Keep what later rounds need: the reference, the paid keys and the sketches."""
-    if not round_.submissions.reveals:
-        return
+def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: RoundBody) -> None:
+    pool.final_round_number = round_.number
+    pool.previous_digest = compute_header_digest(header)
+    pool.model, pool.velocity = header.model, header.velocity
     pool.reference = compute_next_reference(body)
-    pool.paid_workers = results.paid_workers or pool.paid_workers
-    pool.update_sketches = _trim_update_history([*pool.update_sketches, results.sketches])
-    assert round_.final_model is not None
-    mean_sketch = round_.attempt.tree.mean_sketch if round_.attempt else b""
-    published = b"".join([mean_sketch, *round_.final_model.sketches])
-    pool.mean_sketches = [*pool.mean_sketches, published][-MEAN_HISTORY_ROUNDS:]
+    pool.schedule = advance_schedule(body.opening, header)
+    pool.progress.add_round(body.opening.parameters, header)
+    pool.established.add_round(body)
+    pool.ticket_bits = round_.submissions.admission.next_ticket_bits
+    pool.last_commit_count = header.commit_count

@@ -1,75 +1,91 @@
-"""One round's commitments and reveals, and the rules that accept or refuse them."""
+"""One round's reservations, commitments and reveals, and the rules that accept or refuse them."""
 
 import functools
-from dataclasses import dataclass
+from collections.abc import Collection
 from typing import Literal
 
 from hearthline.protocol.arithmetic.tensors import build_update_header
-from hearthline.protocol.committees.tasks import UpdateRevealed
-from hearthline.protocol.crypto import Digest, PublicKey, Signed
+from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.messages import Commit, Receipt, Reveal, compute_commitment
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.messages import (
+    Commit,
+    Receipt,
+    Reservation,
+    Reveal,
+    Slot,
+    compute_commitment,
+)
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import Admission
-
-
-@dataclass(frozen=True, slots=True)
-class RevealedUpdate:
-    """A logged reveal, with the event that announces it to validators."""
-
-    entry: RevealEntry
-    event: UpdateRevealed
+from hearthline.protocol.shards import Shard, derive_shard_seed
 
 
 class Submissions:
     """Commitments in log order, and the reveals that match them."""
 
     def __init__(
-        self, pool_id: Digest, spec: ModelSpec, opening: RoundOpening, paid_workers: list[PublicKey]
+        self,
+        pool_id: Digest,
+        spec: ModelSpec,
+        opening: RoundOpening,
+        round_seed: Seed,
+        established_workers: Collection[PublicKey],
     ) -> None:
-        self.admission = Admission(opening.parameters, opening.shard_seed, paid_workers)
+        self.admission = Admission(opening, established_workers)
         self.commits: list[Signed[Commit]] = []
+        self.shards: list[Shard] = []
         self.indexes: dict[PublicKey, int] = {}
-        self.reveals: dict[int, RevealedUpdate] = {}
+        self.reveals: dict[int, RevealEntry] = {}
         self.are_commits_closed = False
         self.is_sealed = False
         self._pool_id = pool_id
-        self._spec = spec
         self._opening = opening
+        self._round_seed = round_seed
         self._get_update_size = functools.cache(lambda count: build_update_header(spec, count)[1])
+
+    def check_reservation(self, message: Signed[Reservation]) -> Slot | Refusal | None:
+        """Return the key's existing slot, a refusal, or None for a new valid ticket."""
+        worker, nonce, admission = message.key, message.body.ticket_nonce, self.admission
+        if admission.has_slot(worker) or admission.has_better_ticket(worker, nonce):
+            return self._build_slot(worker)
+        return self._check_commit_window() or admission.check_ticket(worker, nonce)
+
+    def add_reservation(self, message: Signed[Reservation]) -> Slot:
+        """Record a reservation that `check_reservation` passed."""
+        self.admission.add_ticket(message.key, message.body.ticket_nonce)
+        return self._build_slot(message.key)
 
     def check_commit(self, message: Signed[Commit]) -> Receipt | Refusal | None:
         """Return the receipt of an identical commit, a refusal, or None for a new valid commit."""
         commit = message.body
         if (index := self.indexes.get(message.key)) is not None:
-            known = self.commits[index].body
-            if (known.commitment, known.sequence_count, known.shard_nonce) == (
-                commit.commitment,
-                commit.sequence_count,
-                commit.shard_nonce,
-            ):
+            if self.commits[index].body == commit:
                 return self._build_receipt("commit", index)
             return Refusal(
                 ErrorCode.COMMIT_CONFLICT,
                 f"this key already made another commitment in round {commit.round_number}",
             )
-        if self.are_commits_closed:
-            return Refusal(
-                ErrorCode.COMMIT_LATE, f"the commit deadline of round {commit.round_number} passed"
-            )
-        if not 1 <= commit.sequence_count <= self._spec.shard_sequence_count:
+        if refusal := self._check_commit_window():
+            return refusal
+        shard_size = self._opening.procedure.shard_sequence_count
+        if not 1 <= commit.sequence_count <= shard_size:
             return Refusal(
                 ErrorCode.MALFORMED,
-                f"sequence_count is {commit.sequence_count}, "
-                f"expected 1 to {self._spec.shard_sequence_count}",
+                f"sequence_count is {commit.sequence_count}, expected 1 to {shard_size}",
             )
-        return self.admission.check_worker(message.key, commit.ticket_nonce)
+        if not self.admission.has_slot(message.key):
+            return Refusal(
+                ErrorCode.NO_RESERVATION,
+                f"this key has no slot in round {commit.round_number}; reserve one before training",
+            )
+        return None
 
     def add_commit(self, message: Signed[Commit]) -> Receipt:
         """Record a commit that `check_commit` passed."""
-        self.admission.admit_worker(message.key)
+        shard_seed = derive_shard_seed(self._round_seed, message.key)
+        self.shards.append(Shard(message.key, shard_seed, message.body.sequence_count))
         self.indexes[message.key] = len(self.commits)
         self.commits.append(message)
         return self._build_receipt("commit", len(self.commits) - 1)
@@ -102,13 +118,20 @@ class Submissions:
 
     def add_reveal(self, entry: RevealEntry) -> Receipt:
         """Record a timely reveal that `check_reveal` passed."""
-        worker, reveal = entry.message.key, entry.message.body
-        index = self.indexes[worker]
-        blob = BlobRef(reveal.digest, reveal.size, entry.holders)
-        commit = self.commits[index].body
-        event = UpdateRevealed(index, worker, commit.sequence_count, commit.shard_nonce, blob)
-        self.reveals[index] = RevealedUpdate(entry, event)
+        index = self.indexes[entry.message.key]
+        self.reveals[index] = entry
         return self._build_receipt("reveal", index)
+
+    def _check_commit_window(self) -> Refusal | None:
+        if not self.are_commits_closed:
+            return None
+        number = self._opening.round_number
+        return Refusal(ErrorCode.COMMIT_LATE, f"the commit deadline of round {number} passed")
+
+    def _build_slot(self, worker: PublicKey) -> Slot:
+        has_slot = self.admission.has_slot(worker)
+        shard_seed = derive_shard_seed(self._round_seed, worker) if has_slot else None
+        return Slot(self._opening.round_number, worker, shard_seed)
 
     def _build_receipt(self, kind: Literal["commit", "reveal"], index: int) -> Receipt:
         commit = self.commits[index]

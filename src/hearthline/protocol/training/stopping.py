@@ -1,0 +1,65 @@
+"""The rules that stop training: the budget, the round limit, the target loss and a plateau."""
+
+import msgspec
+
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundHeader
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
+
+
+class TrainingProgress(msgspec.Struct, kw_only=True):
+    """What the pool has spent and achieved. Losses are in units of 1e-9 nats."""
+
+    spent_amount: int = 0  # all rewards that were not forfeited
+    last_payout: int = 0  # of the last round that accepted an update
+    trained_round_count: int = 0  # rounds that accepted an update
+    loss: int | None = None  # the latest evaluation loss
+    plateau_loss: int | None = None  # the loss at the last progress
+    plateau_round_count: int = 0  # trained rounds since then
+
+    def add_round(self, parameters: Parameters, header: RoundHeader) -> None:
+        """Account for a final round."""
+        payout = header.worker_reward + header.validator_reward
+        self.spent_amount += payout - header.forfeited_amount
+        if header.evaluation_loss is not None:
+            self.loss = header.evaluation_loss
+        if not header.accepted_count:
+            return
+        self.last_payout = payout
+        self.trained_round_count += 1
+        if header.evaluation_loss is None:
+            return
+        improvement = round(parameters.plateau_improvement * LOSS_SCALE)
+        if self.plateau_loss is None or header.evaluation_loss < self.plateau_loss - improvement:
+            self.plateau_loss, self.plateau_round_count = header.evaluation_loss, 0
+        else:
+            self.plateau_round_count += 1
+
+    def compute_reward_budget(self, parameters: Parameters) -> int:
+        """Return the most that the next round may pay."""
+        if not parameters.total_budget:
+            return parameters.round_reward
+        return max(0, min(parameters.round_reward, parameters.total_budget - self.spent_amount))
+
+    def get_stop_reason(self, parameters: Parameters) -> str | None:
+        """Return why the next round must not train, with the remedy, if it must not."""
+        budget, loss = parameters.total_budget, self.loss
+        expected_payout = max(1, min(self.last_payout, parameters.round_reward))
+        if budget and budget - self.spent_amount < expected_payout:
+            return (
+                f"{self.spent_amount} of total_budget ({budget}) is spent, and the rest does not "
+                "pay for another round; raise total_budget to continue"
+            )
+        if 0 < parameters.max_rounds <= self.trained_round_count:
+            return f"max_rounds ({parameters.max_rounds}) is reached; raise it to continue"
+        if loss is not None and loss < round(parameters.target_loss * LOSS_SCALE):
+            return (
+                f"the evaluation loss ({loss / LOSS_SCALE:.4f}) is below target_loss "
+                f"({parameters.target_loss}); lower target_loss to continue"
+            )
+        if 0 < parameters.plateau_rounds <= self.plateau_round_count:
+            return (
+                f"plateau: the evaluation loss fell by less than {parameters.plateau_improvement} "
+                f"in {self.plateau_round_count} rounds; `hearthline pool resume` continues"
+            )
+        return None
