@@ -11,9 +11,7 @@ from numpy.typing import NDArray
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import ModelSpec
 
-PROOF_BYTES_PER_TOKEN = 1
-
-_DTYPE_NAMES = {"|u1": "U8", "<i2": "I16", "<i4": "I32", "<i8": "I64", "<f4": "F32"}
+_DTYPE_NAMES = {"<i2": "I16", "<i4": "I32", "<i8": "I64", "<f4": "F32"}
 # One (tensor name, NumPy dtype string, shape) per tensor, in file order.
 _Schema = Sequence[tuple[str, str, tuple[int, ...]]]
 Buffer = bytes | bytearray | memoryview
@@ -53,8 +51,7 @@ def _get_payload(kind: str, schema: _Schema, data: Buffer) -> memoryview:
 
 
 def _get_update_schema(spec: ModelSpec, sequence_count: int) -> _Schema:
-    proof_shape = (sequence_count, spec.sequence_length * PROOF_BYTES_PER_TOKEN)
-    return [("update", "<i2", (spec.value_count,)), ("proof", "|u1", proof_shape)]
+    return [("update", "<i2", (spec.value_count,)), ("row_gains", "<i4", (sequence_count,))]
 
 
 def build_update_header(spec: ModelSpec, sequence_count: int) -> tuple[bytes, int]:
@@ -62,18 +59,20 @@ def build_update_header(spec: ModelSpec, sequence_count: int) -> tuple[bytes, in
     return _build_header("update", _get_update_schema(spec, sequence_count))
 
 
-def encode_update(spec: ModelSpec, values: NDArray[np.int16], proof: NDArray[np.uint8]) -> bytes:
-    """Encode a reveal. `proof` has one row per trained sequence."""
-    return _encode_arrays("update", _get_update_schema(spec, len(proof)), values, proof)
+def encode_update(
+    spec: ModelSpec, values: NDArray[np.int16], row_gains: NDArray[np.int32]
+) -> bytes:
+    """Encode a reveal. `row_gains` has one declared gain per trained sequence."""
+    return _encode_arrays("update", _get_update_schema(spec, len(row_gains)), values, row_gains)
 
 
 def decode_update(
     spec: ModelSpec, sequence_count: int, data: Buffer
-) -> tuple[NDArray[np.int16], NDArray[np.uint8]]:
-    """Return views of the values and shard proof in `data`."""
+) -> tuple[NDArray[np.int16], NDArray[np.int32]]:
+    """Return views of the values and the declared row gains in `data`."""
     payload = _get_payload("update", _get_update_schema(spec, sequence_count), data)
     values = np.frombuffer(payload, "<i2", spec.value_count)
-    return values, np.frombuffer(payload[values.nbytes :], np.uint8).reshape(sequence_count, -1)
+    return values, np.frombuffer(payload[values.nbytes :], "<i4")
 
 
 def build_sum_header(spec: ModelSpec, dtype: str) -> tuple[bytes, int]:

@@ -1,7 +1,7 @@
 """The records of scoring: settings, the reference, a round's rules and measurements.
 
-Losses, scores, gains and divergences are in units of 1e-9 nats. `beta`, `z` and `agreement` are in
-millionths.
+Losses, gains and divergences are in units of 1e-9 nats. Separations are in millionths of a
+standard deviation.
 """
 
 from enum import StrEnum
@@ -16,38 +16,36 @@ LOSS_SCALE = 10**9
 RATIO_SCALE = 10**6
 MALFORMED_NORM = -1
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
-PROOF_BITS_PER_TOKEN = 8
+ROW_PASS_COUNT = 2  # forward passes for the gain of one row: without and with the update
 NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
-MAX_DIVERGENCE_RELIEF = 4  # a large gain raises an update's divergence limit up to this factor
-MAX_GAIN_FACTOR = 4
 
 ScoringMode = Literal["exact", "bounded"]
 
 
 class Measurement(NamedTuple):
-    """What a validator reports about one update. Values are clamped past their limits."""
+    """What every member of a committee reports about one update. Values are clamped."""
 
     norm: int  # Euclidean norm in int16 units, rounded down; MALFORMED_NORM for a bad file
-    score: int = 0  # held-out loss drop at the scoring step `beta`
-    gain: int = 0  # first-order held-out loss drop at the full step
-    z: int = 0  # `gain` over the standard deviation that it would have with random row signs
-    divergence: int = 0  # at the full step: mean KL divergence, or the loss increase if larger
-    agreement: int = 0  # correlation of the shard proof with its recomputation; 0 is chance
+    gain: int = 0  # first-order held-out loss drop, along the pooled gradient
+    divergence: int = 0  # mean KL divergence on the slice, at the full step
+    separation: int = 0  # by how much the gains declared for the shard's rows exceed `gain`
+
+
+class RowCheck(NamedTuple):
+    """One member's recomputation of the declared gains that its secret seed selects."""
+
+    error: int = 0  # the largest difference from a declared gain
+    witness: int = 0  # a keyed sum of the rows' token gains, which no update file contains
 
 
 class ZeroReason(StrEnum):
     """Why an update earned nothing."""
 
     NOT_REVEALED = "not_revealed"
-    MALFORMED = "malformed"
-    NORM_TOO_LARGE = "norm_too_large"
-    PROOF_FAILED = "proof_failed"
-    DUPLICATE = "duplicate"
-    DIVERGENCE_TOO_LARGE = "divergence_too_large"
-    NOT_SIGNIFICANT = "not_significant"
-    RAISES_LOSS = "raises_loss"
-    MOSTLY_NOISE = "mostly_noise"
-    SCORE_TOO_LOW = "score_too_low"
+    INVALID = "invalid"
+    NOT_FROM_SHARD = "not_from_shard"
+    HARMFUL = "harmful"
+    NO_GAIN = "no_gain"
     ROUND_ABANDONED = "round_abandoned"
 
 
@@ -56,77 +54,73 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     mode: Annotated[
         ScoringMode,
-        Meta(description='"bounded": flat work per validator. "exact": linear in the updates.'),
+        Meta(description='"bounded": flat work per validator. "exact": a whole batch per update.'),
     ] = "bounded"
     evaluation_budget: Annotated[
-        int, describe_setting("Evaluations per validator and round for its leaf seats.", 8, 10**6)
-    ] = 40
-    full_budget_update_count: Annotated[
         int,
-        describe_setting("Updates per validator from which the whole budget is spent.", 1, 10**6),
-    ] = 48
-    min_z: Annotated[int, describe_setting("Smallest z of a paid update.", 0, 1000)] = 5
-    min_score_percent: Annotated[
-        int, describe_setting("Smallest paid score, relative to the reference.", 0, 100)
-    ] = 10
+        describe_setting("Evaluations per validator for gradients and updates.", 8, 10**6),
+    ] = 34
+    gradient_batch_count: Annotated[
+        int, describe_setting("Held-out batches in a round's pooled gradient, at most.", 1, 64)
+    ] = 16
+    min_tokens_per_update: Annotated[
+        int, describe_setting("Least evidence per update and seat; sets the capacity.", 64, 10**6)
+    ] = 64
     max_score_percent: Annotated[
-        int, describe_setting("Cap on a score, relative to the reference.", 100, 10_000)
+        int, describe_setting("Cap on credit, relative to the reference's gain.", 100, 10_000)
     ] = 300
     max_divergence_percent: Annotated[
         int, describe_setting("Largest paid divergence, relative to the reference.", 100, 10_000)
-    ] = 300
-    min_curvature_percent: Annotated[
-        int,
-        describe_setting(
-            "Divergence per squared norm, relative to the reference, of noise.", 0, 100
-        ),
-    ] = 8
-    min_agreement_percent: Annotated[
-        int,
-        describe_setting("Agreement that a shard proof needs if the reference's is 100%.", 0, 100),
-    ] = 65
+    ] = 400
 
 
 class Reference(msgspec.Struct, frozen=True, kw_only=True):
-    """Moving averages of the reference workers' measurements, and what follows from them."""
+    """Moving averages of the measurements of updates that are known to be honest."""
 
-    beta: int
     max_update_norm: int  # in int16 units
-    score: int
     gain: int
     divergence: int
-    agreement: int  # the lowest of the reference workers'
-    rounding_error: int  # RMS float32 error of one token's loss, measured by `init`
+    separation: int = 0
+    sequence_count: int = 0  # trained by those updates; 0 stands for a whole shard
+    stale_round_count: int = 0  # consecutive scored rounds without such an update
+    rounding_error: int = 0  # RMS float32 error of one token's loss, measured by calibration
+    gradient_exponent: int = 16  # a gradient is its int16 values times 2**-gradient_exponent
 
 
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
-    """How the updates of one round are measured and judged."""
+    """How the updates of one round are measured, judged and paid."""
 
-    mode: ScoringMode
-    beta: int
-    shard_sequence_count: int
+    gradient_batch_count: int
+    gradient_exponent: int
     slice_sequence_count: int
     slice_length: int
-    challenge_sequence_count: int
-    challenge_length: int
+    row_check_percent: int  # rows that a member checks per update, on average, in hundredths
+
+    shard_sequence_count: int
     max_update_norm: int
-    min_z: int
-    min_score: int
-    max_credit: int
-    max_gain: int
     max_divergence: int
-    max_loss_increase: int  # at the full step
-    max_curvature_ratio: int  # of an update's second-order loss increase to its gain
-    # At `max_update_norm`, an update is noise if it is below both of these.
-    noise_gain: int
-    noise_divergence: int
-    min_agreement: int
+    max_row_error: int
+    min_separation: int | None  # None: honest updates do not separate, so the test is off
+
+    reference_credit: int  # of a typical update
+    reference_sequence_count: int  # of a typical update
+    max_credit: int
+    full_reward_worker_count: int
+
     tolerance: Measurement
-    tokens_per_update: int  # spent after the update has arrived
-    challenge_tokens_per_update: int  # spent as soon as commits close
+    row_tolerance: RowCheck
+    gradient_tolerance: float  # distance between two members' gradients, relative to their norm
+
+    tokens_per_update: int  # for the slice and, on average, the row checks
+    tokens_per_gradient: int
     shared_token_count: int  # spent once per validator
 
     @property
+    def gain_ceiling(self) -> int:
+        """The largest magnitude of a reported gain."""
+        return 4 * self.max_credit
+
+    @property
     def divergence_ceiling(self) -> int:
-        """The largest divergence that a validator reports: twice the largest payable one."""
-        return 2 * MAX_DIVERGENCE_RELIEF * self.max_divergence
+        """The largest reported divergence."""
+        return 2 * self.max_divergence

@@ -1,60 +1,60 @@
-"""The moving average of the reference workers' measurements, which sets each round's limits."""
+"""The moving average of honest updates' measurements, which sets each round's limits."""
 
-from hearthline.protocol.scoring.measurements import (
-    NORM_LIMIT_PERCENT,
-    RATIO_SCALE,
-    Measurement,
-    Reference,
-    ScoringRules,
-)
+from statistics import median_high, median_low
 
+from msgspec.structs import replace
 
-def compute_beta(gain: int, divergence: int) -> int:
-    """Return half the step that minimizes the loss under a quadratic model, at most 0.25."""
-    return max(RATIO_SCALE // 100, min(RATIO_SCALE // 4, RATIO_SCALE * gain // (4 * divergence)))
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.records import RoundBody
+from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, Measurement, Reference
+
+Sample = tuple[Measurement, int]  # of an honest update, with its sequence count
 
 
-def build_reference(
-    *,
-    gain: int,
-    divergence: int,
-    max_update_norm: int,
-    rounding_error: int,
-    agreement: int = RATIO_SCALE,
-) -> Reference:
-    """Return the reference for updates with a typical `gain` and `divergence`."""
-    gain, divergence = max(1, gain), max(1, divergence)
-    beta = compute_beta(gain, divergence)
-    curvature = min(gain // 4, beta * divergence // RATIO_SCALE)
-    return Reference(
-        beta=beta,
-        max_update_norm=max_update_norm,
-        score=max(1, beta * (gain - curvature) // RATIO_SCALE),
-        gain=gain,
-        divergence=divergence,
-        agreement=agreement,
-        rounding_error=rounding_error,
+def _select_samples(body: RoundBody, keys: set[PublicKey]) -> list[Sample]:
+    return [
+        (update.measurement, update.commit.body.sequence_count)
+        for update in body.updates
+        if update.commit.key in keys
+        and update.measurement is not None
+        and 0 < update.measurement.norm <= body.challenge.rules.max_update_norm
+        and not update.has_false_row
+    ]
+
+
+def summarize_samples(reference: Reference, samples: list[Sample]) -> Reference:
+    """Return `reference` with the typical values of the longer half of `samples`."""
+    sequence_count = median_high(count for _, count in samples)
+    rows = [row for row, count in samples if count >= sequence_count]
+    return replace(
+        reference,
+        max_update_norm=median_high(row.norm for row in rows) * NORM_LIMIT_PERCENT // 100 + 1,
+        gain=max(1, median_high(row.gain for row in rows)),
+        divergence=max(1, median_high(row.divergence for row in rows)),
+        separation=median_low(row.separation for row in rows),
+        sequence_count=sequence_count,
+        stale_round_count=0,
     )
 
 
-def advance_reference(
-    reference: Reference, rules: ScoringRules, measurements: list[Measurement]
-) -> Reference:
-    """Move `reference` halfway to the full-shard reference workers' `measurements` of one round."""
-    rows = [
-        row
-        for row in measurements
-        if 0 < row.norm <= rules.max_update_norm and row.agreement > RATIO_SCALE // 10
-    ]
-    if not rows:
+def compute_next_reference(body: RoundBody) -> Reference:
+    """Return the reference for the round after `body`.
+
+    Without reference workers, it follows the keys that passed an audit in this round.
+    """
+    reference = body.opening.reference
+    if not any(update.measurement for update in body.updates):
         return reference
-    median = Measurement(*(sorted(column)[len(rows) // 2] for column in zip(*rows, strict=True)))
-    divergence = max(0, min(median.divergence, rules.max_divergence))
-    agreement = min(RATIO_SCALE, *(row.agreement for row in rows))
-    return build_reference(
-        gain=(reference.gain + max(0, min(median.gain, rules.max_gain))) // 2,
-        divergence=(reference.divergence + divergence) // 2,
-        max_update_norm=(reference.max_update_norm + median.norm * NORM_LIMIT_PERCENT // 100) // 2,
-        rounding_error=reference.rounding_error,
-        agreement=(reference.agreement + agreement) // 2,
+    passed = {audit.target.shard.worker for audit in body.audits if audit.is_passed}
+    failed = {audit.target.shard.worker for audit in body.audits if not audit.is_passed}
+    samples = _select_samples(body, set(body.opening.parameters.reference_workers) - failed)
+    samples = samples or _select_samples(body, passed - failed)
+    if not samples:
+        return replace(reference, stale_round_count=reference.stale_round_count + 1)
+    latest = summarize_samples(reference, samples)
+    return replace(
+        latest,
+        gain=(reference.gain + latest.gain) // 2,
+        divergence=(reference.divergence + latest.divergence) // 2,
+        separation=min(latest.separation, (reference.separation + latest.separation) // 2),
     )

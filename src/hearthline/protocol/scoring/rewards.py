@@ -1,32 +1,35 @@
-"""Merge weights, the step choice and reward arithmetic, in integers."""
+"""A round's payout, which follows the accepted work. All arithmetic is in integers."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
-from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.scoring.measurements import ScoringRules
 
 
-def compute_weight(credit: int, max_credit: int) -> int:
-    """Return the merge weight of `credit`; it is positive exactly when `credit` is."""
-    return -(-credit * MAX_WEIGHT // max_credit) if credit > 0 else 0
+def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[int, int]:
+    """Return the most that the workers and the validators receive of `reward_budget`."""
+    validator_pool = reward_budget * parameters.validator_percent // 100
+    return reward_budget - validator_pool, validator_pool
 
 
-def split_reward(total: int, shares: Sequence[int]) -> list[int]:
-    """Split `total` in proportion to `shares`, rounding down."""
-    denominator = sum(shares) or 1
+def _split_reward(total: int, shares: Sequence[int], full_share_sum: int) -> list[int]:
+    """Pay a fixed rate per share up to `full_share_sum`, and divide `total` beyond it."""
+    denominator = max(1, full_share_sum, sum(shares))
     return [total * share // denominator for share in shares]
 
 
-def compute_reward_pools(parameters: Parameters) -> tuple[int, int]:
-    """Return the workers' and the validators' parts of the round's reward."""
-    validator_pool = parameters.round_reward * parameters.validator_percent // 100
-    return parameters.round_reward - validator_pool, validator_pool
+def compute_rewards(
+    opening: RoundOpening, rules: ScoringRules, credits: Sequence[int], pay_units: Sequence[int]
+) -> tuple[list[int], list[int]]:
+    """Return the reward for each of `credits`, and for each validator's `pay_units`.
 
-
-def choose_step(step_losses: Iterable[tuple[int, int]]) -> int:
-    """Return the largest step whose loss is below that of step 0, or 0 if there is none.
-
-    The step with the lowest loss is too small in the long run (journal/step-search.md).
+    One pay unit is the work of one seat for one update, whether that is accepted or not.
     """
-    losses = dict(step_losses)
-    return max((step for step, loss in losses.items() if loss < losses.get(0, 0)), default=0)
+    parameters, worker_count = opening.parameters, rules.full_reward_worker_count
+    worker_pool, validator_pool = compute_reward_pools(parameters, opening.reward_budget)
+    seat_count = min(parameters.committee_size, len(pay_units))
+    return (
+        _split_reward(worker_pool, credits, worker_count * rules.reference_credit),
+        _split_reward(validator_pool, pay_units, worker_count * seat_count),
+    )
