@@ -1,7 +1,6 @@
 """The model boundary: every pass through the base model starts here and is counted here."""
 
 import json
-import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -20,8 +19,9 @@ from hearthline.model.layers import LoraLinear, find_target_layers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, LOSS_SCALE
+from hearthline.protocol.tokens import Tokens as Tokens
+from hearthline.protocol.tokens import split_tokens
 
-Tokens = NDArray[np.int32]
 MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss
 _CPU_PASS_TOKEN_COUNT = 256  # bounds the activations that a pass keeps in memory
 _ACCELERATOR_PASS_TOKEN_COUNT = 2048
@@ -88,30 +88,37 @@ def load_base_model(base_directory: Path) -> Any:
     return model.eval().requires_grad_(False)
 
 
+def count_targets(tokens: Tokens) -> int:
+    """Return the number of predictions in `tokens` that count toward the loss, at least 1."""
+    return max(1, int(split_tokens(tokens)[1][:, 1:].sum()))
+
+
+def trim_padding(tokens: Tokens) -> Tokens:
+    """Drop the columns after the last loss target, which cannot affect a causal model's loss."""
+    columns = np.flatnonzero(split_tokens(tokens)[1].any(axis=0))
+    return tokens[:, : columns.max(initial=1) + 1]
+
+
 def compute_token_losses(logits: Tensor, tokens: Tokens) -> Tensor:
-    """Return the next-token losses, with shape (sequence count, sequence length - 1)."""
-    targets = torch.tensor(tokens[:, 1:, None], dtype=torch.int64, device=logits.device)
-    return -logits.log_softmax(-1).gather(-1, targets).squeeze(-1)
+    """Return the next-token losses, with shape (sequence count, sequence length - 1).
+
+    The loss of a token that is no target is 0.
+    """
+    ids, is_target = split_tokens(tokens[:, 1:])
+    targets = torch.tensor(ids[..., None], dtype=torch.int64, device=logits.device)
+    losses = -logits.log_softmax(-1).gather(-1, targets).squeeze(-1)
+    return losses.where(torch.tensor(is_target, device=logits.device), 0.0)
 
 
 class Network:
     """The pool's base model, run with any adapter. One thread at a time may use it.
 
-    `token_count` counts tokens through the model; a backward pass counts twice. With
-    `evaluation_floor_s`, one evaluation's worth of tokens takes at least that long.
+    `token_count` counts tokens through the model; a backward pass counts twice.
     """
 
-    def __init__(
-        self,
-        spec: ModelSpec,
-        base_directory: Path,
-        *,
-        evaluation_floor_s: float = 0.0,
-        device: str = "cpu",
-    ) -> None:
+    def __init__(self, spec: ModelSpec, base_directory: Path, *, device: str = "cpu") -> None:
         self.spec = spec
         self.token_count = 0
-        self.evaluation_floor_s = evaluation_floor_s
         try:
             self.device = torch.empty(0, device=device).device
         except (RuntimeError, AssertionError) as error:
@@ -156,7 +163,7 @@ class Network:
         """Run one forward pass with the adapter `factors`."""
         for layer, a_name, b_name in self._layers:
             layer.factors[:] = factors[a_name], factors[b_name]
-        input_ids = torch.tensor(tokens, dtype=torch.int64, device=self.device)
+        input_ids = torch.tensor(split_tokens(tokens)[0], dtype=torch.int64, device=self.device)
         logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
         return logits
 
@@ -171,44 +178,32 @@ class Network:
         if inputs[0].requires_grad:
             inputs[0].register_hook(count_backward_pass)  # type: ignore[no-untyped-call]
 
-    @contextmanager
-    def enforce_floor(self) -> Iterator[None]:
-        """Sleep on exit until the enclosed passes have taken their share of the floor."""
-        start_s, start_count = time.monotonic(), self.token_count
-        yield
-        evaluation_count = (self.token_count - start_count) / self.spec.batch_token_count
-        remaining_s = start_s + evaluation_count * self.evaluation_floor_s - time.monotonic()
-        if remaining_s > 0:
-            time.sleep(remaining_s)
-
     def compute_mean_loss(self, factors: Mapping[str, Tensor], tokens: Tokens) -> float:
         """Return the mean next-token loss in nats."""
         total = 0.0
         with torch.inference_mode():
-            for rows in self.split_passes(tokens):
+            for rows in map(trim_padding, self.split_passes(tokens)):
                 losses = compute_token_losses(self.compute_logits(factors, rows), rows)
                 total += losses.cpu().double().sum().item()
-        return total / tokens[:, 1:].size
+        return total / count_targets(tokens)
 
     def compute_loss(self, adapter: Adapter, tokens: Tokens) -> int:
         """Return the mean next-token loss in units of 1e-9 nats, at most MAX_LOSS nats."""
-        with self.enforce_floor():
-            loss = self.compute_mean_loss(self.split_adapter(self.load_vector(adapter)), tokens)
+        loss = self.compute_mean_loss(self.split_adapter(self.load_vector(adapter)), tokens)
         return round((loss if loss < MAX_LOSS else MAX_LOSS) * LOSS_SCALE)
 
     def accumulate_gradient(self, factors: Mapping[str, Tensor], tokens: Tokens) -> float:
         """Backpropagate the mean loss on `tokens` into `factors`, and return that loss."""
         total = torch.zeros((), dtype=torch.float64)
-        for rows in self.split_passes(tokens):
+        for rows in map(trim_padding, self.split_passes(tokens)):
             losses = compute_token_losses(self.compute_logits(factors, rows), rows)
-            torch.autograd.backward(losses.sum() / tokens[:, 1:].size)
+            torch.autograd.backward(losses.sum() / count_targets(tokens))
             total += losses.detach().cpu().double().sum()
-        return total.item() / tokens[:, 1:].size
+        return total.item() / count_targets(tokens)
 
     def compute_gradient(self, adapter: Adapter, tokens: Tokens) -> Adapter:
         """Return the gradient of the mean loss on `tokens` with respect to `adapter`."""
         values = self.load_vector(adapter)
         gradient = torch.zeros_like(values)
-        with self.enforce_floor():
-            self.accumulate_gradient(self.split_trainable_adapter(values, gradient), tokens)
+        self.accumulate_gradient(self.split_trainable_adapter(values, gradient), tokens)
         return gradient.cpu().numpy()

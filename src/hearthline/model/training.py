@@ -1,79 +1,92 @@
-"""The standard worker's training: one pass of Adam over its shard."""
+"""The training procedure: what workers run on a shard, and auditors repeat."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.optim.adam import adam
 
 from hearthline.model.adapter import Adapter, quantize_update
-from hearthline.model.challenges import record_passes
-from hearthline.model.network import Network, Tokens, limit_thread_count
-from hearthline.model.proof import ProofRecorder
-from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.model.network import Network, limit_thread_count
+from hearthline.protocol.genesis import count_training_sequences
+from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.sampling import draw_integers
+from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.training.procedure import TrainingProcedure
+
+RowReader = Callable[[Sequence[int]], Tokens]
 
 
-def train_difference(
-    network: Network,
-    adapter: Adapter,
-    tokens: Tokens,
-    should_stop: Callable[[], bool] | None = None,
-) -> Adapter:
-    """Train on `tokens` in order and return the trained adapter minus `adapter`."""
-    spec = network.spec
-    values = network.load_vector(adapter)
-    gradient, first_moment, second_moment = (torch.zeros_like(values) for _ in range(3))
-    step_count = torch.zeros((), device=network.device)
-    factors = network.split_trainable_adapter(values, gradient)
-    for start in range(0, len(tokens), spec.training_batch_size):
-        gradient.zero_()
-        with limit_thread_count(network.max_thread_count):
-            network.accumulate_gradient(factors, tokens[start : start + spec.training_batch_size])
-        # The functional form avoids the optimizer class's import of the compiler stack.
-        adam(
-            [values],
-            [gradient],
-            [first_moment],
-            [second_moment],
-            [],
-            [step_count],
-            fused=True,
-            amsgrad=False,
-            beta1=0.9,
-            beta2=0.999,
-            lr=spec.learning_rate,
-            weight_decay=0.0,
-            eps=1e-8,
-            maximize=False,
+class TrainedUpdate(NamedTuple):
+    """The result of the procedure on the first `sequence_count` sequences of a shard."""
+
+    values: NDArray[np.int16]
+    state: NDArray[np.int16]  # of the optimizer; it cannot be derived from `values`
+    sequence_count: int
+
+
+def count_public_sequences(procedure: TrainingProcedure) -> int:
+    """Return the number of training sequences that all workers of a round share."""
+    return min(16, procedure.shard_sequence_count)
+
+
+def select_public_rows(opening: RoundOpening) -> list[int]:
+    """Return the indexes of the training sequences that `Trainer` reads."""
+    count, bound = count_public_sequences(opening.procedure), count_training_sequences(opening.data)
+    indexes: list[int] = draw_integers(opening.public_seed, count, bound, "curvature").tolist()
+    return indexes
+
+
+class ProcedureTrainer:
+    """Runs `procedure` from `adapter` outside a round, with the first rows of `public_tokens`."""
+
+    def __init__(
+        self,
+        network: Network,
+        procedure: TrainingProcedure,
+        adapter: Adapter,
+        public_tokens: Tokens,
+        max_update_norm: int = 2**53,
+    ) -> None:
+        self._network = network
+        self._procedure = procedure
+        self._adapter = adapter
+        self._max_update_norm = max_update_norm
+
+    def train_shard(
+        self, tokens: Tokens, should_stop: Callable[[], bool] | None = None
+    ) -> TrainedUpdate:
+        """Train on `tokens` in order. `should_stop` is polled after each optimizer step."""
+        network, procedure = self._network, self._procedure
+        values = network.load_vector(self._adapter)
+        gradient, first, second = (torch.zeros_like(values) for _ in range(3))
+        factors = network.split_trainable_adapter(values, gradient)
+        size = procedure.training_batch_size
+        with limit_thread_count(1):
+            for step, start in enumerate(range(0, len(tokens), size), 1):
+                gradient.zero_()
+                network.accumulate_gradient(factors, tokens[start : start + size])
+                first.lerp_(gradient, 0.1)
+                second.lerp_(gradient.square(), 0.001)
+                direction = first / (1 - 0.9**step) / ((second / (1 - 0.999**step)).sqrt() + 1e-8)
+                values -= procedure.learning_rate * direction
+                if should_stop is not None and should_stop():
+                    break
+        difference = values.cpu().numpy() - self._adapter
+        return TrainedUpdate(
+            quantize_update(network.spec, difference, self._max_update_norm),
+            (direction * 2048).round().to(torch.int16).cpu().numpy(),
+            min(len(tokens), start + size),
         )
-        if should_stop is not None and should_stop():
-            break
-    difference: Adapter = values.cpu().numpy() - adapter
-    return difference
 
 
-def train_update(
-    network: Network,
-    adapter: Adapter,
-    shard_tokens: Tokens,
-    shard_seed: Seed,
-    worker: PublicKey,
-    max_update_norm: int,
-    should_stop: Callable[[], bool] | None = None,
-) -> tuple[NDArray[np.int16], NDArray[np.uint8]]:
-    """Return the update and its shard proof, which has one row per trained sequence.
+class Trainer(ProcedureTrainer):
+    """Trains any shard of the round of `opening`, whose model is `adapter`."""
 
-    `should_stop` is polled after each optimizer step, so at least one step is trained.
-    """
-    with ProofRecorder(network.model, shard_seed, worker) as recorder:
-        difference = train_difference(network, adapter, shard_tokens, should_stop)
-    return quantize_update(network.spec, difference, max_update_norm), recorder.get_proof()
-
-
-def compute_proof(
-    network: Network, adapter: Adapter, tokens: Tokens, shard_seed: Seed, worker: PublicKey
-) -> NDArray[np.uint8]:
-    """Return the shard proof of `tokens` from separate passes, for loops that cannot record one."""
-    factors = network.split_adapter(network.load_vector(adapter))
-    return record_passes(network, factors, tokens, shard_seed, worker).get_proof()
+    def __init__(
+        self, network: Network, opening: RoundOpening, adapter: Adapter, read_rows: RowReader
+    ) -> None:
+        public_tokens = read_rows(select_public_rows(opening))
+        max_norm = opening.reference.max_update_norm
+        super().__init__(network, opening.procedure, adapter, public_tokens, max_norm)

@@ -9,36 +9,35 @@ from hearthline.protocol.errors import HearthlineError
 
 
 class ModelOptions(msgspec.Struct, frozen=True, kw_only=True):
-    """What an operator chooses about the adapter, the batches and the standard worker."""
+    """What an operator chooses about the adapter, the batches and training."""
 
     rank: int = 16
     alpha: int = 16
     target_modules: tuple[str, ...] = ()  # empty: every linear layer but the output layer
     sequence_length: int = 128
     batch_sequence_count: int = 64
-    shard_sequence_count: int = 64
-    training_batch_size: int = 8
-    learning_rate: float = 3e-4
+    # None: `tune_training` chooses the value.
+    shard_sequence_count: int | None = None
+    training_batch_size: int | None = None
+    learning_rate: float | None = None
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
             bound = 1 if name == "sequence_length" else 0
-            if name != "target_modules" and not bound < value < math.inf:
+            if isinstance(value, int | float) and not bound < value < math.inf:
                 raise HearthlineError(
                     f"{name} must be greater than {bound} and finite, got {value}"
                 )
 
 
 PRESETS = {
-    "stand-in": ModelOptions(rank=56, alpha=56, learning_rate=2e-4),
-    "tiny": ModelOptions(rank=16, alpha=16, sequence_length=64, learning_rate=3e-4),
+    "stand-in": ModelOptions(rank=56, alpha=56),
+    "tiny": ModelOptions(rank=16, alpha=16, sequence_length=64),
 }
 
 # Validators run on CPUs, where a batch of 64 sequences takes such a model half a minute or more.
 _LARGE_PARAMETER_COUNT = 50_000_000
-_LARGE_MODEL_OPTIONS = ModelOptions(
-    rank=8, alpha=8, batch_sequence_count=16, shard_sequence_count=32, training_batch_size=4
-)
+_LARGE_MODEL_OPTIONS = ModelOptions(rank=8, alpha=8, batch_sequence_count=16)
 
 
 def get_default_options(model: str, parameter_count: int) -> ModelOptions:
