@@ -6,12 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.sketch import CHECKSUM_MODULUS
 from hearthline.protocol.genesis import ModelSpec
 
 MAX_WEIGHT = 1023
 STEP_DENOMINATOR = 1000
 MOMENTUM_DENOMINATOR = 1000
-CHECKSUM_MODULUS = 2**61 - 1
 
 
 def compute_weighted_sum(

@@ -1,132 +1,161 @@
-"""Secret linear functions of a vector: a sign sketch and a checksum.
+"""Seeded linear functions of an integer vector: a sketch of distances, and a checksum of equality.
 
-Both consume the vector in blocks of `BLOCK_LENGTH` values, and their keys have a fixed size, so
-memory does not depend on the length of the vector.
+Both view the vector as a matrix of `_ROW_LENGTH` columns. The coefficient of a value is a factor
+of its column times a factor of its row, so the work is one matrix product and memory does not
+depend on the length. Every float64 partial sum is an integer below 2**53, which makes the results
+exact in any summation order.
 """
 
 import operator
+from collections.abc import Iterator
+from fractions import Fraction
 from functools import lru_cache
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.arithmetic.merge import CHECKSUM_MODULUS
-from hearthline.protocol.crypto import derive_seed, expand_seed
-from hearthline.protocol.sampling import compute_shuffle, draw_integers
-from hearthline.protocol.scoring.duplicates import SKETCH_SIZE
+from hearthline.protocol.crypto import Seed
+from hearthline.protocol.sampling import draw_integers
 
-BLOCK_LENGTH = 2**16
+SKETCH_VALUE_COUNT = 16
+SKETCH_SIZE = 8 * SKETCH_VALUE_COUNT  # in bytes
+CHECKSUM_MODULUS = 2**61 - 1
 # Values that differ by CHECKSUM_MODULUS have equal checksums, so a checksum identifies a vector
 # only among those whose magnitudes are below this limit.
 MAX_CHECKED_MAGNITUDE = 2**59
+BLOCK_LENGTH = 2**16  # builders are fastest for parts whose length is a multiple of it
 
-_BUCKET_COUNT = 2**13
-_SIGN_OFFSET_COUNT = 2**14
 _ROW_LENGTH = 2**12
-_DIGIT_BITS = 16
-_CACHED_INTEGER_COUNT = 1024
-_LIMB_BITS = 25  # _ROW_LENGTH products of a digit and a limb sum exactly in float64
+_ROWS_PER_BLOCK = BLOCK_LENGTH // _ROW_LENGTH
+_MIN_SKETCH_FACTOR = 64
+_LIMB_BITS = 25  # 12 bits of row length + 16 bits of digit + 25 = 53
+_CACHED_SEED_COUNT = 16
 
-Block = NDArray[np.signedinteger[Any]]
-
-
-class SketchKey:
-    """The coefficients that the pool `secret` determines. They are equal in all rounds."""
-
-    def __init__(self, secret: bytes) -> None:
-        self._seed = derive_seed(secret, "sketch")
-        self.draw_integer = lru_cache(_CACHED_INTEGER_COUNT)(self._draw_integer)
-        self.value_signs = self._draw_signs(_SIGN_OFFSET_COUNT + BLOCK_LENGTH, "values")
-        self.rotation_signs = [self._draw_signs(_BUCKET_COUNT, label) for label in ("a", "b")]
-        self.output_indexes = np.array(
-            compute_shuffle(self._seed, _BUCKET_COUNT, "outputs")[: 8 * SKETCH_SIZE]
-        )
-        limbs = draw_integers(self._seed, 2 * _ROW_LENGTH, 2**_LIMB_BITS, "limbs")
-        self.checksum_limbs = limbs.reshape(2, _ROW_LENGTH).astype(np.float64)
-        row_indexes = range(BLOCK_LENGTH // _ROW_LENGTH)
-        self.row_factors = [self.draw_integer("row", row) % CHECKSUM_MODULUS for row in row_indexes]
-
-    def _draw_signs(self, count: int, label: str) -> NDArray[np.float32]:
-        return (2 * draw_integers(self._seed, count, 2, "signs", label) - 1).astype(np.float32)
-
-    def _draw_integer(self, purpose: str, index: int) -> int:
-        """Return a secret 256-bit integer for `purpose` and `index`."""
-        return int.from_bytes(expand_seed(self._seed, 32, purpose, index), "little")
+Integers = NDArray[np.signedinteger[Any]]
 
 
 class SketchBuilder:
-    """Computes sign bits that differ between two vectors with probability angle / pi.
+    """Computes the sketch of a vector from consecutive parts, the first at `start_index`."""
 
-    Segments are folded into `_BUCKET_COUNT` buckets with secret signs and cyclic shifts. Two
-    randomized Fourier transforms then spread every bucket over all outputs, which makes the
-    estimate hold for sparse vectors too.
-    """
+    def __init__(self, seed: Seed, start_index: int = 0) -> None:
+        self._seed = seed
+        self._index = start_index
+        self._totals = np.zeros(SKETCH_VALUE_COUNT, np.int64)
 
-    def __init__(self, key: SketchKey) -> None:
-        self._key = key
-        self._block_index = 0
-        self._buckets = np.zeros(2 * _BUCKET_COUNT, np.float32)
-
-    def add_blocks(self, values: Block) -> None:
-        """Add `values`, whose length is a multiple of `BLOCK_LENGTH` unless they end the vector."""
-        for start in range(0, len(values), BLOCK_LENGTH):
-            self.add_block(values[start : start + BLOCK_LENGTH])
-
-    def add_block(self, block: Block) -> None:
-        """Add the next `BLOCK_LENGTH` values; only the last block may be shorter."""
-        integer = self._key.draw_integer("sketch", self._block_index)
-        integer, sign_offset = divmod(integer, _SIGN_OFFSET_COUNT)
-        signs = self._key.value_signs[sign_offset : sign_offset + len(block)]
-        values = np.multiply(block, signs, dtype=np.float32, casting="unsafe")
-        for start in range(0, len(values), _BUCKET_COUNT):
-            integer, shift = divmod(integer, _BUCKET_COUNT)
-            segment = values[start : start + _BUCKET_COUNT]
-            self._buckets[shift : shift + len(segment)] += segment
-        self._block_index += 1
+    def add_values(self, values: Integers) -> None:
+        """Add the next `values`, of any length."""
+        column_factors = _draw_sketch_columns(self._seed)
+        shape = (_ROWS_PER_BLOCK, SKETCH_VALUE_COUNT)
+        for block_index, rows in _split_into_blocks(values, self._index):
+            row_factors = _draw_sketch_factors(self._seed, shape, "rows", block_index)[: len(rows)]
+            for shift, products in _multiply_by_digits(rows, column_factors, 32):
+                self._totals += (products * row_factors).sum(axis=0) << shift
+        self._index += len(values)
 
     def compute_sketch(self) -> bytes:
-        """Return the `SKETCH_SIZE` bytes of sign bits."""
-        values = self._buckets[:_BUCKET_COUNT] + self._buckets[_BUCKET_COUNT:]
-        for signs in self._key.rotation_signs:
-            spectrum = np.fft.rfft(values * signs).view(np.float32)
-            spectrum[1] = spectrum[_BUCKET_COUNT]  # the first and last coefficients are real
-            values = spectrum[:_BUCKET_COUNT]
-        return np.packbits(values[self._key.output_indexes] > 0).tobytes()
+        """Return `SKETCH_VALUE_COUNT` little-endian int64 values, modulo 2**64."""
+        return self._totals.astype("<i8").tobytes()
 
 
 class ChecksumBuilder:
-    """Computes a secret linear form modulo `CHECKSUM_MODULUS`.
+    """Computes the checksum of a vector from consecutive parts, the first at `start_index`.
 
-    The coefficient of a value is the product of a 50-bit factor for its column and 61-bit factors
-    for its row and its block. Two different vectors within `MAX_CHECKED_MAGNITUDE` therefore have
-    equal checksums with probability below 2**-49.
+    Column factors have 50 bits and row factors 61. Two different vectors within
+    `MAX_CHECKED_MAGNITUDE` therefore have equal checksums with probability below 2**-49.
     """
 
-    def __init__(self, key: SketchKey) -> None:
-        self._key = key
-        self._block_index = 0
+    def __init__(self, seed: Seed, start_index: int = 0) -> None:
+        self._seed = seed
+        self._index = start_index
         self.checksum = 0
 
-    def add_block(self, block: Block) -> None:
-        """Add the next `BLOCK_LENGTH` values; only the last block may be shorter."""
-        if len(block) < BLOCK_LENGTH:
-            block = np.concatenate([block, np.zeros(-len(block) % _ROW_LENGTH, block.dtype)])
-        top_shift = 8 * block.itemsize - _DIGIT_BITS
-        total = 0
-        for shift in range(0, top_shift, _DIGIT_BITS):
-            total += self._project_digits(block & (2**_DIGIT_BITS - 1)) << shift
-            block = block >> _DIGIT_BITS
-        total += self._project_digits(block) << top_shift
-        factor = self._key.draw_integer("checksum", self._block_index)
-        self.checksum = (self.checksum + factor * total) % CHECKSUM_MODULUS
-        self._block_index += 1
+    def add_values(self, values: Integers) -> None:
+        """Add the next `values`, of any length."""
+        limbs = _draw_checksum_limbs(self._seed)
+        for block_index, rows in _split_into_blocks(values, self._index):
+            row_factors = draw_integers(
+                self._seed, _ROWS_PER_BLOCK, CHECKSUM_MODULUS, "checksum", "rows", block_index
+            ).tolist()
+            for shift, products in _multiply_by_digits(rows, limbs, 16):
+                low, high = (
+                    sum(map(operator.mul, row_factors, limb_products))
+                    for limb_products in products.T.tolist()
+                )
+                self.checksum += (low + (high << _LIMB_BITS)) << shift
+        self.checksum %= CHECKSUM_MODULUS
+        self._index += len(values)
 
-    def _project_digits(self, digits: Block) -> int:
-        rows = digits.astype(np.float64).reshape(-1, _ROW_LENGTH)
-        products = np.vecdot(rows, self._key.checksum_limbs[:, None])
-        low, high = (
-            sum(map(operator.mul, self._key.row_factors, limb_products))
-            for limb_products in products.astype(np.int64).tolist()
+
+def compute_sketch(seed: Seed, values: Integers, start_index: int = 0) -> bytes:
+    """Return the sketch of the vector that is `values` from `start_index` on and 0 elsewhere."""
+    builder = SketchBuilder(seed, start_index)
+    builder.add_values(values)
+    return builder.compute_sketch()
+
+
+def compute_checksum(seed: Seed, values: Integers, start_index: int = 0) -> int:
+    """Return the checksum of the vector that is `values` from `start_index` on and 0 elsewhere."""
+    builder = ChecksumBuilder(seed, start_index)
+    builder.add_values(values)
+    return builder.checksum
+
+
+def is_sketch_close(sketch: bytes, expected: bytes, tolerance: float) -> bool:
+    """Return whether `sketch` is within `tolerance` times the norm of `expected` from `expected`.
+
+    The ratio estimates that of the vectors, if both were fixed before the seed was known.
+    """
+    if len(sketch) != SKETCH_SIZE or len(expected) != SKETCH_SIZE:
+        return False
+    pairs = np.frombuffer(sketch + expected, "<i8").reshape(2, -1).T.tolist()
+    squared_distance = sum((value - expected_value) ** 2 for value, expected_value in pairs)
+    squared_norm = sum(expected_value**2 for _, expected_value in pairs)
+    return bool(squared_distance <= Fraction(tolerance) ** 2 * squared_norm)
+
+
+def _draw_sketch_factors(seed: Seed, shape: tuple[int, int], *labels: object) -> NDArray[np.int64]:
+    """Draw factors of magnitude 64 to 127.
+
+    With signs alone, two equal differences would cancel in half of the outputs.
+    """
+    count = shape[0] * shape[1]
+    draws = draw_integers(seed, count, 2 * _MIN_SKETCH_FACTOR, "sketch", *labels).reshape(shape)
+    return (_MIN_SKETCH_FACTOR + (draws >> 1)) * (1 - 2 * (draws & 1))
+
+
+@lru_cache(_CACHED_SEED_COUNT)
+def _draw_sketch_columns(seed: Seed) -> NDArray[np.float64]:
+    shape = (_ROW_LENGTH, SKETCH_VALUE_COUNT)
+    return _draw_sketch_factors(seed, shape, "columns").astype(np.float64)
+
+
+@lru_cache(_CACHED_SEED_COUNT)
+def _draw_checksum_limbs(seed: Seed) -> NDArray[np.float64]:
+    limbs = draw_integers(seed, 2 * _ROW_LENGTH, 2**_LIMB_BITS, "checksum", "columns")
+    return limbs.reshape(2, _ROW_LENGTH).astype(np.float64).T
+
+
+def _split_into_blocks(values: Integers, start_index: int) -> Iterator[tuple[int, Integers]]:
+    """Yield (block index, matrix) for each block that `values` overlaps, padded with zeros."""
+    while len(values):
+        block_index, offset = divmod(start_index, BLOCK_LENGTH)
+        block, values = values[: BLOCK_LENGTH - offset], values[BLOCK_LENGTH - offset :]
+        start_index += len(block)
+        padding = (offset, -start_index % _ROW_LENGTH)
+        yield (
+            block_index,
+            (np.pad(block, padding) if any(padding) else block).reshape(-1, _ROW_LENGTH),
         )
-        return int(low + (high << _LIMB_BITS))
+
+
+def _multiply_by_digits(
+    rows: Integers, factors: NDArray[np.float64], digit_bits: int
+) -> Iterator[tuple[int, NDArray[np.int64]]]:
+    """Yield (shift, digits @ `factors`) for each `digit_bits`-bit digit of `rows`."""
+    top_shift = max(0, 8 * rows.itemsize - digit_bits)
+    for shift in range(0, top_shift + 1, digit_bits):
+        digits = rows >> shift if shift else rows
+        if shift < top_shift:
+            digits = digits & (2**digit_bits - 1)
+        yield shift, (digits.astype(np.float64) @ factors).astype(np.int64)
