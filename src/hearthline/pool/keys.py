@@ -9,7 +9,8 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nacl.signing import SigningKey
 
-from hearthline.pool.files import create_temporary_file, sync_path
+from hearthline.pool.files import create_temporary_file, sync_path, write_atomically
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 
 
@@ -50,3 +51,15 @@ def load_or_create_key(path: Path) -> SigningKey:
                 os.link(temporary_path, path)
         sync_path(path.parent)
     return load_key(path)
+
+
+def pin_pool_id(directory: Path, pool_id: Digest) -> None:
+    """Bind the key in `directory` to the first pool that it joins, and refuse any other."""
+    path = directory / "pool-id"
+    if not path.exists():
+        write_atomically(path, f"{pool_id}\n".encode())
+    elif (pinned_id := path.read_text(encoding="utf-8-sig").strip()) != pool_id:
+        raise HearthlineError(
+            f"the key in {directory} belongs to pool {pinned_id}, but the URL serves pool "
+            f"{pool_id}; give each pool its own --directory, or delete {path} to move the key"
+        )
