@@ -1,18 +1,20 @@
 """Checks that a URL belongs to the pool whose public records it serves."""
 
+import secrets
+
 from yarl import URL
 
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.wire import CurrentUrls
 from hearthline.protocol.crypto import Digest, Signed, is_signature_valid
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import compute_pool_id
-from hearthline.protocol.messages import CoordinatorUrls
 from hearthline.protocol.records import PoolInfo
 
 
 def check_pool_id(pool: PoolInfo, expected_pool_id: Digest | None) -> None:
     """Raise unless the genesis record hashes to `pool.pool_id`, and to any `expected_pool_id`."""
-    actual_id = compute_pool_id(pool.genesis)
+    actual_id = compute_pool_id(pool.genesis_json.encode())
     for expected_id in (expected_pool_id, pool.pool_id):
         if expected_id not in (None, actual_id):
             raise HearthlineError(f"the pool's genesis has ID {actual_id}, expected {expected_id}")
@@ -26,11 +28,11 @@ async def fetch_authentic_pool(
     Call this before signing anything. Any server can copy a genesis record, collect signed answers
     to invented tasks, and replay them in the real pool.
     """
-    given_urls = sorted(client.urls)
-    pool = await client.get_pool()
+    given_urls, nonce = sorted(client.urls), secrets.token_hex(16)
+    pool = await client.get_pool(nonce)
     check_pool_id(pool, expected_pool_id)
     urls = pool.coordinator_urls
-    statement = Signed(CoordinatorUrls(urls), pool.genesis.pool_key, pool.urls_signature)
+    statement = Signed(CurrentUrls(urls, nonce), pool.genesis.pool_key, pool.urls_signature)
     if not is_signature_valid(pool.pool_id, statement):
         raise HearthlineError(
             f"{', '.join(given_urls)} serves the genesis record of pool {pool.pool_id}, but that "

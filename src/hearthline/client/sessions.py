@@ -1,13 +1,19 @@
 """HTTP sessions, credentials and error responses that all clients share."""
 
+import logging
 import socket
 import ssl
 import sys
+import urllib.request
+from functools import lru_cache
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import msgspec
+from yarl import URL
 
+from hearthline.pool.config import is_loopback_url
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 
 if sys.platform == "darwin":
@@ -15,12 +21,50 @@ if sys.platform == "darwin":
 else:
     _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
 
+_TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
+_REMEDIES = {
+    407: "put the proxy's user name and password into its URL",
+    413: "a proxy limits the size of request bodies; for nginx, set client_max_body_size 0",
+}
+_DEFAULT_REMEDY = "check the URL, and any proxy between this machine and the node"
+
+_logger = logging.getLogger(__name__)
+
 
 def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
-    """Return a session without a connection limit that trusts `ca_file`, or the system's CAs."""
+    """Return a session without a connection limit that trusts `ca_file`, or the system's CAs.
+
+    It uses the proxies that `http_proxy`, `https_proxy`, `all_proxy` and `no_proxy` select.
+    """
     context = ssl.create_default_context(cafile=ca_file) if ca_file else True
-    connector = aiohttp.TCPConnector(limit=0, ssl=context, socket_factory=_create_socket)
-    return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, ssl=context, socket_factory=_create_socket),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        request_class=_create_request_class(urllib.request.getproxies()),
+    )
+
+
+def _create_request_class(proxies: dict[str, str]) -> type[aiohttp.ClientRequest]:
+    """aiohttp's `trust_env` ignores `all_proxy`, and reads ~/.netrc on a thread in each request."""
+    if not proxies.keys() & {"http", "https", "all"}:
+        return aiohttp.ClientRequest
+
+    @lru_cache(maxsize=1024)
+    def find_proxy(origin: URL, has_token: bool) -> URL | None:
+        address = proxies.get(origin.scheme) or proxies.get("all")
+        if not address or urllib.request.proxy_bypass(origin.authority):
+            return None
+        if has_token and (origin.scheme == "http" or is_loopback_url(str(origin))):
+            return None  # the proxy would see the token, or cannot reach the node
+        proxy = URL(address if "://" in address else f"http://{address}")
+        return proxy if proxy.scheme in ("http", "https") else None
+
+    class ProxiedRequest(aiohttp.ClientRequest):
+        def __init__(self, method: str, url: URL, **options: Any) -> None:
+            options["proxy"] = find_proxy(url.origin(), "Authorization" in options["headers"])
+            super().__init__(method, url, **options)
+
+    return ProxiedRequest
 
 
 def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -33,15 +77,16 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     return connection
 
 
-def build_authorization_headers(operator_token: str | None) -> dict[str, str]:
-    """Return the request headers that carry `operator_token`, if it is set."""
-    return {"Authorization": f"Bearer {operator_token}"} if operator_token else {}
+def build_authorization_headers(token: str | None) -> dict[str, str]:
+    """Return the request headers that carry `token`, if it is set."""
+    return {"Authorization": f"Bearer {token}"} if token else {}
 
 
 async def read_response(response: aiohttp.ClientResponse) -> bytes:
     """Return the body of a successful `response`, or raise its refusal.
 
-    An error without a `Refusal` body, such as a proxy's, is reported as `unavailable`.
+    An error without a `Refusal` body, such as a proxy's, is `unavailable`, because another node
+    may work. If no retry at this node can fix it, its cause is also logged once.
     """
     body = await response.read()
     if response.ok:
@@ -49,5 +94,15 @@ async def read_response(response: aiohttp.ClientResponse) -> bytes:
     try:
         refusal = msgspec.json.decode(body, type=Refusal)
     except (msgspec.DecodeError, UnicodeError):
-        refusal = Refusal(ErrorCode.UNAVAILABLE, f"HTTP status {response.status}")
+        server = response.headers.get("Server", "unknown")[:50]
+        message = f"HTTP status {response.status} from {response.url.origin()} (server {server!a})"
+        if response.status not in _TRANSIENT_STATUSES:
+            message += f": {_REMEDIES.get(response.status, _DEFAULT_REMEDY)}"
+            _log_once(message)
+        refusal = Refusal(ErrorCode.UNAVAILABLE, message)
     raise RefusedError.from_refusal(refusal)
+
+
+@lru_cache(maxsize=256)
+def _log_once(message: str) -> None:
+    _logger.error("%s", message)

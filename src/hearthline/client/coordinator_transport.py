@@ -1,0 +1,195 @@
+"""Idempotent requests to any of a pool's equivalent nodes."""
+
+import asyncio
+import random
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import aiohttp
+import msgspec
+
+from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy, NodeHealth
+from hearthline.client.sessions import build_authorization_headers, create_session, read_response
+from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+from hearthline.protocol.version import PROTOCOL_VERSION
+
+T = TypeVar("T")
+
+_POLICY = HedgePolicy(stall_timeout_s=0.5, abandon_timeout_s=6.0, retries_nodes=True)
+_BULK_POLICY = HedgePolicy(stall_timeout_s=5.0, abandon_timeout_s=60.0, retries_nodes=True)
+_IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+_UPLOAD_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5.0, sock_read=60.0)
+_NO_TIMEOUT = aiohttp.ClientTimeout()
+_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+
+
+class UpgradeRequiredError(HearthlineError):
+    """The pool speaks a later protocol version. It is no `RefusedError`, so nothing retries it."""
+
+
+class Request(NamedTuple):
+    """A GET of `path`, or a POST of `body`."""
+
+    path: str
+    body: bytes | None = None
+    headers: Mapping[str, str] = {}
+    wait_ms: int = 0  # the duration of a long poll
+    is_bulk: bool = False
+    relay_urls: Sequence[str] = ()  # to ask before any coordinator
+
+
+class CoordinatorTransport:
+    """Sends each request to the coordinator that answered last, and to the next if it stalls."""
+
+    def __init__(
+        self,
+        urls: Iterable[str],
+        token: str | None,
+        session: aiohttp.ClientSession | None,
+        timeout_s: float | None,
+    ) -> None:
+        self.urls: list[str] = []
+        self.pool_id: Digest | None = None
+        self._internal_urls: set[str] = set()
+        self._writer_url: str | None = None
+        self._headers = {PROTOCOL_HEADER: str(PROTOCOL_VERSION)}
+        self._headers |= build_authorization_headers(token)
+        self._session = session
+        self._owns_session = session is None
+        self._timeout_s = timeout_s
+        self._health = NodeHealth()
+        self._last_failure = "no response"
+        self.add_urls(urls)
+        if not self.urls:
+            raise HearthlineError("at least one coordinator URL is required")
+
+    async def close(self) -> None:
+        """Close the HTTP session, unless the caller supplied it."""
+        if self._owns_session and self._session is not None:
+            await self._session.close()
+
+    def add_urls(self, urls: Iterable[str], internal_urls: Sequence[str] = ()) -> None:
+        """Insert unknown URLs at random ranks, which spreads the clients; `internal_urls` first."""
+        for url in (*urls, *internal_urls):
+            if not url.lower().startswith(("http://", "https://")):
+                raise HearthlineError(f"URL {url!r} must start with http:// or https://")
+            if url.rstrip("/") not in self.urls:
+                self.urls.insert(_RANDOM.randint(0, len(self.urls)), url.rstrip("/"))
+        self._internal_urls.update(internal_urls)
+        self._sort_urls()
+
+    async def send_request(self, request: Request, decode: Callable[[bytes], T]) -> T:
+        """Return the first response that `decode` accepts, or raise the first final refusal."""
+        if self.pool_id is None and len(self.urls) > 1:
+            await asyncio.gather(*map(self._check_identity, self.urls))
+        urls = self._health.sort_nodes((*request.relay_urls, *self.urls))
+
+        async def run_attempt(attempt: Attempt) -> T | Refusal:
+            result = await self._fetch_result(attempt, request, decode)
+            if isinstance(result, Refusal) and (
+                result.code.is_retryable or attempt.name in request.relay_urls
+            ):
+                self._last_failure = f"{attempt.name}: {result.message}"
+                raise RefusedError(ErrorCode.UNAVAILABLE, result.message)
+            if attempt.name != urls[0] and urls[0] in self.urls:
+                self.urls.append(self.urls.pop(self.urls.index(urls[0])))
+            return result
+
+        policy = _BULK_POLICY if request.is_bulk else _POLICY
+        operation = HedgedOperation(urls, run_attempt, policy, self._health)
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                result = (await operation.collect_results(request.path))[0]
+        except TimeoutError:
+            raise RefusedError(
+                ErrorCode.UNAVAILABLE,
+                f"no coordinator of {', '.join(sorted(self.urls))} answered within "
+                f"{self._timeout_s} s ({self._last_failure})",
+            ) from None
+        if isinstance(result, Refusal):
+            raise RefusedError.from_refusal(result)
+        return result
+
+    async def upload_file(self, url: str, path: Path) -> None:
+        """PUT the content of `path` to `url`, once."""
+        with path.open("rb") as file:
+            async with self._get_session().put(
+                url, data=file, headers=self._headers, timeout=_UPLOAD_TIMEOUT
+            ) as response:
+                await read_response(response)
+
+    async def _fetch_result(
+        self, attempt: Attempt, request: Request, decode: Callable[[bytes], T]
+    ) -> T | Refusal:
+        try:
+            return decode(await self._fetch_body(attempt, request))
+        except RefusedError as error:
+            return error.refusal
+        except aiohttp.ClientConnectorCertificateError as error:
+            fix = "for a private authority, set SSL_CERT_FILE to its certificate"
+            return Refusal(ErrorCode.UNAVAILABLE, f"{error.certificate_error}; {fix}")
+        except aiohttp.ClientHttpProxyError as error:  # its text has the proxy's password
+            return Refusal(ErrorCode.UNAVAILABLE, f"the proxy answered HTTP status {error.status}")
+        except aiohttp.ServerDisconnectedError as error:
+            fix = "; if it uses TLS, use https://" if attempt.name.lower()[4] == ":" else ""
+            return Refusal(ErrorCode.UNAVAILABLE, f"{error}{fix}")
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError) as error:
+            return Refusal(ErrorCode.UNAVAILABLE, str(error) or type(error).__name__)
+
+    async def _fetch_body(self, attempt: Attempt, request: Request) -> bytes:
+        url, headers = attempt.name, {**self._headers, **request.headers}
+        if request.body is not None:
+            headers["Content-Type"] = "application/json"
+        attempt.record_progress(request.wait_ms / 1000)
+        async with self._get_session().request(
+            "GET" if request.body is None else "POST",
+            url + request.path,
+            data=request.body,
+            headers=headers,
+            timeout=_NO_TIMEOUT,
+        ) as response:
+            if url not in request.relay_urls:
+                self._check_headers(url, response.headers)
+            if not (request.is_bulk and response.ok):
+                return await read_response(response)
+            chunks = []
+            async for chunk in response.content.iter_any():
+                attempt.record_progress()
+                chunks.append(chunk)
+            return b"".join(chunks)
+
+    async def _check_identity(self, url: str) -> None:
+        with suppress(aiohttp.ClientError, OSError, UnicodeError):
+            session = self._get_session()
+            async with session.get(f"{url}/healthz", timeout=_IDENTITY_TIMEOUT) as response:
+                await response.read()
+                self._check_headers(url, response.headers)
+
+    def _check_headers(self, url: str, headers: Mapping[str, str]) -> None:
+        if (version := headers.get(PROTOCOL_HEADER)) not in (None, str(PROTOCOL_VERSION)):
+            raise UpgradeRequiredError(
+                f"{url} uses protocol version {version!a}, but this release of Hearthline supports "
+                f"version {PROTOCOL_VERSION}; upgrade Hearthline"
+            )
+        pool_id = headers.get(POOL_HEADER, self.pool_id)
+        if self.pool_id not in (None, pool_id):
+            raise HearthlineError(
+                f"the URLs belong to different pools: {url} serves pool {pool_id}, "
+                f"expected {self.pool_id}"
+            )
+        self.pool_id = pool_id
+        if WRITER_HEADER in headers and url != self._writer_url:
+            self._writer_url = url
+            self._sort_urls()
+
+    def _sort_urls(self) -> None:
+        self.urls.sort(key=lambda url: (url not in self._internal_urls, url == self._writer_url))
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = create_session()
+        return self._session

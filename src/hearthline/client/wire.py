@@ -1,0 +1,75 @@
+"""The headers, limits and messages of the coordinators' HTTP API that are not in the log."""
+
+from typing import ClassVar, Generic, Literal, TypeVar
+
+import msgspec
+
+from hearthline.protocol.crypto import Count, Signable, Signature
+from hearthline.protocol.ledger.transfers import Transfer
+from hearthline.protocol.records import RoundHeader, RoundOpening, Status, UpdateResult
+
+PublicationT = TypeVar("PublicationT")
+ResultT = TypeVar("ResultT")
+
+BatchPurpose = Literal["score", "step"]
+
+PROTOCOL_HEADER = "Hearthline-Protocol"  # the sender's protocol version, in both directions
+POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
+WRITER_HEADER = "Hearthline-Writer"  # every write waits for this coordinator, so prefer the others
+SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
+MAX_PAGE_SIZE = 1000
+MAX_WAIT_MS = 30_000
+MAX_ENTRIES_PER_REQUEST = 500
+MAX_REPORTS_PER_REQUEST = 16
+
+
+class Accepted(msgspec.Struct, frozen=True):
+    """The empty response to a message that is in the log and has no receipt."""
+
+
+class FeedRequest(Signable, frozen=True):
+    """A validator's credential for its own feed in one round."""
+
+    domain: ClassVar[str] = "feed"
+    round_number: Count
+
+
+class CurrentUrls(Signable, frozen=True):
+    """Where the coordinators are now. The client's `nonce` keeps an old list from being reused."""
+
+    domain: ClassVar[str] = "current-urls"
+    urls: tuple[str, ...]
+    nonce: str
+
+
+class Publication(Signable, frozen=True):
+    """What all workers wait for. The pool signs it, so that any node can pass it on."""
+
+    domain: ClassVar[str] = "publication"
+    status: Status
+    header: RoundHeader | None  # of the latest final round
+    header_signature: Signature | None
+    opening: RoundOpening | None  # of the open round, without `validators`
+
+
+class WorkerResult(msgspec.Struct, frozen=True):
+    """One key's part of a final round."""
+
+    result: UpdateResult | None  # None if the key did not commit
+    transfers: tuple[Transfer, ...]
+
+
+class PublicationResponse(msgspec.Struct, Generic[PublicationT, ResultT], frozen=True):
+    """A `Signed[Publication]`, with the `WorkerResult` of the requested key and final round."""
+
+    now_ms: int  # the pool time at the node that answers
+    publication: PublicationT  # null if the long poll expired
+    worker: ResultT
+
+
+def is_round_published(status: Status, round_number: int) -> bool:
+    """Return whether round `round_number` is over, and the next one is open or cannot open."""
+    is_lost = any(first <= round_number <= last for first, last in status.lost_rounds)
+    if is_lost or status.round_number > round_number:
+        return True
+    return status.final_round_number == round_number and status.waiting_for is not None
