@@ -6,7 +6,7 @@ import msgspec
 
 from hearthline.protocol.committees.entries import ReportEntry, SchedulerEntry, SumEntry
 from hearthline.protocol.crypto import Count, PublicKey, Signed
-from hearthline.protocol.genesis import BlobRef, Configuration, DataSegment, StorageNode
+from hearthline.protocol.genesis import BlobRef, Configuration, DataSegment, RowTree, StorageNode
 from hearthline.protocol.log_entry import LogEntry
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Reservation, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -126,6 +126,7 @@ class UpgradeProtocol(LogEntry, frozen=True):
     protocol_version: Count
     configuration: Configuration
     spent_amount: Count  # the rewards of all earlier rounds, which count toward `total_budget`
+    row_trees: tuple[RowTree, ...] = ()  # of the data segments in order, which version 1 lacks
 
 
 class AbandonRound(LogEntry, frozen=True):

@@ -218,6 +218,11 @@ class PoolState(msgspec.Struct, kw_only=True):
             self.parameters, self.reference = configuration.parameters, configuration.reference
             self.self_test, self.replay_test = configuration.self_test, configuration.replay_test
             self.progress.spent_amount = entry.spent_amount
+            row_trees = dict(enumerate(entry.row_trees))
+            self.data = tuple(
+                replace(segment, row_tree=row_trees.get(index, segment.row_tree))
+                for index, segment in enumerate(self.data)
+            )
         return None
 
     def _skip_rounds(self, next_round_number: int) -> None:
