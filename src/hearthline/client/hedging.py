@@ -1,6 +1,11 @@
-"""Hedged requests: one operation on successive nodes until enough of them succeed."""
+"""Hedged requests: one idempotent operation on successive nodes until enough of them succeed.
+
+This is the only layer of the clients that repeats a request.
+"""
 
 import asyncio
+import logging
+import math
 import random
 import time
 from collections import deque
@@ -9,42 +14,64 @@ from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 import aiohttp
+import msgspec
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 ResultT = TypeVar("ResultT")
 
+# What a request to a faulty node can raise.
+REQUEST_ERRORS = (RefusedError, aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError)
+
+_FIRST_BACKOFF_S = 0.05
 _SUSPICION_S = 3.0
-_MAX_BACKOFF_S = 1.0
-_HEDGE_LIMIT_POLL_S = 0.05
+_MAX_HEDGE_TOKENS = 8.0
+_TOKENS_PER_SUCCESS = 0.1
+_THROTTLED_STALL_FACTOR = 4  # without a token, a hedge waits this many stall timeouts
+_WARNING_INTERVAL_S = 10.0
+_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
 class HedgePolicy:
-    """When to start and when to abandon attempts."""
+    """When to start, repeat and abandon attempts."""
 
     stall_timeout_s: float  # without progress before the next node is tried; doubles each time
     abandon_timeout_s: float = 15.0  # without progress before an attempt is cancelled
+    retry_timeout_s: float = 0.0  # for this long, a failed node is tried again after all others
+    max_backoff_s: float = 1.0
     required_count: int = 1
-    retries_nodes: bool = False  # whether a failed node is tried again after all others
-    max_hedged_operations: int | None = None  # concurrent, per `NodeHealth`
+    min_count: int | None = None  # suffices once every other node has failed or stalled
+    skips_not_found: bool = False  # whether another node may have what one node lacks
 
 
 class NodeHealth:
-    """What one client has recently observed of the nodes."""
+    """What one client has recently observed of the nodes, and its budget for hedges.
+
+    A hedge takes a token, and returns it unless the stalled attempt succeeds first. Hedges around
+    a faulty node are therefore free, while those that only add to an overload soon slow down.
+    """
 
     def __init__(self) -> None:
         self.down_names: frozenset[str] = frozenset()
-        self.hedged_operation_count = 0
+        self.hedge_tokens = _MAX_HEDGE_TOKENS
+        self.last_warning_s = -math.inf
         self._suspected_until: dict[str, float] = {}
 
     def suspect_node(self, name: str) -> None:
         """Try `name` after the other nodes for a few seconds."""
         self._suspected_until[name] = time.monotonic() + _SUSPICION_S
 
-    def clear_suspicion(self, name: str) -> None:
+    def record_success(self, name: str) -> None:
         """Record that `name` has completed a request."""
         self._suspected_until.pop(name, None)
+        self.add_tokens(_TOKENS_PER_SUCCESS)
+
+    def add_tokens(self, count: float) -> None:
+        """Add `count` to the budget for hedges."""
+        self.hedge_tokens = min(_MAX_HEDGE_TOKENS, self.hedge_tokens + count)
 
     def sort_nodes(self, names: Iterable[str]) -> list[str]:
         """Return the distinct `names` in order, with suspected and down nodes last."""
@@ -61,15 +88,12 @@ class Attempt:
 
     name: str
     last_progress_s: float = field(default_factory=time.monotonic)
-    last_alive_s: float = 0.0  # postpones the abandon timeout, but not a hedge
-    longest_gap_s: float = 0.0
     is_hedged: bool = False
+    holds_token: bool = False
 
     def record_progress(self, grace_s: float = 0.0) -> None:
-        """Restart the stall timeout after `grace_s`, unless an earlier grace period ends later."""
-        now = time.monotonic()
-        self.longest_gap_s = max(self.longest_gap_s, now - self.last_progress_s)
-        self.last_progress_s = max(self.last_progress_s, now + grace_s)
+        """Restart both timeouts after `grace_s`, unless an earlier grace period ends later."""
+        self.last_progress_s = max(self.last_progress_s, time.monotonic() + grace_s)
 
 
 class HedgedOperation(Generic[ResultT]):
@@ -86,109 +110,148 @@ class HedgedOperation(Generic[ResultT]):
         self._run_attempt = run_attempt
         self._policy = policy
         self._health = health
+        self._start_s = time.monotonic()
+        self._stall_timeout_s = policy.stall_timeout_s
         self._running: dict[asyncio.Task[ResultT], Attempt] = {}
         self._results: list[ResultT] = []
-        self._hedge_count = 0
-        self._failure_count = 0
-        self._last_failure: str | None = None
+        self._failures: dict[str, str] = {}  # the latest reason by node, the latest node last
+        self._retry_count = 0
         self._backoff_until_s = 0.0
 
     async def collect_results(self, description: str) -> list[ResultT]:
-        """Return at least `required_count` results.
+        """Return the results that the policy requires. `description` is a noun phrase.
 
         Raises a node's non-retryable refusal, `not_found` if every node answered so, and
         `unavailable` otherwise.
         """
         try:
-            while len(self._results) < self._policy.required_count:
-                timeout_s = min(self._check_progress(), self._start_attempts())
+            while True:
+                wake_s = min(self._check_progress(), self._start_attempts())
+                if self._has_enough_results():
+                    return self._results
+                timeout_s = min(wake_s - time.monotonic(), _WARNING_INTERVAL_S)
                 if self._running:
                     done, _ = await asyncio.wait(
                         self._running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
                     )
                     for task in done:
                         self._finish_attempt(task)
+                    if self._has_enough_results():
+                        return self._results
                 elif self._queue:
                     await asyncio.sleep(timeout_s)
-                elif self._last_failure is None:
-                    raise RefusedError(ErrorCode.NOT_FOUND, f"no storage node has {description}")
+                elif self._failures:
+                    raise RefusedError(ErrorCode.UNAVAILABLE, self.describe_failure(description))
                 else:
-                    message = f"storage is unavailable for {description} ({self._last_failure})"
-                    raise RefusedError(ErrorCode.UNAVAILABLE, message)
-            return self._results
+                    raise RefusedError(ErrorCode.NOT_FOUND, f"no node has {description}")
+                self._warn_of_failures(description)
         finally:
-            self._health.hedged_operation_count -= self._hedge_count > 0
-            for task in self._running:
+            for task, attempt in self._running.items():
+                self._health.add_tokens(attempt.holds_token)
                 cancel_task(task)
 
-    def _get_stall_timeout_s(self) -> float:
-        return float(self._policy.stall_timeout_s * 2 ** min(self._hedge_count, 10))
+    def describe_failure(self, description: str) -> str:
+        """Return why the operation has not succeeded, with the reasons of up to three nodes."""
+        reasons = {attempt.name: "no response" for attempt in self._running.values()}
+        texts = [f"{name}: {reason}" for name, reason in (reasons | self._failures).items()]
+        return f"no node is available for {description} ({'; '.join(texts[-3:])})"
+
+    def _count_active_attempts(self) -> int:
+        return sum(not attempt.is_hedged for attempt in self._running.values())
+
+    def _has_enough_results(self) -> bool:
+        policy, is_exhausted = self._policy, not (self._queue or self._count_active_attempts())
+        if is_exhausted and policy.min_count is not None:
+            return len(self._results) >= policy.min_count
+        return len(self._results) >= policy.required_count
 
     def _check_progress(self) -> float:
-        """Hedge or abandon stalled attempts, and return the seconds until the next check."""
-        timeout_s = self._get_stall_timeout_s()
+        """Hedge or abandon stalled attempts, and return the time of the next check."""
+        now_s, wake_s = time.monotonic(), math.inf
         for task, attempt in list(self._running.items()):
-            idle_s = time.monotonic() - attempt.last_progress_s
-            silent_s = min(idle_s, time.monotonic() - attempt.last_alive_s)
-            if silent_s >= self._policy.abandon_timeout_s:
-                del self._running[task]
+            idle_s = now_s - attempt.last_progress_s
+            if idle_s >= self._policy.abandon_timeout_s:
                 cancel_task(task)
-                self._record_failure(attempt.name, f"no progress for {idle_s:.0f} s")
+                self._record_failure(self._running.pop(task), f"no progress for {idle_s:.0f} s")
                 continue
-            timeout_s = min(timeout_s, self._policy.abandon_timeout_s - silent_s)
-            if attempt.is_hedged or not self._queue:
+            wake_s = min(wake_s, attempt.last_progress_s + self._policy.abandon_timeout_s)
+            if attempt.is_hedged:
                 continue
-            remaining_s = self._get_stall_timeout_s() - idle_s
-            if remaining_s > 0:
-                timeout_s = min(timeout_s, remaining_s)
-            elif not self._hedge_attempt(attempt):
-                timeout_s = min(timeout_s, _HEDGE_LIMIT_POLL_S)
-        return timeout_s
-
-    def _hedge_attempt(self, attempt: Attempt) -> bool:
-        if self._hedge_count == 0:
-            limit = self._policy.max_hedged_operations
-            if limit is not None and self._health.hedged_operation_count >= limit:
-                return False
-            self._health.hedged_operation_count += 1
-        self._hedge_count += 1
-        self._health.suspect_node(attempt.name)
-        attempt.is_hedged = True
-        return True
+            has_token = self._health.hedge_tokens >= 1
+            if idle_s < self._stall_timeout_s:
+                wake_s = min(wake_s, attempt.last_progress_s + self._stall_timeout_s)
+            elif has_token or idle_s >= _THROTTLED_STALL_FACTOR * self._stall_timeout_s:
+                attempt.is_hedged, attempt.holds_token = True, has_token
+                self._health.add_tokens(-has_token)
+                self._health.suspect_node(attempt.name)
+                self._stall_timeout_s *= 2
+            else:
+                wake_s = min(wake_s, now_s + self._stall_timeout_s / 2)
+        return wake_s
 
     def _start_attempts(self) -> float:
-        """Start the attempts that are due, and return the seconds until the next one is."""
-        active_count = sum(not attempt.is_hedged for attempt in self._running.values())
-        missing_count = self._policy.required_count - len(self._results) - active_count
+        """Start the attempts that are due, and return the time of the next check."""
+        now_s, wake_s, policy = time.monotonic(), math.inf, self._policy
+        missing_count = policy.required_count - len(self._results) - self._count_active_attempts()
         for _ in range(min(missing_count, len(self._queue))):
-            backoff_s = self._backoff_until_s - time.monotonic()
-            if backoff_s > 0:
-                return backoff_s
+            if self._queue[0] in self._failures:
+                if now_s < self._backoff_until_s:
+                    return min(wake_s, self._backoff_until_s)
+                self._retry_count += 1
             attempt = Attempt(self._queue.popleft())
             self._running[asyncio.create_task(self._run_attempt(attempt))] = attempt
-        return self._policy.abandon_timeout_s
+            wake_s = now_s + min(self._stall_timeout_s, policy.abandon_timeout_s)
+        return wake_s
 
     def _finish_attempt(self, task: asyncio.Task[ResultT]) -> None:
-        name = self._running.pop(task).name
+        attempt = self._running.pop(task)
         try:
             self._results.append(task.result())
-            self._health.clear_suspicion(name)
         except RefusedError as error:
             if error.code.is_retryable:
-                self._record_failure(name, str(error))
-            elif error.code != ErrorCode.NOT_FOUND:
+                self._record_failure(attempt, str(error))
+            elif not (error.code is ErrorCode.NOT_FOUND and self._policy.skips_not_found):
                 raise
-        except (aiohttp.ClientError, TimeoutError) as error:
-            self._record_failure(name, f"{type(error).__name__}: {error}")
+        except REQUEST_ERRORS as error:
+            self._record_failure(attempt, describe_error(error))
+        else:
+            self._health.record_success(attempt.name)
 
-    def _record_failure(self, name: str, reason: str) -> None:
-        self._last_failure = f"{name}: {reason}"
-        self._health.suspect_node(name)
-        if self._policy.retries_nodes:
-            self._queue.append(name)
-            backoff_s = min(_MAX_BACKOFF_S, 0.05 * self._failure_count**2)
-            self._backoff_until_s = time.monotonic() + backoff_s * random.uniform(0.5, 1)
-            self._failure_count += 1
+    def _record_failure(self, attempt: Attempt, reason: str) -> None:
+        now_s, policy = time.monotonic(), self._policy
+        self._failures.pop(attempt.name, None)
+        self._failures[attempt.name] = reason
+        self._health.add_tokens(attempt.holds_token)
+        self._health.suspect_node(attempt.name)
+        if now_s - self._start_s < policy.retry_timeout_s:
+            self._queue.append(attempt.name)
+            backoff_s = compute_backoff_s(self._retry_count, policy.max_backoff_s)
+            self._backoff_until_s = now_s + backoff_s
+
+    def _warn_of_failures(self, description: str) -> None:
+        now_s, health = time.monotonic(), self._health
+        is_due = now_s - max(self._start_s, health.last_warning_s) >= _WARNING_INTERVAL_S
+        if is_due and self._failures:
+            health.last_warning_s = now_s
+            _logger.warning("retrying: %s", self.describe_failure(description))
+
+
+def compute_backoff_s(retry_count: int, max_backoff_s: float = 1.0) -> float:
+    """Return the jittered, exponential delay that follows `retry_count` failed retries."""
+    backoff_s = min(max_backoff_s, _FIRST_BACKOFF_S * 2.0 ** min(retry_count, 30))
+    return backoff_s * _RANDOM.uniform(0.5, 1.0)
+
+
+def describe_error(error: Exception) -> str:
+    """Return the cause of a failed request, with its usual remedy."""
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        remedy = "for a private authority, set SSL_CERT_FILE to its certificate"
+        return f"{error.certificate_error}; {remedy}"
+    if isinstance(error, aiohttp.ServerDisconnectedError):
+        return f"{error}; if it uses TLS, use https://"
+    if isinstance(error, aiohttp.ClientHttpProxyError):  # its text has the proxy's credentials
+        return f"the HTTP proxy answered {error.status} {error.message}"
+    return str(error) or type(error).__name__
 
 
 def cancel_task(task: asyncio.Task[Any]) -> None:

@@ -28,7 +28,7 @@ BLOCK_LENGTH = 2**16  # builders are fastest for parts whose length is a multipl
 
 _ROW_LENGTH = 2**12
 _ROWS_PER_BLOCK = BLOCK_LENGTH // _ROW_LENGTH
-_MIN_SKETCH_FACTOR = 64
+_MAX_SKETCH_FACTOR = 127
 _LIMB_BITS = 25  # 12 bits of row length + 16 bits of digit + 25 = 53
 _CACHED_SEED_COUNT = 16
 
@@ -115,13 +115,13 @@ def is_sketch_close(sketch: bytes, expected: bytes, tolerance: float) -> bool:
 
 
 def _draw_sketch_factors(seed: Seed, shape: tuple[int, int], *labels: object) -> NDArray[np.int64]:
-    """Draw factors of magnitude 64 to 127.
+    """Draw odd factors of magnitude at most `_MAX_SKETCH_FACTOR`.
 
     With signs alone, two equal differences would cancel in half of the outputs.
     """
     count = shape[0] * shape[1]
-    draws = draw_integers(seed, count, 2 * _MIN_SKETCH_FACTOR, "sketch", *labels).reshape(shape)
-    return (_MIN_SKETCH_FACTOR + (draws >> 1)) * (1 - 2 * (draws & 1))
+    draws = draw_integers(seed, count, _MAX_SKETCH_FACTOR + 1, "sketch", *labels).reshape(shape)
+    return 2 * draws - _MAX_SKETCH_FACTOR
 
 
 @lru_cache(_CACHED_SEED_COUNT)
