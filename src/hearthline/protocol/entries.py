@@ -118,6 +118,7 @@ class RecordSettlement(LogEntry, frozen=True):
 
     number: Count
     last_round: Count
+    is_paid: bool = False  # the operator has already paid the export of rounds 1 to `last_round`
 
 
 class UpgradeProtocol(LogEntry, frozen=True):
@@ -127,6 +128,7 @@ class UpgradeProtocol(LogEntry, frozen=True):
     configuration: Configuration
     spent_amount: Count  # the rewards of all earlier rounds, which count toward `total_budget`
     row_trees: tuple[RowTree, ...] = ()  # of the data segments in order, which version 1 lacks
+    lost_rounds: tuple[tuple[Count, Count], ...] = ()  # (first, last) of each earlier restore
 
 
 class AbandonRound(LogEntry, frozen=True):

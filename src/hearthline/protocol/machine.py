@@ -183,6 +183,7 @@ class StateMachine:
             ticket_bits=round_.submissions.admission.ticket_bits if round_ else 0,
             recipe=round_.recipe if round_ else None,
             mean=round_.committees.mean if round_ else None,
+            gradient=round_.committees.gradient if round_ else None,
             storage_version=pool.storage_version,
             down_storage_nodes=self.get_down_storage_nodes(),
             is_paused=pool.is_paused,
@@ -244,7 +245,7 @@ class StateMachine:
         if round_ is None:
             return (*key, pool.protocol_version, pool.lost_rounds)
         progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
-        return (*key, round_.number, round_.windows.extension_ms, *progress)
+        return (*key, round_.number, round_.committees.gradient, *progress)
 
     def _process_time(self, time_ms: int) -> None:
         elapsed_ms = max(0, time_ms - self.pool.time_ms)

@@ -196,7 +196,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         if entry.number != count + 1:
             return Refusal(ErrorCode.MALFORMED, f"number is {entry.number}, expected {count + 1}")
         settled_round = self.settled_rounds[-1] if count else 0
-        if not settled_round < entry.last_round <= self.final_round_number:
+        if not settled_round <= entry.last_round <= self.final_round_number:
             return Refusal(
                 ErrorCode.WRONG_ROUND,
                 f"last_round is {entry.last_round}, but rounds up to {settled_round} are settled "
@@ -218,6 +218,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             self.parameters, self.reference = configuration.parameters, configuration.reference
             self.self_test, self.replay_test = configuration.self_test, configuration.replay_test
             self.progress.spent_amount = entry.spent_amount
+            self.lost_rounds = entry.lost_rounds
             row_trees = dict(enumerate(entry.row_trees))
             self.data = tuple(
                 replace(segment, row_tree=row_trees.get(index, segment.row_tree))

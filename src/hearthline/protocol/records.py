@@ -81,6 +81,7 @@ class PoolInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     storage_nodes: tuple[StorageNode, ...]
     self_test: tuple[Measurement, ...]
     replay_test: ReplayTest | None  # None until a version 1 pool is upgraded
+    internal_urls: tuple[str, ...] = ()  # the coordinators' ports for storage nodes and validators
 
     @cached_property
     def genesis(self) -> Genesis:
@@ -182,6 +183,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     is_overdue: bool = False  # the operator may abandon the round
     mean: BlobRef | None = None  # of the open round once it is summed; a new attempt may change it
+    gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
 
     @property
     def final_round_number(self) -> int:

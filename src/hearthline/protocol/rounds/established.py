@@ -23,13 +23,10 @@ class EstablishedWorkers(msgspec.Struct):
 
     standings: dict[str, WorkerStanding] = {}
 
-    def list_vested_keys(self) -> list[PublicKey]:
-        """Return the established keys that have vested pay."""
-        return [key for key, standing in self.standings.items() if standing.has_vested]
-
     def list_slot_holders(self, parameters: Parameters, capacity: int) -> list[PublicKey]:
         """Return the keys that need no ticket in a round with `capacity` slots."""
-        keys = dict.fromkeys([*parameters.reference_workers, *self.list_vested_keys()])
+        vested_keys = [key for key, standing in self.standings.items() if standing.has_vested]
+        keys = dict.fromkeys([*parameters.reference_workers, *vested_keys])
         count = min(capacity, max(len(keys), capacity * parameters.reserved_percent // 100))
         return list(keys | dict.fromkeys(self.standings))[:count]
 

@@ -75,8 +75,7 @@ class Round:
         self.windows = Windows(opening.parameters, pool.storage_health, opening.deadlines)
         slot_holders = pool.established.list_slot_holders(opening.parameters, opening.capacity)
         self.submissions = Submissions(pool_id, spec, opening, self.seed, slot_holders)
-        audited_workers = frozenset(pool.established.list_vested_keys())
-        self.committees = Committees(spec, opening, self.seed, audited_workers)
+        self.committees = Committees(spec, opening, self.seed)
         self.challenge: RoundChallenge | None = None
         self.disclosed_batches = DisclosedBatches()
         self.final_model: FinalModel | None = None
@@ -263,7 +262,7 @@ class Round:
             self.disclosed_batches = DisclosedBatches(
                 self._pool.take_batches(self.opening.data, rules.gradient_batch_count)
             )
-            self.committees.close_commits(shards, self.challenge)
+            self.committees.close_commits(shards, self.challenge, self.disclosed_batches.score)
 
     def _seal_reveals(self) -> None:
         self.submissions.is_sealed = True
