@@ -17,7 +17,7 @@ from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
     from hearthline.operations.connection import Connection
-    from hearthline.operations.verify import RoundVerdict
+    from hearthline.operations.verify import VerificationResult
 
 
 def verify_pool(
@@ -38,35 +38,42 @@ def verify_pool(
     """Recompute models and rewards from recorded scores."""
     from hearthline.operations.verify import RoundVerifier
 
-    async def collect_verdicts(connection: "Connection") -> list["RoundVerdict"]:
+    async def collect_results(connection: "Connection") -> list["VerificationResult"]:
         last_round = round_number or await connection.find_latest_round()
         if not last_round:
             raise HearthlineError("the pool has no final round yet")
         if (first_round or 0) > last_round:
             raise HearthlineError(f"--first-round {first_round} is after round {last_round}")
-        verdicts = []
-        async for verdict in RoundVerifier(*connection).verify_range(
+        results = []
+        async for result in RoundVerifier(*connection).verify_range(
             first_round or last_round, last_round, checks_model=not records_only
         ):
-            verdicts.append(verdict)
+            results.append(result)
             if not as_json:
-                _print_verdict(verdict)
-        return verdicts
+                _print_result(result)
+        return results
 
-    verdicts = run_connected(url, pool_id, timeout_s, collect_verdicts)
+    results = run_connected(url, pool_id, timeout_s, collect_results)
     if as_json:
-        print_json(verdicts)
-    if any(verdict.problems for verdict in verdicts):
+        print_json(results)
+    if any(result.problems for result in results):
         raise typer.Exit(ExitCode.CHECK_FAILED)
 
 
-def _print_verdict(verdict: "RoundVerdict") -> None:
-    if verdict.problems:
-        outcome = "\n  ".join(["FAILED", *map(escape_text, verdict.problems)])
-    elif verdict.abandon_reason is not None:
-        outcome = f"verified; abandoned without pay ({escape_text(verdict.abandon_reason)})"
-    elif verdict.is_model_checked:
-        outcome = f"verified; {verdict.accepted_count:,} updates give model {verdict.model_digest}"
+def _print_result(result: "VerificationResult") -> None:
+    if result.problems:
+        outcome = "\n  ".join(["FAILED", *map(escape_text, result.problems)])
+    elif result.abandon_reason is not None:
+        outcome = f"verified; abandoned without pay ({escape_text(result.abandon_reason)})"
+    elif result.is_model_checked:
+        outcome = f"verified; {result.accepted_count:,} updates give model {result.model_digest}"
     else:
         outcome = "record verified; model not recomputed"
-    typer.echo(f"Round {verdict.round_number}: {outcome}")
+    typer.echo(f"Round {result.round_number}: {outcome}")
+    if not result.problems and result.protocol_version > 1:
+        pending = "" if result.pending_amount is None else f"; {result.pending_amount:,} pending"
+        typer.echo(
+            f"  {result.awarded_amount:,} awarded, {result.vested_amount:,} vested "
+            f"({result.passed_audit_count:,} audits passed), {result.forfeited_amount:,} forfeited "
+            f"({result.failed_audit_count:,} failed){pending}"
+        )

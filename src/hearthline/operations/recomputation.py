@@ -2,12 +2,12 @@
 
 import asyncio
 import itertools
-from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.client.storage import StorageClient
+from hearthline.compat.v1.records import decode_v1_update
 from hearthline.protocol.arithmetic.merge import (
     apply_momentum,
     apply_step,
@@ -25,7 +25,7 @@ from hearthline.protocol.arithmetic.tensors import (
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.records import RoundHeader, RoundRecord, UpdateResult
+from hearthline.protocol.records import RoundBody, RoundHeader, RoundRecord, UpdateResult
 
 _CONCURRENT_FETCH_COUNT = 8
 _GROUP_SIZE = 2**25  # bytes of updates that one fetcher collects before it adds them to the sum
@@ -55,15 +55,14 @@ async def recompute_outputs(
 ) -> dict[str, bytes]:
     """Return the bytes of `get_outputs` of a round that accepted updates, or raise a mismatch."""
     opening = record.body.opening
-    accepted = [update for update in record.body.updates if update.weight]
     start = await fetch_recorded_blob(storage, opening.model, "the opening's model")
     velocity = None
     if opening.velocity is not None:
         data = await fetch_recorded_blob(storage, opening.velocity, "the opening's velocity")
         velocity = decode_velocity(spec, data)
-    total = await _sum_updates(storage, spec, accepted)
-    mean = compute_mean(total, sum(update.weight for update in accepted))
-    direction, velocity = apply_momentum(mean, velocity, opening.parameters.momentum)
+    total = await _sum_updates(storage, spec, record.body)
+    mean = compute_mean(total, sum(update.weight for update in record.body.updates))
+    direction, velocity = apply_momentum(mean, velocity, opening.procedure.momentum)
     adapter = apply_step(spec, decode_model(spec, start), direction, record.header.step)
     outputs = {"model": encode_model(spec, adapter)}
     if record.header.velocity is not None:
@@ -77,16 +76,19 @@ async def recompute_outputs(
 
 
 async def _sum_updates(
-    storage: StorageClient, spec: ModelSpec, accepted: Sequence[UpdateResult]
+    storage: StorageClient, spec: ModelSpec, body: RoundBody
 ) -> NDArray[np.int64]:
-    """Stream `accepted` into their weighted sum, in memory independent of their number."""
-    total, remaining = np.zeros(spec.value_count, np.int64), iter(accepted)
+    """Stream the accepted updates into their weighted sum, in constant memory."""
+    total = np.zeros(spec.value_count, np.int64)
+    remaining = (update for update in body.updates if update.weight)
     group_length = 1 + _GROUP_SIZE // (2 * spec.value_count)
 
     async def fetch_values(update: UpdateResult) -> NDArray[np.int16]:
         assert update.reveal is not None  # only a revealed update has a weight
         blob = BlobRef(update.reveal.digest, update.reveal.size)
         data = await fetch_recorded_blob(storage, blob, f"the update of worker {update.commit.key}")
+        if body.opening.protocol_version == 1:
+            return decode_v1_update(spec.value_count, data)
         return decode_update(spec, update.commit.body.sequence_count, data)[0]
 
     async def add_groups() -> None:

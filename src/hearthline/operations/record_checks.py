@@ -2,145 +2,223 @@
 
 from collections.abc import Iterator
 
-from hearthline.protocol.committees.assignment import compute_round_rules
+import msgspec
+from msgspec import Raw
+from msgspec.structs import replace
+
+from hearthline.compat.v1.checks import compare_values, find_v1_problems
+from hearthline.compat.v1.views import decode_record
+from hearthline.operations.transfer_checks import find_transfer_problems
+from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
-from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id
-from hearthline.protocol.messages import compute_commitment
-from hearthline.protocol.parameters import compute_score_quorum
+from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
+from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
     RoundBody,
-    RoundOpening,
     RoundRecord,
     UpdateResult,
     compute_body_digest,
     compute_header_digest,
+    derive_challenge_seed,
+    is_header_signed,
 )
-from hearthline.protocol.rounds.finality import compute_next_reference
-from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.measurements import ZeroReason
-from hearthline.protocol.scoring.rewards import (
-    choose_step,
-    compute_reward_pools,
-    compute_weight,
-    split_reward,
-)
+from hearthline.protocol.scoring.reference import compute_next_reference
+from hearthline.protocol.scoring.rewards import compute_rewards
+from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
+from hearthline.protocol.training.schedule import advance_schedule, choose_step, compute_procedure
+
+
+class _HashedParts(msgspec.Struct):
+    header: Raw
+    body: Raw
+
+
+class StoredRecord:
+    """The JSON `data` of a record of either version, with its digests and its decoded view."""
+
+    def __init__(self, data: bytes) -> None:
+        parts = msgspec.json.decode(data, type=_HashedParts)
+        self.data = data
+        self.header_digest = compute_header_digest(parts.header)
+        self.body_digest = compute_body_digest(parts.body)
+        self.view = decode_record(data)
 
 
 def find_record_problems(
-    genesis: Genesis, record: RoundRecord, previous: RoundRecord | None
+    genesis_json: bytes, record: RoundRecord, previous: RoundRecord | None
 ) -> Iterator[str]:
-    """Check `record`. `previous` is the final round before it, or None for the first."""
-    pool_id, body = compute_pool_id(genesis), record.body
-    yield from _check_chain(genesis, record, previous)
-    yield from _check_challenge(genesis.model, body)
-    if len({update.commit.key for update in body.updates}) < len(body.updates):
-        yield "a worker key has more than one commitment"
-    is_abandoned = record.header.abandon_reason is not None
-    yield from _check_abandonment(body) if is_abandoned else _check_batches(body)
-    for index, update in enumerate(body.updates):
-        score_problems = () if is_abandoned else _check_score(body, update)
-        for problem in (*_check_commit(pool_id, body.opening, update), *score_problems):
-            yield f"update {index}: {problem}"
-    yield from _check_rewards(body)
+    """Check a record of the live version. `previous` is the final round before it, if any."""
+    stored = StoredRecord(msgspec.json.encode(previous)) if previous else None
+    return find_stored_problems(genesis_json, StoredRecord(msgspec.json.encode(record)), stored)
+
+
+def find_stored_problems(
+    genesis_json: bytes, stored: StoredRecord, previous: StoredRecord | None
+) -> Iterator[str]:
+    """Check a record under the rules of its own version."""
+    genesis, pool_id = decode_genesis(genesis_json), compute_pool_id(genesis_json)
+    record, header, body = stored.view, stored.view.header, stored.view.body
+    yield from compare_values("body_digest", header.body_digest, stored.body_digest)
+    previous_digest = previous.header_digest if previous else pool_id
+    yield from compare_values("previous_digest", header.previous_digest, previous_digest)
+    previous_version = previous.view.header.protocol_version if previous else genesis.format_version
+    if header.protocol_version < previous_version:  # it would escape the signatures of version 2
+        yield f"protocol_version is {header.protocol_version}, after {previous_version}"
+        return
+    if header.protocol_version == 1:
+        yield from find_v1_problems(genesis_json, stored.data, previous.data if previous else None)
+        return
+    statement = HeaderStatement(header.round_number, stored.header_digest)
+    if not is_header_signed(pool_id, genesis.pool_key, statement, record.signature):
+        yield "the pool key did not sign the header"
+    yield from _check_inheritance(genesis, record, previous.view if previous else None)
+    yield from _check_opening(genesis.model, record)
+    yield from _check_updates(pool_id, record)
+    yield from _check_rewards(record)
     yield from _check_totals(record)
     yield from _check_step(record)
+    yield from find_transfer_problems(body)
+    yield from find_evidence_problems(pool_id, genesis.model, record)
 
 
-def _compare_values(name: str, recorded: object, expected: object) -> Iterator[str]:
-    if recorded != expected:
-        yield f"{name} is {recorded}, expected {expected}"
-
-
-def _check_chain(
+def _check_inheritance(
     genesis: Genesis, record: RoundRecord, previous: RoundRecord | None
 ) -> Iterator[str]:
+    """Check what the opening takes from the round before. An upgrade sets a new reference."""
     header, opening = record.header, record.body.opening
-    digest = compute_header_digest(previous.header) if previous else compute_pool_id(genesis)
     model = previous.header.model if previous else genesis.initial_model
-    velocity = previous.header.velocity if previous and opening.parameters.momentum else None
-    reference = compute_next_reference(previous.body) if previous else genesis.reference
+    expected: dict[str, object] = {
+        "protocol_version": header.protocol_version,
+        "round_number": header.round_number,
+        "previous_digest": header.previous_digest,
+        "velocity": previous.header.velocity if previous and opening.procedure.momentum else None,
+    }
+    if previous is None and genesis.configuration is not None:
+        expected["reference"] = genesis.configuration.reference
+    elif previous is not None and previous.header.protocol_version == header.protocol_version:
+        expected["reference"] = compute_next_reference(previous.body)
+        expected["schedule"] = advance_schedule(previous.body.opening, previous.header)
+    yield from compare_values("the opening's model", opening.model.digest, model.digest)
+    for name, value in expected.items():
+        yield from compare_values(f"the opening's {name}", getattr(opening, name), value)
     data = previous.body.opening.data if previous else (genesis.data,)
-    yield from _compare_values("body_digest", header.body_digest, compute_body_digest(record.body))
-    yield from _compare_values("previous_digest", header.previous_digest, digest)
-    yield from _compare_values("the opening's previous_digest", opening.previous_digest, digest)
-    yield from _compare_values("the opening's round", opening.round_number, header.round_number)
-    yield from _compare_values("the opening's model", opening.model.digest, model.digest)
-    yield from _compare_values("the opening's velocity", opening.velocity, velocity)
-    yield from _compare_values("the opening's reference", opening.reference, reference)
-    if opening.data[: len(data)] != data:
+    if len(opening.data) < len(data) or any(
+        replace(old, is_withdrawn=new.is_withdrawn, row_tree=old.row_tree or new.row_tree) != new
+        for old, new in zip(data, opening.data, strict=False)
+    ):
         yield "the opening changes an earlier data segment"
+    for result in previous.body.validators if previous else ():
+        if result.is_slashable and result.key in opening.validators:
+            yield f"validator {result.key} is drawn, although it was ejected"
 
 
-def _check_challenge(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
-    if hash_tagged("round-seed", body.challenge.seed) != body.opening.seed_digest:
-        yield "the seed does not match the opening's seed_digest"
-    if body.challenge.rules != compute_round_rules(spec, body.opening, len(body.updates)):
+def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
+    """Check what follows from the round's parameters and seed."""
+    header, body, opening = record.header, record.body, record.body.opening
+    parameters, validator_count = opening.parameters, len(set(opening.validators))
+    seeds = (opening.seed_digest, opening.public_seed, body.challenge.seed)
+    hashes = (hash_tagged("round-seed", body.seed), hash_tagged("public-seed", body.seed))
+    if seeds != (*hashes, derive_challenge_seed(body.seed)):
+        yield "the seed does not match seed_digest, public_seed and the challenge"
+    if validator_count < parameters.quorum_size:
+        yield f"it has {validator_count} validators, but quorum_size is {parameters.quorum_size}"
+    if opening.procedure != compute_procedure(parameters, opening.schedule):
+        yield "the training procedure does not follow from the parameters and the schedule"
+    if body.challenge.rules != compute_rules(spec, opening, len(body.updates)):
         yield "the scoring rules do not follow from the opening"
+    capacity = opening.capacity and compute_capacity(spec, parameters, validator_count)
+    yield from compare_values("capacity", opening.capacity, capacity)
+    if len(body.updates) > capacity:
+        yield f"it has {len(body.updates)} commitments, but its capacity is {capacity}"
+    if opening.reward_budget > parameters.round_reward:
+        yield f"reward_budget is {opening.reward_budget}, more than round_reward"
+    deadline_ms = opening.deadlines.reveal_deadline_ms + header.extension_ms
+    yield from compare_values("the deadline", header.deadlines.reveal_deadline_ms, deadline_ms)
+    if header.reveal_count and header.abandon_reason is None:
+        count = len(body.score_batches) + (body.step_batch is not None)
+        expected_count = body.challenge.rules.gradient_batch_count + 1
+        yield from compare_values("the number of held-out batches", count, expected_count)
 
 
-def _check_batches(body: RoundBody) -> Iterator[str]:
-    if any(update.reveal for update in body.updates) and body.batches.keys() != {"score", "step"}:
-        yield "updates were revealed, but the record does not name both held-out batches"
-
-
-def _check_abandonment(body: RoundBody) -> Iterator[str]:
-    """Without a weight or a credit, the other checks demand step 0 and no worker's reward."""
+def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
+    body = record.body
+    if len({update.commit.key for update in body.updates}) < len(body.updates):
+        yield "a worker key has more than one commitment"
+    audit_outcomes = {
+        audit.target.shard.worker: audit.is_passed
+        for audit in body.audits
+        if audit.target.round_number == record.header.round_number
+    }
     for index, update in enumerate(body.updates):
-        outcome = (update.measurement, update.zero_reason, update.credit, update.weight)
-        if outcome != (None, ZeroReason.ROUND_ABANDONED, 0, 0):
-            yield f"update {index} is scored, although the round was abandoned"
-    for result in body.validators:
-        if result.reward or result.slashed:
-            yield f"validator {result.key} is paid or slashed, although the round was abandoned"
+        for problem in (
+            *_check_submission(pool_id, record, update),
+            *_check_credit(record, update, audit_outcomes.get(update.commit.key)),
+        ):
+            yield f"update {index}: {problem}"
 
 
-def _check_commit(pool_id: Digest, opening: RoundOpening, update: UpdateResult) -> Iterator[str]:
-    commit = update.commit
+def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult) -> Iterator[str]:
+    commit, opening = update.commit, record.body.opening
     if not is_signature_valid(pool_id, commit):
         yield "the commit's signature is invalid"
-    yield from _compare_values("the commit's round", commit.body.round_number, opening.round_number)
-    if update.reveal is not None and commit.body.commitment != compute_commitment(
-        pool_id, opening.model.digest, commit.key, update.reveal
-    ):
+    yield from compare_values("the commit's round", commit.body.round_number, opening.round_number)
+    if update.reveal is None:
+        return
+    commitment = compute_commitment(pool_id, opening.model.digest, commit.key, update.reveal)
+    if commit.body.commitment != commitment:
         yield "the reveal does not match the commitment"
+    deadline_ms = record.header.deadlines.reveal_deadline_ms
+    if update.arrival_ms is None or update.arrival_ms > deadline_ms:
+        yield f"the reveal arrived at {update.arrival_ms} ms, but the deadline was {deadline_ms}"
 
 
-def _check_score(body: RoundBody, update: UpdateResult) -> Iterator[str]:
-    rules, validator_count = body.challenge.rules, len(body.opening.validators)
-    reason: ZeroReason | None
-    credit, reason = 0, ZeroReason.NOT_REVEALED
-    if (update.reveal is None) != (update.measurement is None):
+def _check_credit(
+    record: RoundRecord, update: UpdateResult, is_audit_passed: bool | None
+) -> Iterator[str]:
+    expected = Credit(ZeroReason.NOT_REVEALED)
+    if record.header.abandon_reason is not None:
+        expected = Credit(ZeroReason.ROUND_ABANDONED)
+    elif (update.reveal is None) != (update.measurement is None):
         yield "it must have a measurement exactly if it has a reveal"
     elif update.measurement is not None:
-        quorum = compute_score_quorum(body.opening.parameters, validator_count)
-        scorers = {index for index in update.scorers if 0 <= index < validator_count}
-        if len(scorers) < quorum:
-            yield f"{len(scorers)} distinct validators scored it, but the quorum is {quorum}"
-        credit, reason = judge_update(
-            rules,
+        expected = compute_credit(
+            record.body.challenge.rules,
             update.measurement,
             update.commit.body.sequence_count,
-            is_duplicate=update.zero_reason is ZeroReason.DUPLICATE,
+            has_false_row=update.has_false_row,
+            has_failed_audit=is_audit_passed is False,
+            is_audited=is_audit_passed is True,
         )
-    yield from _compare_values("zero_reason", update.zero_reason, reason)
-    yield from _compare_values("credit", update.credit, credit)
-    yield from _compare_values("weight", update.weight, compute_weight(credit, rules.max_credit))
+    for name, value in expected._asdict().items():
+        yield from compare_values(name, getattr(update, name), value)
 
 
-def _check_rewards(body: RoundBody) -> Iterator[str]:
-    worker_pool, validator_pool = compute_reward_pools(body.opening.parameters)
-    rewards = split_reward(worker_pool, [update.credit for update in body.updates])
-    for index, (update, reward) in enumerate(zip(body.updates, rewards, strict=True)):
-        yield from _compare_values(f"update {index}: reward", update.reward, reward)
+def _check_rewards(record: RoundRecord) -> Iterator[str]:
+    body, parameters = record.body, record.body.opening.parameters
     if tuple(result.key for result in body.validators) != body.opening.validators:
         yield "the validator statements do not match the opening's validators"
-    if (total := sum(result.reward for result in body.validators)) > validator_pool:
-        yield f"validators are paid {total}, more than their share of {validator_pool}"
-    for result in body.validators:
-        if result.reward < 0 or (result.conviction and result.reward):
-            yield f"validator {result.key} must not have the reward {result.reward}"
-        if result.slashed and not result.conviction:
-            yield f"validator {result.key} is slashed without a conviction"
+    if record.header.abandon_reason is not None and (
+        body.audits or any(result.reward or result.slashed for result in body.validators)
+    ):
+        yield "a key is audited, paid or slashed, although the round was abandoned"
+    worker_rewards, validator_rewards = compute_rewards(
+        body.opening,
+        body.challenge.rules,
+        [update.credit for update in body.updates],
+        [0 if result.conviction else result.pay_units for result in body.validators],
+    )
+    for index, (update, reward) in enumerate(zip(body.updates, worker_rewards, strict=True)):
+        yield from compare_values(f"update {index}: reward", update.reward, reward)
+    # A record does not hold the stakes, but a validator is drawn only with the minimum.
+    min_slashed = parameters.minimum_stake * parameters.slash_percent // 100
+    for result, reward in zip(body.validators, validator_rewards, strict=True):
+        yield from compare_values(f"validator {result.key}: reward", result.reward, reward)
+        if result.slashed and not (result.is_slashable and result.conviction):
+            yield f"validator {result.key} is slashed without a gross error"
+        if result.is_slashable and result.slashed < min_slashed:
+            yield f"validator {result.key} lost {result.slashed}, less than slash_percent"
 
 
 def _check_totals(record: RoundRecord) -> Iterator[str]:
@@ -152,18 +230,22 @@ def _check_totals(record: RoundRecord) -> Iterator[str]:
         "jury_count": len(body.juries),
         "worker_reward": sum(update.reward for update in body.updates),
         "validator_reward": sum(result.reward for result in body.validators),
+        "passed_audit_count": sum(audit.is_passed for audit in body.audits),
+        "failed_audit_count": sum(not audit.is_passed for audit in body.audits),
+        "vested_amount": sum(transfer.vested for transfer in body.transfers),
+        "forfeited_amount": sum(transfer.forfeited for transfer in body.transfers),
         "extension_ms": sum(extension.duration_ms for extension in record.header.extensions),
     }
     for name, total in totals.items():
-        yield from _compare_values(name, getattr(record.header, name), total)
+        yield from compare_values(name, getattr(record.header, name), total)
 
 
 def _check_step(record: RoundRecord) -> Iterator[str]:
     header, opening = record.header, record.body.opening
-    steps = sorted({0, *opening.parameters.step_candidates}) if header.accepted_count else []
-    yield from _compare_values("the list of steps", [step for step, _ in header.step_losses], steps)
-    yield from _compare_values("step", header.step, choose_step(header.step_losses))
-    if (header.velocity is not None) != bool(header.step and opening.parameters.momentum):
+    steps = sorted({0, *opening.procedure.step_candidates}) if header.accepted_count else []
+    yield from compare_values("the list of steps", [step for step, _ in header.step_losses], steps)
+    yield from compare_values("step", header.step, choose_step(header.step_losses))
+    if (header.velocity is not None) != bool(header.step and opening.procedure.momentum):
         yield "the header must name a velocity exactly if neither step nor momentum is 0"
     if header.step == 0:
-        yield from _compare_values("the model at step 0", header.model.digest, opening.model.digest)
+        yield from compare_values("the model at step 0", header.model.digest, opening.model.digest)

@@ -8,6 +8,7 @@ import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
+from hearthline.client.wire import BatchPurpose
 from hearthline.operations.connection import Connection, connect_pool
 from hearthline.operations.recomputation import (
     MissingBlobError,
@@ -15,16 +16,18 @@ from hearthline.operations.recomputation import (
     get_outputs,
     recompute_outputs,
 )
-from hearthline.operations.record_checks import find_record_problems
+from hearthline.operations.record_checks import StoredRecord, find_stored_problems
+from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.records import PoolInfo, RoundRecord
+from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
 
 MAX_PROBLEM_COUNT = 20  # per round
+_NO_BATCH = (-1, -1)
 
 
-class RoundVerdict(msgspec.Struct, frozen=True):
+class VerificationResult(msgspec.Struct, frozen=True):
     """The result of verifying one round. Without `problems`, every check passed."""
 
     round_number: int
@@ -33,6 +36,13 @@ class RoundVerdict(msgspec.Struct, frozen=True):
     is_model_checked: bool
     problems: list[str]
     abandon_reason: str | None
+    protocol_version: int
+    awarded_amount: int  # to workers
+    vested_amount: int
+    forfeited_amount: int
+    passed_audit_count: int
+    failed_audit_count: int
+    pending_amount: int | None  # of all keys; None unless every earlier round was verified too
 
 
 class RoundVerifier:
@@ -43,13 +53,15 @@ class RoundVerifier:
     ) -> None:
         self._connection = Connection(info, coordinator, storage)
         self._genesis = info.genesis
+        self._genesis_json = info.genesis_json.encode()
         self._coordinator = coordinator
-        self._previous: RoundRecord | None = None
-        self._batch_users: dict[tuple[int, int], tuple[int, str]] = {}
+        self._previous: StoredRecord | None = None
+        self._pending: PendingAmounts | None = None
+        self._last_batch = _NO_BATCH
 
     async def verify_range(
         self, first_round: int, last_round: int, *, checks_model: bool = True
-    ) -> AsyncIterator[RoundVerdict]:
+    ) -> AsyncIterator[VerificationResult]:
         """Verify the final rounds from `first_round` to `last_round`, inclusive."""
         await self._coordinator.get_header(last_round)  # raises unless the round is final
         while first_round <= last_round:
@@ -58,18 +70,22 @@ class RoundVerifier:
             yield await self.verify_round(round_number, checks_model=checks_model)
             first_round = round_number + 1
 
-    async def verify_round(self, round_number: int, *, checks_model: bool = True) -> RoundVerdict:
+    async def verify_round(
+        self, round_number: int, *, checks_model: bool = True
+    ) -> VerificationResult:
         """Check a round's record and, if `checks_model`, recompute its model from the updates."""
         previous = await self._fetch_previous_record(round_number)
-        record = self._previous = await self._coordinator.get_record(round_number)
-        header = record.header
-        found = find_record_problems(self._genesis, record, previous)
+        stored = self._previous = await self._fetch_record(round_number)
+        record, header = stored.view, stored.view.header
+        found = find_stored_problems(self._genesis_json, stored, previous)
+        if self._pending is not None:
+            found = itertools.chain(found, self._pending.add_round(record.body))
         problems = await asyncio.to_thread(lambda: list(itertools.islice(found, MAX_PROBLEM_COUNT)))
         if header.round_number != round_number:
             problems.append(f"the coordinator returned the record of round {header.round_number}")
         is_model_checked = False
         try:
-            await self._check_batches(record, previous)
+            await self._check_batches(record.body)
             if checks_model and not problems:
                 await self._check_model(record)
                 is_model_checked = True
@@ -81,35 +97,48 @@ class RoundVerifier:
             if isinstance(error, RefusedError) and error.code.is_retryable:
                 raise
             problems.append(str(error))
-        return RoundVerdict(
+        return VerificationResult(
             round_number,
             header.accepted_count,
             header.model.digest,
             is_model_checked,
             problems,
             header.abandon_reason,
+            header.protocol_version,
+            header.worker_reward,
+            header.vested_amount,
+            header.forfeited_amount,
+            header.passed_audit_count,
+            header.failed_audit_count,
+            self._pending.amounts.total() if self._pending else None,
         )
 
-    async def _fetch_previous_record(self, round_number: int) -> RoundRecord | None:
-        number = await self._connection.find_previous_round(round_number)
-        if self._previous is not None and self._previous.header.round_number == number:
-            return self._previous
-        return await self._coordinator.get_record(number) if number else None
+    async def _fetch_record(self, round_number: int) -> StoredRecord:
+        try:
+            return StoredRecord(await self._coordinator.get_record_json(round_number))
+        except msgspec.DecodeError as error:
+            raise HearthlineError(f"round {round_number} has an invalid record: {error}") from error
 
-    async def _check_batches(self, record: RoundRecord, previous: RoundRecord | None) -> None:
+    async def _fetch_previous_record(self, round_number: int) -> StoredRecord | None:
+        number = await self._connection.find_previous_round(round_number)
+        if self._previous is not None and self._previous.view.header.round_number == number:
+            return self._previous
+        previous = await self._fetch_record(number) if number else None
+        self._pending = None if previous else PendingAmounts()
+        batches = _list_batches(previous.view.body) if previous else []
+        self._last_batch = max((batch_id for _, _, batch_id in batches), default=_NO_BATCH)
+        return previous
+
+    async def _check_batches(self, body: RoundBody) -> None:
         """Raise unless each held-out batch is fresh and under its segment's Merkle root."""
-        round_number = record.header.round_number
-        earlier_positions = previous.body.batches.values() if previous else ()
-        for purpose, position in record.body.batches.items():
-            user = (round_number, purpose)
-            if self._batch_users.setdefault(position, user) != user or any(
-                position <= earlier for earlier in earlier_positions
-            ):
-                raise HearthlineError(f"the {purpose} batch {position} is not fresh")
-            batch = await self._coordinator.get_batch(round_number, purpose)
-            if (batch.segment_index, batch.batch_index) != position:
-                raise HearthlineError(f"the disclosed {purpose} batch is not batch {position}")
-            decode_held_out_batch(self._genesis.model, record.body.opening.data, batch)
+        for purpose, index, batch_id in _list_batches(body):
+            if batch_id <= self._last_batch:  # batches are used in order
+                raise HearthlineError(f"the {purpose} batch {batch_id} is not fresh")
+            batch = await self._coordinator.get_batch(body.opening.round_number, purpose, index)
+            if (batch.segment_index, batch.batch_index) != batch_id:
+                raise HearthlineError(f"the disclosed {purpose} batch is not batch {batch_id}")
+            decode_held_out_batch(self._genesis.model, body.opening.data, batch)
+            self._last_batch = batch_id
 
     async def _check_model(self, record: RoundRecord) -> None:
         """Raise unless the accepted updates give the bytes of the published model and velocity."""
@@ -120,11 +149,17 @@ class RoundVerifier:
             await recompute_outputs(storage, self._genesis.model, record)
 
 
+def _list_batches(body: RoundBody) -> list[tuple[BatchPurpose, int, BatchId]]:
+    batches: list[tuple[BatchPurpose, int, BatchId]]
+    batches = [("score", index, batch_id) for index, batch_id in enumerate(body.score_batches)]
+    return [*batches, ("step", 0, body.step_batch)] if body.step_batch else batches
+
+
 async def verify_rounds(
     urls: Sequence[str], first_round: int = 1, last_round: int | None = None
-) -> list[RoundVerdict]:
+) -> list[VerificationResult]:
     """Verify the pool at `urls` from `first_round` to `last_round` (default: the latest)."""
     async with connect_pool(urls) as connection:
         last_round = last_round or await connection.find_latest_round()
-        verdicts = RoundVerifier(*connection).verify_range(first_round, last_round)
-        return [verdict async for verdict in verdicts]
+        results = RoundVerifier(*connection).verify_range(first_round, last_round)
+        return [result async for result in results]

@@ -83,16 +83,22 @@ class CoordinatorConfig(_Section, frozen=True):
     supervisor_url: Annotated[
         str, Meta(description="URL of its etcd supervisor; only coordinators may reach it.")
     ] = ""
+    internal_url: Annotated[
+        str, Meta(description="URL for validators and the operator's nodes; empty shares url.")
+    ] = ""
+    internal_listen: Annotated[str, Meta(description="HOST:PORT behind internal_url.")] = ""
 
     def __post_init__(self) -> None:
         _check_addresses(self.url, self.listen)
+        if self.internal_url or self.internal_listen:
+            _check_addresses(self.internal_url, self.internal_listen, "internal_")
 
 
-def _check_addresses(url: str, listen: str) -> None:
-    check_url("url", url)
+def _check_addresses(url: str, listen: str, prefix: str = "") -> None:
+    check_url(f"{prefix}url", url)
     host, _, port = listen.rpartition(":")
     if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
-        raise ValueError(f"listen is {listen!r}, expected HOST:PORT such as 0.0.0.0:7400")
+        raise ValueError(f"{prefix}listen is {listen!r}, expected HOST:PORT such as 0.0.0.0:7400")
 
 
 class TlsConfig(_Section, frozen=True):
@@ -162,7 +168,8 @@ class PoolConfig(_Section, frozen=True):
     @property
     def remote_urls(self) -> list[str]:
         """The URLs of the coordinators and storage nodes that other machines can reach."""
-        urls = (*self.coordinator_urls, *(node.url for node in self.storage))
+        urls = [*self.coordinator_urls, *(node.url for node in self.storage)]
+        urls += [node.internal_url for node in self.coordinators if node.internal_url]
         return [url for url in urls if not is_loopback_url(url)]
 
     @property
@@ -243,15 +250,15 @@ def build_local_config(
     coordinator_count: int = 1, storage_count: int = 1, parameters: Parameters | None = None
 ) -> PoolConfig:
     """Return a configuration whose nodes all listen on free loopback ports."""
-    ports = find_free_ports(4 * coordinator_count + storage_count)
+    ports = find_free_ports(5 * coordinator_count + storage_count)
     addresses = (f"127.0.0.1:{port}" for port in ports)
     coordinators = []
     for index in range(coordinator_count):
-        listen = next(addresses)
-        etcd_urls = [f"https://{next(addresses)}" for _ in range(3) if coordinator_count > 1]
-        coordinators.append(
-            CoordinatorConfig(f"coordinator-{index}", f"http://{listen}", listen, *etcd_urls)
-        )
+        listen, internal_listen = next(addresses), next(addresses)
+        fields = [f"coordinator-{index}", f"http://{listen}", listen]
+        fields += [f"https://{next(addresses)}" if coordinator_count > 1 else "" for _ in range(3)]
+        fields += [f"http://{internal_listen}", internal_listen]
+        coordinators.append(CoordinatorConfig(*fields))
     storage = tuple(
         StorageConfig(f"storage-{index}", f"http://{listen}", listen)
         for index, listen in zip(range(storage_count), addresses, strict=False)

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 import tomlkit
 
+from hearthline.compat.v1.parameters import remove_obsolete_settings
 from hearthline.pool.config import (
     CoordinatorConfig,
     StorageConfig,
@@ -45,11 +46,13 @@ def build_storage_config(name: str, url: str) -> StorageConfig:
 
 
 def build_coordinator_config(name: str, url: str, *, is_replicated: bool) -> CoordinatorConfig:
-    """Return a coordinator at `url`. A replicated one also uses the next three ports."""
+    """Return a coordinator at `url`: etcd gets the next three ports, and validators the fourth."""
     host, port = _split_url(url)
-    etcd_urls = [f"https://{host}:{port + offset}" for offset in (1, 2, 3) if is_replicated]
-    addresses = build_storage_config(name, url)
-    return CoordinatorConfig(name, addresses.url, addresses.listen, *etcd_urls)
+    etcd_urls = [f"https://{host}:{port + offset}" if is_replicated else "" for offset in (1, 2, 3)]
+    public = build_storage_config(name, url)
+    internal = build_storage_config(name, f"{urlsplit(url).scheme}://{host}:{port + 4}")
+    fields = [name, public.url, public.listen, *etcd_urls, internal.url, internal.listen]
+    return CoordinatorConfig(*fields)
 
 
 def _locate_parameter(name: str) -> list[str]:
@@ -114,6 +117,28 @@ def write_parameters(path: Path, assignments: Iterable[str]) -> None:
     with _edit_document(path) as document:
         document.setdefault("parameters", {})
         _assign_values(document["parameters"], assignments)
+
+
+def upgrade_config(path: Path, assignments: Iterable[str]) -> dict[str, Any]:
+    """Rewrite the pool.toml of release 0.1.0 at `path`, and apply `assignments` to it.
+
+    Return the operator's values of the settings that no longer exist.
+    """
+    with _edit_document(path) as document:
+        document.setdefault("parameters", {})
+        is_current = document.get("format_version") == 2
+        dropped_values = {} if is_current else remove_obsolete_settings(document["parameters"])
+        document["format_version"] = 2
+        _assign_values(document["parameters"], assignments)
+    return {name: value.unwrap() for name, value in dropped_values.items()}
+
+
+def write_token_version(path: Path, name: str, token_version: int) -> None:
+    """Set the token version of storage node `name` in pool.toml at `path`."""
+    with _edit_document(path) as document:
+        for table in document["storage"]:
+            if table["name"] == name:
+                table["token_version"] = token_version
 
 
 def add_node(path: Path, node: CoordinatorConfig | StorageConfig) -> None:

@@ -6,7 +6,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
 from pathlib import Path
 
 import filelock
@@ -55,7 +55,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
         yield
 
 
-def _try_lock(path: Path) -> filelock.AcquireReturnProxy | None:
+def _try_lock(path: Path) -> AbstractContextManager[object] | None:
     """Lock `path` and return the context that releases it, or None if it is already locked."""
     try:
         return filelock.FileLock(path, thread_local=False).acquire(blocking=False)

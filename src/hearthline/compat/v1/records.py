@@ -3,8 +3,12 @@
 from typing import Any, ClassVar, Literal, NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Seed, Signable, Signed
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment
 
 
@@ -195,3 +199,11 @@ class RoundRecord(msgspec.Struct, frozen=True):
 
     header: RoundHeader
     body: RoundBody
+
+
+def decode_v1_update(value_count: int, data: Buffer) -> NDArray[np.int16]:
+    """Return a view of the values of an update file. They follow its safetensors header."""
+    payload = memoryview(data)[8 + int.from_bytes(data[:8], "little") :]
+    if len(payload) < 2 * value_count:
+        raise HearthlineError(f"an update of {len(data)} bytes lacks {value_count} values")
+    return np.frombuffer(payload, "<i2", value_count)

@@ -21,7 +21,8 @@ def _compute_token_share(config: ScoringConfig, batch_token_count: int, update_c
     """Return the tokens for one update. Spending ramps up to `full_budget_update_count`."""
     ramp = config["full_budget_update_count"] ** 2 // max(1, update_count)
     share_count = max(1, update_count, min(_SMALL_POOL_SHARE_COUNT, ramp))
-    return (config["evaluation_budget"] - GRADIENT_PASS_COST) * batch_token_count // share_count
+    budget: int = config["evaluation_budget"]
+    return (budget - GRADIENT_PASS_COST) * batch_token_count // share_count
 
 
 def _compute_min_agreement(

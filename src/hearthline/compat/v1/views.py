@@ -63,7 +63,7 @@ class _Versioned(msgspec.Struct):
 
 
 def get_protocol_version(data: Json) -> int:
-    """Return the version of a stored record, header or body."""
+    """Return the version of a stored record, header, body or opening."""
     outline = msgspec.json.decode(data, type=_Versioned)
     return (outline.header or outline.opening or outline).protocol_version
 
@@ -92,6 +92,13 @@ def decode_body(data: Json) -> RoundBody:
     if get_protocol_version(data) != 1:
         return msgspec.json.decode(data, type=RoundBody)
     return _convert_body(msgspec.json.decode(data, type=v1.RoundBody))
+
+
+def decode_opening(data: Json) -> RoundOpening:
+    """Decode a stored opening."""
+    if get_protocol_version(data) != 1:
+        return msgspec.json.decode(data, type=RoundOpening)
+    return _convert_opening(msgspec.json.decode(data, type=v1.RoundOpening), 0)
 
 
 def decode_update_result(data: Json) -> UpdateResult:
@@ -123,7 +130,14 @@ def _convert_header(header: v1.RoundHeader) -> RoundHeader:
     fields = _select_shared_fields(header, RoundHeader)
     fields["deadlines"] = Deadlines(header.timeline_ms["opened"], commit_ms, reveal_ms, reveal_ms)
     fields["extensions"] = tuple(map(_convert_extension, header.extensions))
-    return RoundHeader(protocol_version=1, **fields)
+    return RoundHeader(
+        protocol_version=1,
+        passed_audit_count=0,
+        failed_audit_count=0,
+        vested_amount=header.worker_reward,
+        forfeited_amount=0,
+        **fields,
+    )
 
 
 def _convert_extension(extension: v1.Extension) -> Extension:
@@ -176,7 +190,7 @@ def _convert_body(body: v1.RoundBody) -> RoundBody:
 
 def _convert_update(update: v1.UpdateResult) -> UpdateResult:
     commit, row = update.commit, update.measurement
-    fields = asdict(update) | {
+    fields: dict[str, Any] = asdict(update) | {
         "commit": Signed(
             Commit(**_select_shared_fields(commit.body, Commit)), commit.key, commit.signature
         ),
