@@ -88,6 +88,7 @@ class Attempt:
 
     name: str
     last_progress_s: float = field(default_factory=time.monotonic)
+    last_alive_s: float = 0.0  # postpones the abandon timeout, but not a hedge
     is_hedged: bool = False
     holds_token: bool = False
 
@@ -115,6 +116,7 @@ class HedgedOperation(Generic[ResultT]):
         self._running: dict[asyncio.Task[ResultT], Attempt] = {}
         self._results: list[ResultT] = []
         self._failures: dict[str, str] = {}  # the latest reason by node, the latest node last
+        self._skipped_names: list[str] = []  # asked again with each retry of a failed node
         self._retry_count = 0
         self._backoff_until_s = 0.0
 
@@ -170,11 +172,12 @@ class HedgedOperation(Generic[ResultT]):
         now_s, wake_s = time.monotonic(), math.inf
         for task, attempt in list(self._running.items()):
             idle_s = now_s - attempt.last_progress_s
-            if idle_s >= self._policy.abandon_timeout_s:
+            alive_s = max(attempt.last_progress_s, attempt.last_alive_s)
+            if now_s - alive_s >= self._policy.abandon_timeout_s:
                 cancel_task(task)
                 self._record_failure(self._running.pop(task), f"no progress for {idle_s:.0f} s")
                 continue
-            wake_s = min(wake_s, attempt.last_progress_s + self._policy.abandon_timeout_s)
+            wake_s = min(wake_s, alive_s + self._policy.abandon_timeout_s)
             if attempt.is_hedged:
                 continue
             has_token = self._health.hedge_tokens >= 1
@@ -210,7 +213,10 @@ class HedgedOperation(Generic[ResultT]):
         except RefusedError as error:
             if error.code.is_retryable:
                 self._record_failure(attempt, str(error))
-            elif not (error.code is ErrorCode.NOT_FOUND and self._policy.skips_not_found):
+            elif error.code is ErrorCode.NOT_FOUND and self._policy.skips_not_found:
+                self._failures.pop(attempt.name, None)
+                self._skipped_names.append(attempt.name)
+            else:
                 raise
         except REQUEST_ERRORS as error:
             self._record_failure(attempt, describe_error(error))
@@ -224,7 +230,8 @@ class HedgedOperation(Generic[ResultT]):
         self._health.add_tokens(attempt.holds_token)
         self._health.suspect_node(attempt.name)
         if now_s - self._start_s < policy.retry_timeout_s:
-            self._queue.append(attempt.name)
+            self._queue += [attempt.name, *self._skipped_names]
+            self._skipped_names.clear()
             backoff_s = compute_backoff_s(self._retry_count, policy.max_backoff_s)
             self._backoff_until_s = now_s + backoff_s
 

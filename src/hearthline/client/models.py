@@ -9,12 +9,11 @@ import logging
 import time
 from typing import NamedTuple
 
-import aiohttp
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from hearthline.client.hedging import Attempt, cancel_task
+from hearthline.client.hedging import REQUEST_ERRORS, Attempt, cancel_task, compute_backoff_s
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.tensors import (
@@ -31,7 +30,7 @@ from hearthline.protocol.records import RoundOpening
 
 MEAN_STALL_TIMEOUT_S = 1.0  # without bytes once the model is needed, before it is downloaded
 
-_FIRST_BACKOFF_S = 0.25
+_MAX_BACKOFF_S = 8.0
 _BLOCK_LENGTH = 2**16  # values; temporaries then stay in the CPU cache
 
 _logger = logging.getLogger(__name__)
@@ -73,7 +72,7 @@ class _MeanPrefetch:
         return await asyncio.to_thread(self._apply_mean, mean, step)
 
     def _apply_mean(self, mean: NDArray[np.int16], step: int) -> HeldModel:
-        spec, momentum = self._spec, self._opening.parameters.momentum
+        spec, momentum = self._spec, self._opening.procedure.momentum
         adapter, velocity = np.empty(len(mean), "<f4"), np.empty(len(mean), np.int32)
         hasher = blake3(build_model_header(spec)[0])
         for start in range(0, len(mean), _BLOCK_LENGTH):
@@ -87,20 +86,18 @@ class _MeanPrefetch:
 
     async def _fetch_inputs(self) -> NDArray[np.int16] | None:
         """Set the velocity, and return the mean unless the round ends without one."""
-        backoff_s = _FIRST_BACKOFF_S
+        retry_count = 0
         while True:
             try:
                 if self._opening.velocity and self._velocity is None:
                     data = await self._storage.fetch_blob(self._opening.velocity, is_popular=True)
                     self._velocity = decode_velocity(self._spec, data)
                 return await self._wait_for_mean()
-            except RefusedError as error:
-                if error.code is ErrorCode.NOT_FOUND:
+            except REQUEST_ERRORS as error:
+                if isinstance(error, RefusedError) and error.code is ErrorCode.NOT_FOUND:
                     return None
-            except (aiohttp.ClientError, TimeoutError):
-                pass
-            await asyncio.sleep(backoff_s)
-            backoff_s *= 2
+            await asyncio.sleep(compute_backoff_s(retry_count, _MAX_BACKOFF_S))
+            retry_count += 1
 
     async def _wait_for_mean(self) -> NDArray[np.int16]:
         storage, size = self._storage, build_mean_header(self._spec)[1]

@@ -2,96 +2,105 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import random
-import time
 import uuid
-from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Sequence,
+)
 from http import HTTPStatus
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, Any, TypeVar
 
 import aiohttp
 import msgspec
 from blake3 import blake3
 
-from hearthline.client.coordinator import MAX_WAIT_MS
-from hearthline.client.hedging import (
-    Attempt,
-    HedgedOperation,
-    HedgePolicy,
-)
+from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
 from hearthline.client.storage_reveals import RevealUpload
-from hearthline.client.storage_transport import CHUNK_SIZE, StorageTransport, split_buffer
-from hearthline.pool.files import compute_file_digest
+from hearthline.client.storage_transport import (
+    CHUNK_SIZE,
+    StorageTransport,
+    read_file,
+    split_buffer,
+)
+from hearthline.client.wire import MAX_WAIT_MS
+from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.arithmetic.tensors import Buffer
-from hearthline.protocol.crypto import Digest, Signed
-from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.committees.entries import SumPart
+from hearthline.protocol.committees.messages import SumClaim
+from hearthline.protocol.crypto import Count, Signed
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
-from hearthline.protocol.messages import Receipt, Reveal, SumClaim
+from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.placement import list_relay_leaves
-from hearthline.protocol.records import Phase
 
 ResultT = TypeVar("ResultT")
 
-_MIN_READ_STALL_S = 0.15
-_MAX_READ_STALL_S = 10.0
-_MAX_HEDGED_READS = 8
-_READ_RETRY_S = 5.0
-_MIN_NODE_BYTES_PER_S = 10_000_000  # a node that relays or stores more slowly is hedged
-_LIKELY_NODE_COUNT = 3
-_RELAY_ATTEMPT_COUNT = 4
+MAX_ITEM_COUNT = 4096
+MAX_ITEMS_SIZE = 2**24
+
+_STALL_TIMEOUT_S = 0.5
+_RELAY_GRACE_S = 0.7  # for the first bytes to pass the relay tree
+_SUM_STALL_TIMEOUT_S = 1.5  # includes the time to log the sum
+# A node answers a file's upload when its copies exist, and shows no progress until then.
+_FILE_STALL_S_PER_BYTE = 2e-7
+_RELAY_ATTEMPT_COUNT = 2
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 
-class _Health(msgspec.Struct):
-    round_number: int
-    phase: Phase
+class ItemsRequest(msgspec.Struct, frozen=True):
+    """Selects the `item_size` bytes at `offset + index * item_size`, for each of `indexes`."""
+
+    offset: Count
+    item_size: Annotated[int, msgspec.Meta(ge=1, le=MAX_ITEMS_SIZE)]
+    indexes: Annotated[list[Count], msgspec.Meta(max_length=MAX_ITEM_COUNT)]
 
 
 class StorageClient(StorageTransport):
-    """Talks to all storage nodes of a pool. Use it as an async context manager."""
+    """Talks to all storage nodes of a pool. Use it as an async context manager.
+
+    Failed nodes are retried for `timeout_s`, or with None until the call is cancelled. A read
+    raises `not_found` if every node answers so. `peer_token` is that of `StorageKeys`.
+    """
 
     def __init__(
         self,
         nodes: Iterable[StorageNode],
         *,
-        operator_token: str | None = None,
+        peer_token: str | None = None,
         session: aiohttp.ClientSession | None = None,
+        timeout_s: float | None = 5.0,
     ) -> None:
-        super().__init__(nodes, operator_token, session)
+        super().__init__(nodes, peer_token, session)
         self.byte_count = 0  # blob bytes downloaded, including those of abandoned attempts
-        self._mean_read_gap_s = 0.1
-        self._reveal_attempts: dict[str, set[Attempt]] = defaultdict(set)
+        self._retry_timeout_s = math.inf if timeout_s is None else timeout_s
 
     async def upload_reveal(self, message: Signed[Reveal], data: Buffer) -> Signed[Receipt]:
         """Upload an update and return its receipt. Retries until refused or cancelled."""
-        return await RevealUpload(self, self._reveal_attempts, message, data).obtain_receipt()
-
-    async def has_commit_phase_ended(self, round_number: int) -> bool:
-        """Return whether a random node answers that commits of `round_number` have closed."""
-        with contextlib.suppress(aiohttp.ClientError, TimeoutError, RefusedError):
-            name, timeout = _RANDOM.choice(list(self.urls)), aiohttp.ClientTimeout(total=1)
-            health = await self.send_request(name, "GET", "/healthz", _Health, timeout=timeout)
-            return (health.round_number, health.phase != Phase.COMMIT) > (round_number, False)
-        return False
+        return await RevealUpload(self, message, data).obtain_receipt()
 
     async def upload_sum(self, message: Signed[SumClaim], data: Buffer) -> None:
-        """Upload a sum to one node, which logs it."""
+        """Upload a sum or a gradient to one node, which logs it."""
 
         async def run_attempt(attempt: Attempt) -> BlobRef:
-            chunks = split_buffer(memoryview(data))
+            chunks = split_buffer(data)
             return await self.put_chunks(attempt, "/v1/sums", chunks, len(data), BlobRef, message)
 
-        # Unlike the digest, the signature differs between the seats of one task.
-        names = self.health.sort_nodes(self.placement.rank_nodes(message.signature))
-        policy = HedgePolicy(0.5 + len(data) / _MIN_NODE_BYTES_PER_S, retries_nodes=True)
-        operation = HedgedOperation(names, run_attempt, policy, self.health)
-        await operation.collect_results(f"the sum of task {message.body.task_id}")
+        # Unlike the digest, the signature differs between the assignees of one task.
+        names = self.placement.rank_nodes(message.signature)
+        description = f"the sum of task {message.body.task_id}"
+        await self._run_hedged(names, run_attempt, description, _SUM_STALL_TIMEOUT_S)
 
     async def upload_public_file(self, path: Path) -> BlobRef:
-        """Store the file at `path` permanently. This needs the operator token."""
+        """Store the file at `path` permanently. This needs `peer_token`."""
         return await self._upload_file(path, "/internal/v1/files/{digest}")
 
     async def restore_blob(
@@ -104,14 +113,29 @@ class StorageClient(StorageTransport):
     async def fetch_blob(self, blob: BlobRef, *, is_popular: bool = False) -> Buffer:
         """Return the verified bytes of `blob`.
 
-        Set `is_popular` for a mean, a model or a public file, which every node relays. Raises
-        `not_found` if no node has the blob, and `unavailable` after a few seconds of failures.
+        Set `is_popular` for a mean, a model or a base model's file, which every node relays.
         """
+        relay_names = self._choose_relays(blob) if is_popular else []
+        return await self.read_blob(blob, _collect_chunks, relay_names)
 
-        async def collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:
-            return bytearray().join([chunk async for chunk in chunks])
+    async def fetch_part(self, blob: BlobRef, part: SumPart) -> Buffer:
+        """Return the verified bytes of `part` of the sum `blob`."""
+        return await self.read_blob(blob, _collect_chunks, part=part)
 
-        return await self._search_blob(blob, collect_chunks, is_popular)
+    async def fetch_items(
+        self, blob: BlobRef, offset: int, item_size: int, indexes: Sequence[int]
+    ) -> bytes:
+        """Return the bytes that `ItemsRequest` selects, from a random holder and not verified."""
+        if not len(indexes):
+            return b""
+        body = msgspec.json.encode(ItemsRequest(offset, item_size, list(map(int, indexes))))
+
+        async def run_attempt(attempt: Attempt) -> bytes:
+            path = f"/v1/blobs/{blob.digest}/items"
+            async with self._open_response(attempt.name, "POST", path, data=body) as response:
+                return await self._read_body(attempt, response, item_size * len(indexes))
+
+        return await self._run_hedged(self._list_sources(blob), run_attempt, f"blob {blob.digest}")
 
     async def download_blob(self, blob: BlobRef, path: Path, *, is_popular: bool = True) -> None:
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
@@ -125,10 +149,14 @@ class StorageClient(StorageTransport):
                     file.flush()
                     await asyncio.to_thread(os.fsync, file.fileno())
                 temporary_path.replace(path)
+            except (aiohttp.ClientError, TimeoutError, ConnectionError):
+                raise
+            except OSError as error:  # another node cannot help
+                raise HearthlineError(f"cannot write {path}: {error}") from error
             finally:
                 temporary_path.unlink(missing_ok=True)
 
-        await self._search_blob(blob, write_chunks, is_popular)
+        await self.read_blob(blob, write_chunks, self._choose_relays(blob) if is_popular else [])
 
     async def poll_mean(self, attempt: Attempt, round_number: int, size: int) -> Buffer | None:
         """Long-poll one node for a round's mean of `size` bytes, which is not verified.
@@ -142,130 +170,113 @@ class StorageClient(StorageTransport):
         ) as response:
             if response.status == HTTPStatus.NO_CONTENT:
                 return None
-            if response.content_length != size:
-                message = f"the mean has {response.content_length} bytes, expected {size}"
-                raise RefusedError(ErrorCode.MALFORMED, message)
-            chunks = []
-            async for chunk in response.content.iter_any():
-                self.byte_count += len(chunk)
-                attempt.record_progress()
-                chunks.append(chunk)
-            return b"".join(chunks)
+            return await self._read_body(attempt, response, size)
 
     def choose_node(self) -> str:
         """Return a random node, and one that is down or suspected only if all are."""
-        return self.health.sort_nodes(_RANDOM.sample(list(self.urls), len(self.urls)))[0]
+        return self.health.sort_nodes(_shuffle(self.urls))[0]
 
     async def read_blob(
         self,
         blob: BlobRef,
-        names: Sequence[str],
         consume_chunks: Callable[[AsyncIterator[bytes]], Awaitable[ResultT]],
-        *,
         relay_names: Sequence[str] = (),
-        is_for_relay: bool = False,
+        part: SumPart | None = None,
     ) -> ResultT:
-        """Pass `blob` from the nodes `names`, in order and hedged, to `consume_chunks`.
+        """Pass `blob`, or `part` of it, to `consume_chunks` once per attempt.
 
-        The iterator raises instead of ending when the bytes do not match `blob`. The nodes in
-        `relay_names` may pull the blob first. With `is_for_relay`, only popular blobs are served.
+        The iterator raises instead of ending when the bytes do not match the digest. The nodes in
+        `relay_names` are asked first, and pull the blob if they lack it.
         """
 
         async def run_attempt(attempt: Attempt) -> ResultT:
-            query = {"for_relay": "true"} if is_for_relay else {}
+            query = {}
             if attempt.name in relay_names:
-                query |= {"size": str(blob.size), "holders": ",".join(blob.holders)}
-            async with contextlib.aclosing(self._stream_blob(attempt, blob, query)) as chunks:
-                result = await consume_chunks(chunks)
-            if not relay_names:
-                self._mean_read_gap_s += (attempt.longest_gap_s - self._mean_read_gap_s) / 8
-            return result
+                query["size"] = str(blob.size)
+                attempt.record_progress(_RELAY_GRACE_S)
+            async with contextlib.aclosing(self._stream_blob(attempt, blob, part, query)) as chunks:
+                return await consume_chunks(chunks)
 
-        stall_timeout_s = max(_MIN_READ_STALL_S, 3 * self._mean_read_gap_s)
-        if relay_names:
-            stall_timeout_s += 0.5 + blob.size / _MIN_NODE_BYTES_PER_S
-        policy = HedgePolicy(
-            min(stall_timeout_s, _MAX_READ_STALL_S),
-            max(HedgePolicy.abandon_timeout_s, 3 * stall_timeout_s),
-            max_hedged_operations=_MAX_HEDGED_READS,
-        )
-        operation = HedgedOperation(names, run_attempt, policy, self.health)
-        return (await operation.collect_results(f"blob {blob.digest}"))[0]
+        names = [*relay_names, *self._list_sources(blob)]
+        return await self._run_hedged(names, run_attempt, f"blob {blob.digest}")
 
-    def list_likely_holders(self, blob: BlobRef) -> list[str]:
-        """Return the named holders in random order, then the first nodes in rendezvous order."""
-        holders = [name for name in blob.holders if name in self.urls]
-        _RANDOM.shuffle(holders)
-        ranking = self.placement.rank_nodes(blob.digest)
-        return self.health.sort_nodes(holders + ranking[:_LIKELY_NODE_COUNT])
-
-    async def _search_blob(
+    async def _run_hedged(
         self,
-        blob: BlobRef,
-        consume_chunks: Callable[[AsyncIterator[bytes]], Awaitable[ResultT]],
-        is_popular: bool,
+        names: Iterable[str],
+        run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
+        description: str,
+        stall_timeout_s: float = _STALL_TIMEOUT_S,
     ) -> ResultT:
-        """Read from the likely holders, and only if they all fail from every other node."""
-        deadline_s = time.monotonic() + _READ_RETRY_S
-        backoff_s = 0.1
-        while True:
-            relays = self._choose_relays(blob) if is_popular else []
-            names = relays + self.list_likely_holders(blob)
-            other_names = (name for name in list(self.urls) if name not in names)
-            errors: dict[ErrorCode, RefusedError] = {}
-            for group in map(self.health.sort_nodes, (names, other_names)):
-                try:
-                    return await self.read_blob(blob, group, consume_chunks, relay_names=relays)
-                except RefusedError as error:
-                    errors[error.code] = error
-            if ErrorCode.UNAVAILABLE not in errors:
-                raise next(iter(errors.values()))
-            if time.monotonic() + backoff_s > deadline_s:
-                raise errors[ErrorCode.UNAVAILABLE]
-            await asyncio.sleep(backoff_s)
-            backoff_s *= 2
+        policy = HedgePolicy(
+            stall_timeout_s,
+            max(HedgePolicy.abandon_timeout_s, 10 * stall_timeout_s),
+            self._retry_timeout_s,
+            skips_not_found=True,
+        )
+        operation = HedgedOperation(self.health.sort_nodes(names), run_attempt, policy, self.health)
+        return (await operation.collect_results(description))[0]
+
+    def _list_sources(self, blob: BlobRef) -> list[str]:
+        """Return the named holders, the usual holders and the other nodes, with repetitions."""
+        ranking = self.placement.rank_nodes(blob.digest)
+        return [*_shuffle(blob.holders), *_shuffle(ranking[:3]), *ranking]
 
     def _choose_relays(self, blob: BlobRef) -> list[str]:
         live_names = self.rank_live_nodes(blob.digest)
-        leaves = list_relay_leaves(
-            live_names, [name for name in blob.holders if name in live_names]
-        )
-        _RANDOM.shuffle(leaves)
-        return self.health.sort_nodes(leaves)[:_RELAY_ATTEMPT_COUNT]
+        leaves = list_relay_leaves(live_names, blob.holders)
+        return self.health.sort_nodes(_shuffle(leaves))[:_RELAY_ATTEMPT_COUNT]
+
+    async def _read_body(
+        self, attempt: Attempt, response: aiohttp.ClientResponse, size: int
+    ) -> bytes:
+        if response.content_length != size:
+            message = f"the response has {response.content_length} bytes, expected {size}"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        chunks = []
+        async for chunk, _ in response.content.iter_chunks():
+            self.byte_count += len(chunk)
+            attempt.record_progress()
+            chunks.append(chunk)
+        return b"".join(chunks)
 
     async def _stream_blob(
-        self, attempt: Attempt, blob: BlobRef, query: dict[str, str]
+        self, attempt: Attempt, blob: BlobRef, part: SumPart | None, query: dict[str, str]
     ) -> AsyncGenerator[bytes, None]:
-        hasher, size = blake3(), 0
+        hasher, size, expected = blake3(), 0, part or blob
         path = f"/v1/blobs/{blob.digest}"
-        async with contextlib.aclosing(self._stream_body(attempt.name, path, query)) as chunks:
+        offset, end = (part.offset, part.offset + part.size) if part else (0, None)
+        body = self._stream_body(attempt.name, path, query, offset, end)
+        async with contextlib.aclosing(body) as chunks:
             async for chunk in chunks:
                 self.byte_count += len(chunk)
                 size += len(chunk)
-                if size > blob.size:
+                if size > expected.size:
                     break
                 hasher.update(chunk)
                 attempt.record_progress()
                 yield chunk
-        if size != blob.size or hasher.hexdigest() != blob.digest:
-            await self._report_corruption(attempt.name, blob.digest)
+        if size != expected.size or hasher.hexdigest() != expected.digest:
+            await self.send_request(attempt.name, "POST", f"{path}/scrub", type(None))
             raise RefusedError(ErrorCode.UNAVAILABLE, f"its copy of {blob.digest} is corrupt")
-
-    async def _report_corruption(self, name: str, digest: Digest) -> None:
-        await self.send_request(name, "POST", f"/v1/blobs/{digest}/scrub", type(None))
+        attempt.record_progress(math.inf)  # what remains, such as an fsync, is local
 
     async def _upload_file(self, path: Path, route: str) -> BlobRef:
-        digest = await asyncio.to_thread(compute_file_digest, path)
-        size = path.stat().st_size
+        blob = await asyncio.to_thread(compute_blob_ref, path)
 
         async def run_attempt(attempt: Attempt) -> BlobRef:
-            with path.open("rb") as file:
-                chunks = iter(lambda: file.read(CHUNK_SIZE), b"")
-                target = route.format(digest=digest)
-                return await self.put_chunks(attempt, target, chunks, size, BlobRef)
+            target = route.format(digest=blob.digest)
+            return await self.put_chunks(attempt, target, read_file(path), blob.size, BlobRef)
 
-        timeout_s = 3 + size / _MIN_NODE_BYTES_PER_S
-        names = self.health.sort_nodes(self.placement.rank_nodes(digest))
-        policy = HedgePolicy(timeout_s, abandon_timeout_s=10 * timeout_s)
-        operation = HedgedOperation(names, run_attempt, policy, self.health)
-        return (await operation.collect_results(f"a record of {path}"))[0]
+        names = self.placement.rank_nodes(blob.digest)
+        stall_timeout_s = 2 * _SUM_STALL_TIMEOUT_S + blob.size * _FILE_STALL_S_PER_BYTE
+        return await self._run_hedged(names, run_attempt, f"a record of {path}", stall_timeout_s)
+
+
+async def _collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:
+    return bytearray().join([chunk async for chunk in chunks])
+
+
+def _shuffle(names: Iterable[str]) -> list[str]:
+    shuffled_names = list(names)
+    _RANDOM.shuffle(shuffled_names)
+    return shuffled_names

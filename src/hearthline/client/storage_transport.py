@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -26,6 +28,7 @@ ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
 CHUNK_SIZE = 256 * 1024
+FILE_CHUNK_SIZE = 2 * CHUNK_SIZE
 RESUME_TIMEOUT_S = 3.0  # without bytes of a body before its remainder is requested again
 
 
@@ -35,12 +38,11 @@ class StorageTransport:
     def __init__(
         self,
         nodes: Iterable[StorageNode],
-        operator_token: str | None,
+        peer_token: str | None,
         session: aiohttp.ClientSession | None,
     ) -> None:
         self.health = NodeHealth()
-        self.departed_urls: dict[str, str] = {}  # of nodes that left the pool and hand over blobs
-        self._headers = build_authorization_headers(operator_token)
+        self.peer_token = peer_token
         self._session = session
         self._owns_session = session is None
         self._storage_version: int | None = None
@@ -88,33 +90,35 @@ class StorageTransport:
         headers: dict[str, str] | None = None,
         **options: Any,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        url = self.urls.get(name) or self.departed_urls.get(name)
+        url = self.urls.get(name)
         if url is None:
             raise RefusedError(ErrorCode.NOT_FOUND, f"storage node {name} has left the pool")
         if self._session is None:
             self._session = create_session()
         options.setdefault("timeout", aiohttp.ClientTimeout())
+        headers = build_authorization_headers(self.peer_token) | (headers or {})
         async with self._session.request(
-            method, url + path, headers=self._headers | (headers or {}), **options
+            method, url + path, headers=headers, **options
         ) as response:
             if not response.ok:
                 await read_response(response)
             yield response
 
     async def _stream_body(
-        self, name: str, path: str, query: dict[str, str]
+        self, name: str, path: str, query: dict[str, str], offset: int = 0, end: int | None = None
     ) -> AsyncGenerator[bytes, None]:
-        """Yield the body at `path`. A transfer that stalls or breaks resumes on a new connection.
+        """Yield the bytes from `offset` to `end` of the body at `path`.
 
-        TCP doubles its retransmission timeout after each loss; a new connection starts without it.
+        A transfer that stalls or breaks resumes on a new connection, which starts without the
+        retransmission timeout that TCP doubles after each loss.
         """
-        offset = 0
         while True:
-            start_offset, headers = offset, {"Range": f"bytes={offset}-"} if offset else None
+            start_offset, last = offset, "" if end is None else end - 1
+            headers = {"Range": f"bytes={offset}-{last}"} if offset or end else None
             async with self._open_response(
                 name, "GET", path, headers, params=query, read_bufsize=CHUNK_SIZE
             ) as response:
-                if offset and response.status != HTTPStatus.PARTIAL_CONTENT:
+                if headers and response.status != HTTPStatus.PARTIAL_CONTENT:
                     raise RefusedError(ErrorCode.UNAVAILABLE, "it ignored the Range header")
                 try:
                     while not response.content.at_eof():
@@ -133,7 +137,7 @@ class StorageTransport:
         self,
         attempt: Attempt,
         path: str,
-        chunks: Iterable[Buffer],
+        chunks: AsyncGenerator[Buffer, None],
         size: int,
         result_type: type[ResultT],
         message: Signed[Any] | None = None,
@@ -141,9 +145,10 @@ class StorageTransport:
         """Upload the `size` bytes of `chunks` with the signed `message`; decode the response."""
 
         async def generate_body() -> AsyncIterator[Buffer]:
-            for chunk in chunks:
-                yield chunk
-                attempt.record_progress()
+            async with contextlib.aclosing(chunks):
+                async for chunk in chunks:
+                    yield chunk
+                    attempt.record_progress()
 
         headers = {"Content-Length": str(size)}
         if message is not None:
@@ -153,9 +158,23 @@ class StorageTransport:
         )
 
 
-def split_buffer(data: memoryview) -> Iterable[memoryview]:
-    """Return views of `data` of at most `CHUNK_SIZE` bytes."""
-    return (data[start : start + CHUNK_SIZE] for start in range(0, len(data), CHUNK_SIZE))
+async def split_buffer(data: Buffer) -> AsyncGenerator[Buffer, None]:
+    """Yield views of `data` of at most `CHUNK_SIZE` bytes."""
+    for start in range(0, len(data), CHUNK_SIZE):
+        yield memoryview(data)[start : start + CHUNK_SIZE]
+
+
+async def read_file(
+    path: Path, offset: int = 0, end: int = sys.maxsize
+) -> AsyncGenerator[bytes, None]:
+    """Yield the bytes from `offset` to `end` of the file at `path`, which may be shorter."""
+    with path.open("rb", buffering=0) as file:
+        file.seek(offset)
+        while offset < end and (
+            chunk := await asyncio.to_thread(file.read, min(FILE_CHUNK_SIZE, end - offset))
+        ):
+            offset += len(chunk)
+            yield chunk
 
 
 def _decode_body(body: bytes, result_type: type[ResultT], http_status: int) -> ResultT:

@@ -1,4 +1,4 @@
-"""Rendezvous placement of blobs on storage nodes, and the relay tree of a popular blob."""
+"""Rendezvous placement of blobs on storage nodes, and the tree through which they relay a blob."""
 
 from collections.abc import Iterable, Sequence
 
@@ -6,7 +6,8 @@ import numpy as np
 
 from hearthline.protocol.crypto import Digest, hash_tagged
 
-RELAY_FAN_OUT = 4
+# Relays forward while they receive, so the whole tree takes about this many transfer times.
+RELAY_FAN_OUT = 2
 
 
 class Placement:
@@ -26,17 +27,14 @@ class Placement:
 
 
 def find_relay_parent(ranking: Sequence[str], holders: Sequence[str], name: str) -> str | None:
-    """Return the node from which `name` pulls a popular blob, or None if it has no parent.
-
-    The nodes of `ranking` form a forest whose roots are `holders`.
-    """
-    relays = [node for node in ranking if node not in holders]
-    if not holders or name not in relays:
+    """Return the node from which `name` pulls a relayed blob, or None if it has no parent."""
+    roots, relays = _split_relay_roots(ranking, holders)
+    if name not in relays:
         return None
     index = relays.index(name)
-    if index < RELAY_FAN_OUT * len(holders):
-        return holders[index % len(holders)]
-    return relays[index // RELAY_FAN_OUT - len(holders)]
+    if index < RELAY_FAN_OUT * len(roots):
+        return roots[index % len(roots)]
+    return relays[index // RELAY_FAN_OUT - len(roots)]
 
 
 def list_relay_leaves(ranking: Sequence[str], holders: Sequence[str]) -> list[str]:
@@ -44,8 +42,14 @@ def list_relay_leaves(ranking: Sequence[str], holders: Sequence[str]) -> list[st
 
     A parent that also served clients would give its children only a small share of its link.
     """
-    relays = [node for node in ranking if node not in holders]
-    if not holders:
-        return relays
-    parent_count = max(0, -(-len(relays) // RELAY_FAN_OUT) - len(holders))
-    return [*holders[len(relays) :], *relays[parent_count:]]
+    roots, relays = _split_relay_roots(ranking, holders)
+    parent_count = max(0, -(-len(relays) // RELAY_FAN_OUT) - len(roots))
+    return [*roots[len(relays) :], *relays[parent_count:]]
+
+
+def _split_relay_roots(
+    ranking: Sequence[str], holders: Sequence[str]
+) -> tuple[list[str], list[str]]:
+    """Return the roots of the relay forest over the live nodes `ranking`, and the other nodes."""
+    roots = [name for name in holders if name in ranking] or list(ranking[:1])
+    return roots, [name for name in ranking if name not in roots]
