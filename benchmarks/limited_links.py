@@ -12,8 +12,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from hearthline.bench.chaos.namespaces import isolate_thread
-from hearthline.bench.chaos.network import VirtualNetwork
+from devtools.faults.namespaces import isolate_thread
+from devtools.faults.network import VirtualNetwork
 
 BENCH = [sys.executable, "-m", "hearthline", "bench"]
 

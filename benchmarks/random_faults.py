@@ -13,7 +13,7 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from hearthline.bench.chaos.episodes import draw_scenario
+from devtools.faults.scenarios import draw_scenario
 from hearthline.bench.events import FaultInjected, RevealAttempt
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark

@@ -4,9 +4,8 @@ from msgspec.structs import replace
 from hearthline.bench import events
 from hearthline.bench.checker import MAX_CLOCK_SKEW_MS, check_history
 from hearthline.bench.history import History
-from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from tests.support.histories import REWARD, build_valid_history, generate_round
+from tests.support.histories import REWARD, build_valid_history
 
 WORKER = {"round_number": 1, "worker_index": 0}
 STALE_STATUS = {"round_number": 1, "phase": Phase.FINAL, "model": "1" * 12}
@@ -37,8 +36,7 @@ def test_valid_history_has_no_violation():
         ("P1/invalid-acknowledged", events.RevealAttempt, WORKER, {"is_valid": False}),
         ("P1/late-acknowledged", events.CommitAttempt, WORKER, {"sent_pool_ms": 1001}),
         ("P1/late-acknowledged", events.RevealAttempt, WORKER, {"scheduled_pool_ms": 2001}),
-        ("P1/mismatch-accepted", events.ResultRead, WORKER, {"is_reveal_matching": False}),
-        ("P1/no-quorum", events.ResultRead, WORKER, {"scorer_count": 3}),
+        ("P1/late-acknowledged", events.RevealAttempt, WORKER, {"is_late": True}),
         ("P1/refused-accepted", events.CommitAttempt, WORKER, {"outcome": "commit_late"}),
         ("P1/refused-accepted", events.RevealAttempt, WORKER, {"outcome": "reveal_late"}),
         ("P1/refused-accepted", events.RevealAttempt, WORKER, None),
@@ -49,16 +47,16 @@ def test_valid_history_has_no_violation():
         ("P3/acknowledged-lost", events.ResultRead, WORKER, {"commitment": "other"}),
         ("P3/acknowledged-lost", events.ResultRead, WORKER, {"digest": "other"}),
         ("P3/index-reused", events.CommitAttempt, WORKER, {"update_index": 1}),
-        ("P3/overpaid", events.FinalRound, {}, {"parameters": Parameters(round_reward=669)}),
-        ("P3/paid-twice", events.BalanceRead, {"worker_index": 0}, {"earned": 3 * REWARD}),
-        ("P3/reward-lost", events.BalanceRead, {"worker_index": -1}, {"earned": REWARD}),
+        ("P3/paid-twice", events.BalanceRead, {"worker_index": 0}, {"vested": 2 * REWARD}),
+        ("P3/reward-lost", events.BalanceRead, {"worker_index": -1}, {"vested": 0}),
+        ("P3/reward-lost", events.BalanceRead, {"worker_index": 0}, {"pending": 0}),
         ("P4/final-round-missing", events.HeaderRead, {"round_number": 1}, {"digest": None}),
         ("P4/stale-read", events.StatusRead, {"start_ms": 2020}, STALE_STATUS),
         ("P4/stale-read", events.StatusRead, {"machine_index": 1}, STALE_STATUS),
-        ("P4/reveal-unscored", events.ResultRead, {"worker_index": 3}, {"scorer_count": 3}),
         ("P4/partial-round", events.ResultRead, WORKER, {"weight": 0}),
-        ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "copier"}),
+        ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "noise"}),
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "stolen-commitment"}),
+        ("P6/attacker-vested", events.CommitAttempt, {"worker_index": 0}, {"label": "backdoor"}),
         ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"conviction": "lied"}),
         ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"slashed": 1}),
         ("disputes/wrong-measurement", events.Recomputation, {}, {"errors": ["score differs"]}),
@@ -78,8 +76,6 @@ def test_corrupted_event_breaks_one_rule(expected_rule, kind, selector, changes)
 @pytest.mark.parametrize(
     ("expected_rule", "changes"),
     [
-        ("P4/broken-chain", {"previous_digest": "f" * 64}),
-        ("P4/partial-round", {"commit_count": 6}),
         ("P4/partial-round", {"reveal_count": 8}),
         ("P4/partial-round", {"worker_reward": 5 * REWARD}),
         ("disputes/too-many-juries", {"jury_count": 2}),
@@ -93,26 +89,10 @@ def test_corrupted_header_breaks_rule(expected_rule, changes):
     assert rules == {expected_rule, "P2/header-changed"}
 
 
-@pytest.mark.parametrize("paid_kind", [None, events.ResultRead, events.ValidatorOutcome])
-def test_abandoned_round_needs_no_scores_and_must_not_pay(paid_kind):
-    history = build_valid_history()
-    first, last = (history.final_rounds[number].header for number in (1, 2))
-    totals = {"step": 0, "accepted_count": 0, "worker_reward": 0, "validator_reward": 0}
-    header = replace(last, abandon_reason="test", model=first.model, **totals)
-    changes = {
-        events.FinalRound: {"header": header},
-        events.ResultRead: {"scorer_count": 0, "weight": 0, "reward": 0},
-        events.ValidatorOutcome: {"reward": 0},
-        paid_kind: {},
-    }
-    last_events = list(generate_round(last))
-    changed = [
-        replace(event, **changes.get(type(event), {})) if event in last_events else event
-        for event in history.events
-    ]
-    rules = {violation.rule for violation in check_history(History(history.plan, changed))}
-    assert ("P4/abandoned-in-part" in rules) == (paid_kind is not None)
-    assert "P4/reveal-unscored" not in rules
+def test_forfeiture_of_an_honest_key_breaks_p6():
+    for worker_index in (0, -1):
+        selector = {"round_number": 2, "worker_index": worker_index}
+        assert "P6/honest-forfeited" in find_rules(events.ResultRead, selector, {"forfeited": 1})
 
 
 def test_probes_with_different_headers_break_p2():

@@ -7,19 +7,19 @@ import pytest
 
 from hearthline.bench.faults import build_fault_schedule
 from hearthline.bench.prepare import build_host_config, prepare_run
-from hearthline.bench.scenario import Placement, read_scenario
+from hearthline.bench.scenario import PlacementOptions, read_scenario
 from hearthline.bench.schedule import compute_reveal_schedule
 from hearthline.protocol.errors import HearthlineError
 from tests.support.histories import build_plan
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "benchmarks" / "scenarios"
-DEDICATED = Placement(
+DEDICATED = PlacementOptions(
     dedicated_coordinators=True, dedicated_storage_nodes=1, generators_per_machine=8
 )
 
 
 @pytest.fixture(scope="module")
-def storm():
+def peak_load_plan():
     sizes = {"workers": 20_000, "validators": 400, "coordinators": 5}
     return build_plan(120, **sizes, attackers=0.2, colluding=0.15, paused=0.05, placement=DEDICATED)
 
@@ -33,12 +33,13 @@ def test_shipped_scenario_admits_all_its_workers(path):
 
 
 def test_options_override_file_with_byte_order_mark(tmp_path):
-    text = "workers = 5\r\nrounds = 2\r\n[parameters]\r\ngrace_ms = 9\r\nscoring.min_z = 7\r\n"
+    text = "workers = 5\r\nrounds = 2\r\n[parameters]\r\ngrace_ms = 9\r\n"
+    text += "scoring.evaluation_budget = 30\r\n"
     (path := tmp_path / "scenario.toml").write_bytes(text.encode("utf-8-sig"))
     scenario = read_scenario(path, {"workers": 6, "rounds": None, "scoring": "bounded"})
     parameters = scenario.build_parameters()
     assert (scenario.workers, scenario.rounds, parameters.grace_ms) == (6, 2, 9)
-    assert (parameters.scoring.min_z, parameters.scoring.mode) == (7, "bounded")
+    assert (parameters.scoring.evaluation_budget, parameters.scoring.mode) == (30, "bounded")
 
 
 @pytest.mark.parametrize(
@@ -61,6 +62,7 @@ def test_options_override_file_with_byte_order_mark(tmp_path):
         ("coalition.strategy = 'unknown'", "unknown validator strategy"),
         ("coalition.factory = 'missing:build'", "cannot load factory"),
         ("faults = [{action = 'kill', target = 'storage-9', round_number = 1}]", "storage-9"),
+        ("faults = [{action = 'isolate', target = 'leader', round_number = 1}]", "need root"),
     ],
 )
 def test_invalid_scenario_is_refused_before_any_file_is_left(tmp_path, text, expected_message):
@@ -71,13 +73,13 @@ def test_invalid_scenario_is_refused_before_any_file_is_left(tmp_path, text, exp
     assert not (tmp_path / "run").exists()
 
 
-def test_dedicated_machines_run_one_server_only(storm):
-    servers = [(share.coordinators, share.storage_nodes) for share in storm.machines[:6]]
+def test_dedicated_machines_run_one_server_only(peak_load_plan):
+    servers = [(share.coordinators, share.storage_nodes) for share in peak_load_plan.machines[:6]]
     assert servers == [([index], []) for index in range(5)] + [([], [0])]
-    for share in storm.machines[:6]:
+    for share in peak_load_plan.machines[:6]:
         assert not (share.validators or share.generators or share.probes or share.has_operator)
-    assert {len(share.validators) for share in storm.machines[6:]} == {3, 4}
-    assert max(len(share.verified_rounds) for share in storm.machines) == 1
+    assert {len(share.validators) for share in peak_load_plan.machines[6:]} == {3, 4}
+    assert max(len(share.verified_rounds) for share in peak_load_plan.machines) == 1
 
 
 def test_too_few_hosts_are_refused():
@@ -85,12 +87,12 @@ def test_too_few_hosts_are_refused():
         build_plan(6, coordinators=5, placement=DEDICATED)
 
 
-def test_servers_on_named_hosts_listen_on_all_interfaces(storm):
-    config = build_host_config(storm)
+def test_servers_on_named_hosts_listen_on_all_interfaces(peak_load_plan, tmp_path):
+    config = build_host_config(peak_load_plan, tmp_path, has_free_ports=False)
     addresses = {tuple(node.listen.split(":")) for node in config.coordinators + config.storage}
     assert len(addresses) == 120
     assert all(host == "0.0.0.0" and int(port) < 16_384 for host, port in addresses)
-    assert config.storage[0].url.startswith("http://host-5:")
+    assert config.storage[0].url.startswith("https://host-5:")
 
 
 @pytest.mark.parametrize(("workers", "attackers"), [(1, 0), (5, 1), (97, 0.3), (1000, 0.2)])
@@ -103,24 +105,38 @@ def test_generators_host_every_key_once(workers, attackers):
     assert max(map(len, hosted)) - min(map(len, hosted)) <= 1
 
 
-def test_colluders_are_replaced_in_every_round(storm):
-    first, second = (set(storm.derive_validator_keys(number)) for number in (1, 2))
+def test_colluders_are_replaced_in_every_round(peak_load_plan):
+    first, second = (set(peak_load_plan.derive_validator_keys(number)) for number in (1, 2))
     assert (len(first), len(second), len(first & second)) == (400, 400, 340)
 
 
-def test_burst_rises_linearly_until_one_second_before_deadline(storm):
-    lead_times_ms = compute_reveal_schedule(storm, 1, 120_000)
+def test_quarter_of_the_attackers_reveal_at_the_last_instant(peak_load_plan):
+    lead_times_ms = compute_reveal_schedule(peak_load_plan, 1, 120_000)[
+        peak_load_plan.honest_worker_count :
+    ]
+    assert np.sum(lead_times_ms == 1000) == pytest.approx(1000, abs=2)
+
+
+def test_validator_machines_run_nothing_else():
+    placement = PlacementOptions(dedicated_storage_nodes=3, validator_machines=2)
+    machines = build_plan(7, storage_nodes=3, placement=placement).machines
+    assert [len(share.validators) for share in machines] == [0, 0, 0, 4, 4, 0, 0]
+    assert [bool(share.generators) for share in machines] == [False] * 5 + [True] * 2
+
+
+def test_burst_rises_linearly_until_one_second_before_deadline():
+    lead_times_ms = compute_reveal_schedule(build_plan(workers=20_000), 1, 120_000)
     assert (lead_times_ms.min(), lead_times_ms.max() <= 120_000) == (1000, True)
     counts, _ = np.histogram(lead_times_ms, bins=3, range=(1000, 30_000))
     assert counts.sum() == pytest.approx(14_000, abs=2)
     assert counts / 14_000 == pytest.approx([5 / 9, 3 / 9, 1 / 9], abs=0.02)
 
 
-def test_last_reveals_are_uneven_across_machines(storm):
-    is_last = compute_reveal_schedule(storm, 1, 120_000) <= 5000
+def test_last_reveals_are_uneven_across_machines(peak_load_plan):
+    is_last = compute_reveal_schedule(peak_load_plan, 1, 120_000) <= 5000
     counts = [
-        sum(is_last[storm.get_worker_indexes(index)].sum() for index in share.generators)
-        for share in storm.machines[6:]
+        sum(is_last[peak_load_plan.get_worker_indexes(index)].sum() for index in share.generators)
+        for share in peak_load_plan.machines[6:]
     ]
     assert max(counts) > 2 * np.mean(counts)
 
@@ -131,8 +147,10 @@ def test_burst_may_hold_no_key_or_every_key(burst):
     assert np.mean(lead_times_ms <= 2000) == burst
 
 
-def test_fresh_honest_validators_are_paused_in_every_round(storm):
-    faults = build_fault_schedule(storm, build_host_config(storm))
+def test_fresh_honest_validators_are_paused_in_every_round(peak_load_plan, tmp_path):
+    faults = build_fault_schedule(
+        peak_load_plan, build_host_config(peak_load_plan, tmp_path, has_free_ports=False)
+    )
     first, second = ({f.target for f in faults if f.round_number == number} for number in (1, 2))
     assert len(first) == len(second) == 20 and first != second
     assert all(name.startswith("validator-") for name in first)

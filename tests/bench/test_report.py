@@ -27,9 +27,9 @@ def test_report_summarizes_written_output(tmp_path):
     report = build_report(read_history([tmp_path]))
     summary = report["rounds"][0]
     expected = {
-        "deadline_to_final_s": 1.2,  # the slower probe
+        "deadline_to_final_s": 1.7,  # the slower probe, including the extension
         "original_deadline_to_final_s": 1.7,
-        "timeline_ms": {"commit_deadline": -1000, "reveal_deadline": 0, "final": 800},
+        "timeline_ms": {"reveal_deadline": 500, "final": 1300},
         "reveal_ack_p99_s": 0.3,  # the slowest reveal is outside the burst
         "max_evaluations_per_validator": 36.0,
         "max_bytes_per_validator": 1000,
@@ -42,7 +42,8 @@ def test_report_summarizes_written_output(tmp_path):
     assert (report["violations"], report["warnings"]) == ([], [])
     assert {name: summary[name] for name in expected} == expected
     assert summary["behaviors"]["honest"]["reward"] == 3 * REWARD
-    assert summary["behaviors"]["noise"]["zero_reasons"] == {"not_significant": 1}
+    assert [summary["behaviors"][name]["vested_count"] for name in ("honest", "noise")] == [3, 0]
+    assert summary["behaviors"]["noise"]["zero_reasons"] == {"no_gain": 1}
     pay = {name: (row["count"], row["mean_reward"]) for name, row in summary["validators"].items()}
     assert pay == {"honest": (6, 10), "paused": (1, 10), "colluding": (1, 0)}
 
@@ -74,6 +75,18 @@ def test_lost_load_is_a_warning(kind, changes, field):
     report = build_report(History(history.plan, changed))
     assert [summary[field] for summary in report["rounds"]] == [1, 1]
     assert len(report["warnings"]) == 2
+
+
+def test_reveal_that_its_own_link_cannot_deliver_is_not_timely():
+    history = build_valid_history()
+    plan = replace(history.plan, scenario=replace(history.plan.scenario, link_mbit_s=8))
+    changes = {"outcome": "reveal_late", "scheduled_pool_ms": 1000, "size": 300_000}  # 0.3 s each
+    changed = [
+        replace(event, **changes) if isinstance(event, events.RevealAttempt) else event
+        for event in history.events
+    ]
+    summary = build_report(History(plan, changed))["rounds"][0]
+    assert (summary["timely_reveal_refused_count"], summary["late_sent_reveal_count"]) == (3, 1)
 
 
 def test_repeated_violations_are_counted():

@@ -61,7 +61,7 @@ def wait_for_message(directory, text):
 
 def test_tampered_submissions_are_refused_and_unpaid(tmp_path, start_bench):
     mix = dict.fromkeys(TAMPERINGS, 1)
-    scenario = {"workers": 10, "attackers": 0.8, "attacker_mix": mix, "commit_window_s": 40}
+    scenario = {"workers": 12, "attackers": 10 / 12, "attacker_mix": mix, "commit_window_s": 40}
     process = start_bench("--report", tmp_path / "report.json", **scenario)
     behaviors = wait_for_report(process, tmp_path, ExitCode.OK)["rounds"][0]["behaviors"]
     expected_refusals = {
@@ -73,6 +73,8 @@ def test_tampered_submissions_are_refused_and_unpaid(tmp_path, start_bench):
         "unsigned-reveal": "bad_signature",
         "late-commit": "commit_late",
         "late-reveal": "reveal_late",
+        "late-body": "reveal_late",
+        "late-last-byte": "reveal_late",
     }
     outcomes = {name: (behaviors[name]["refusals"], behaviors[name]["reward"]) for name in mix}
     assert outcomes == {name: ({code: 1}, 0) for name, code in expected_refusals.items()}

@@ -6,11 +6,11 @@ import sys
 
 import pytest
 
-from hearthline.bench.chaos.episodes import (
+from devtools.faults.scenarios import (
     Step,
     build_fault_scenario,
-    build_rollback_episode,
-    schedule_episode,
+    build_rollback_fault_group,
+    schedule_fault_group,
 )
 from hearthline.bench.events import FaultInjected
 from hearthline.bench.history import read_history
@@ -22,8 +22,8 @@ requires_virtual_hosts = pytest.mark.skipif(
 )
 
 
-def check_episodes(directory, coordinator_count, *episodes):
-    faults = [fault for episode in episodes for fault in schedule_episode(*episode)]
+def check_fault_groups(directory, coordinator_count, *episodes):
+    faults = [fault for episode in episodes for fault in schedule_fault_group(*episode)]
     scenario = build_fault_scenario(faults, coordinator_count)
     report = run_benchmark(scenario, work_directory=directory)
     assert report["violations"] == []
@@ -34,7 +34,7 @@ def check_episodes(directory, coordinator_count, *episodes):
 
 
 def test_crashes_pauses_and_lost_disks(tmp_path):
-    check_episodes(
+    check_fault_groups(
         tmp_path,
         3,
         ([Step("pause", "leader", 3), Step("kill", "reference-0", 0)], 1, "commit_deadline"),
@@ -48,11 +48,11 @@ def test_crashes_pauses_and_lost_disks(tmp_path):
 
 @requires_virtual_hosts
 def test_partitions_and_a_rolled_back_disk(tmp_path):
-    check_episodes(
+    check_fault_groups(
         tmp_path,
         3,
         ([Step("partition", "leader", 3), Step("isolate", "storage-0", 4)], 1, *PEAK),
-        (build_rollback_episode("old_disk", 3), 2, "opened"),
+        (build_rollback_fault_group("old_disk", 3), 2, "opened"),
         ([Step("partition_inbound", "leader", 3)], 2, "sealed"),
         ([Step("clock_step", "leader", 5), Step("clock_step", "storage-1", 5)], 2, *PEAK),
     )
@@ -62,7 +62,7 @@ def test_partitions_and_a_rolled_back_disk(tmp_path):
 def test_power_loss_and_failing_disks(tmp_path):
     servers = [f"coordinator-{index}" for index in range(5)]
     servers += [f"storage-{index}" for index in range(4)]
-    check_episodes(
+    check_fault_groups(
         tmp_path,
         5,
         ([Step("power_loss", name, 0.5) for name in servers], 1, *PEAK),

@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hearthline.bench.chaos.disk import VirtualDisk
-from hearthline.bench.chaos.namespaces import enter_namespace, isolate_thread
-from hearthline.bench.chaos.network import VirtualNetwork
+from devtools.faults.disk import VirtualDisk
+from devtools.faults.namespaces import enter_namespace, isolate_thread
+from devtools.faults.network import VirtualNetwork
 from hearthline.pool.files import write_atomically
 
 pytestmark = pytest.mark.skipif(

@@ -4,17 +4,16 @@ from hearthline.bench import events
 from hearthline.bench.events import ACKNOWLEDGED
 from hearthline.bench.history import History, shorten_digest
 from hearthline.bench.plan import RunPlan, assign_machines
-from hearthline.bench.scenario import Placement, Scenario
+from hearthline.bench.scenario import PlacementOptions, Scenario
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Phase, RoundHeader, compute_header_digest
+from hearthline.protocol.records import Deadlines, Phase, RoundHeader, compute_header_digest
 
 ATTACKER_INDEX = 3
 REWARD = 100
 
 
 def build_plan(host_count=1, **options):
-    scenario = Scenario(**{"placement": Placement(generators_per_machine=1), **options})
+    scenario = Scenario(**{"placement": PlacementOptions(generators_per_machine=1), **options})
     machines = assign_machines(scenario, [f"host-{index}" for index in range(host_count)])
     return RunPlan(run_id="run", scenario=scenario, machines=machines)
 
@@ -23,7 +22,9 @@ def build_valid_history():
     plan = build_plan(workers=4, attackers=0.25, validators=8, colluding=0.125, rounds=2)
     first = build_header(1, "0" * 64)
     second = build_header(2, compute_header_digest(first))
-    balances = [events.BalanceRead(index, 2 * get_reward(index)) for index in range(-3, 4)]
+    balances = [
+        events.BalanceRead(index, get_reward(index), get_reward(index)) for index in range(-3, 4)
+    ]
     reads = [
         events.StatusRead(0, "coordinator-0", 1000, 1010, 1, Phase.MERGE, "0" * 12),
         events.StatusRead(0, "coordinator-0", 2000, 2010, 2, Phase.COMMIT, "1" * 12),
@@ -52,18 +53,21 @@ def build_header(round_number, previous_digest):
         jury_count=1,
         worker_reward=6 * REWARD,
         validator_reward=70,
-        max_token_count=1,
+        passed_audit_count=6,
+        failed_audit_count=0,
+        vested_amount=3 * REWARD,
+        forfeited_amount=0,
+        deadlines=Deadlines(100, 1000, 1500, 2000),
         extension_ms=500,
-        timeline_ms={"commit_deadline": 1000, "reveal_deadline": 2000, "final": 2800},
     )
 
 
 def generate_round(header):
     number = header.round_number
-    yield events.FinalRound(header, Parameters(), 8, elapsed_ms=900)
-    yield events.FinalRound(header, Parameters(), 8, elapsed_ms=1200)
+    yield events.FinalRound(header, 1500, elapsed_ms=1400)
+    yield events.FinalRound(header, 1500, elapsed_ms=1700)
     yield events.HeaderRead("coordinator-1", number, shorten_digest(compute_header_digest(header)))
-    yield events.Verification(number, [])
+    yield events.Verification(number, [], {"reveal_deadline": 2000, "final": 2800})
     yield events.Recomputation(number, 4, 0.01, [])
     yield events.FaultInjected(number, "pause", "validator-2", 1900)
     for index in range(8):
@@ -73,9 +77,9 @@ def generate_round(header):
         yield events.ValidatorUsage(number, index, 30.0 + index, 1000 - index, 1.5)
     for index in range(-3, 4):
         reward = get_reward(index)
-        reason = None if reward else "not_significant"
+        reason = None if reward else "no_gain"
         yield events.ResultRead(
-            number, index, f"c{index}", f"d{index}", True, 4, reason, reward, reward
+            number, index, f"c{index}", f"d{index}", reason, reward, reward, reward // 2
         )
     for index in range(4):
         label = "noise" if index == ATTACKER_INDEX else "honest"

@@ -1,10 +1,13 @@
-"""Checks a recorded history against the promises P1-P4 and P6, and the rules for disputes."""
+"""Checks what clients sent and received against P1-P4, P6 and the rules for disputes.
+
+The invariants of a round's record are not restated here: `verify` checks them during the run.
+"""
 
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import NamedTuple
 
 from hearthline.bench.events import (
@@ -25,10 +28,9 @@ from hearthline.bench.events import (
 )
 from hearthline.bench.history import History, shorten_digest
 from hearthline.bench.plan import REFERENCE_COUNT
-from hearthline.bench.tampering import UNPAID_TAMPERINGS
+from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.watcher import compute_position
-from hearthline.bench.workers.behavior import UNPAID_LABELS
-from hearthline.protocol.parameters import compute_score_quorum
+from hearthline.bench.workers.behavior import HONEST, UNPAID_LABELS
 from hearthline.protocol.records import Phase, compute_header_digest
 
 MAX_CLOCK_SKEW_MS = 500  # between machines; reads on one machine are ordered exactly
@@ -47,6 +49,7 @@ def check_history(history: History) -> list[Violation]:
         *_check_completeness(history),
         *_check_headers(history),
         *_check_balances(history),
+        *_check_vesting(history),
         *_check_status_order(history),
     ]
     for round_number, final in history.final_rounds.items():
@@ -86,7 +89,7 @@ def _check_completeness(history: History) -> Iterator[Violation]:
 
 def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Violation]:
     """Only valid, timely messages are acknowledged, and every acknowledged one is recorded."""
-    round_number, timeline = final.header.round_number, final.header.timeline_ms
+    round_number, deadlines = final.header.round_number, final.header.deadlines
     results = {read.worker_index: read for read in history.select_events(ResultRead, round_number)}
     update_indexes: Counter[int | None] = Counter()
     for commit in history.select_events(CommitAttempt, round_number):
@@ -96,7 +99,7 @@ def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Vio
         update_indexes[commit.update_index] += 1
         if not commit.is_valid:
             yield Violation("P1/invalid-acknowledged", f"{subject} has an invalid signature")
-        if commit.sent_pool_ms > timeline["commit_deadline"]:
+        if commit.sent_pool_ms > deadlines.commit_deadline_ms:
             yield Violation("P1/late-acknowledged", f"{subject} was sent after the deadline")
         if update_indexes[commit.update_index] > 1:
             yield Violation("P3/index-reused", f"{subject} repeats index {commit.update_index}")
@@ -108,76 +111,45 @@ def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Vio
         subject = f"the acknowledged reveal of worker {reveal.worker_index}"
         if not reveal.is_valid:
             yield Violation("P1/invalid-acknowledged", f"{subject} is invalid")
-        if reveal.scheduled_pool_ms > timeline["reveal_deadline"]:
+        if reveal.is_late or reveal.scheduled_pool_ms > deadlines.reveal_deadline_ms:
             yield Violation("P1/late-acknowledged", f"{subject} was sent after the deadline")
         if (result := results.get(reveal.worker_index)) and result.digest != reveal.digest:
             yield Violation("P3/acknowledged-lost", f"{subject} is not in the record")
 
 
 def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Violation]:
-    """An update with weight or reward matches a commitment, and a quorum scored it."""
+    """An update with weight or reward was not refused, and is not one that must earn zero."""
     number = final.header.round_number
     commits = {event.worker_index: event for event in history.select_events(CommitAttempt, number)}
     reveals = {event.worker_index: event for event in history.select_events(RevealAttempt, number)}
-    quorum = compute_score_quorum(final.parameters, final.validator_count)
     for result in history.select_events(ResultRead, number):
-        if not (result.weight or result.reward):
-            needs_scores = final.header.abandon_reason is None and result.zero_reason != "duplicate"
-            if result.digest and result.scorer_count < quorum and needs_scores:
-                message = f"no quorum scored the reveal of worker {result.worker_index}"
-                yield Violation("P4/reveal-unscored", message)
+        commit, reveal = commits.get(result.worker_index), reveals.get(result.worker_index)
+        if commit is None or not (result.weight or result.reward):
             continue
-        subject = f"the accepted update of worker {result.worker_index}"
-        if not result.is_reveal_matching:
-            yield Violation("P1/mismatch-accepted", f"{subject} does not open its commitment")
-        if result.scorer_count < quorum:
-            message = f"{subject} has {result.scorer_count} scorers, expected at least {quorum}"
-            yield Violation("P1/no-quorum", message)
-        if (commit := commits.get(result.worker_index)) is None:
-            continue
-        reveal = reveals.get(result.worker_index)
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
+            subject = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{subject} was refused or never sent")
-        if commit.label in (*UNPAID_LABELS, *UNPAID_TAMPERINGS):
+        if commit.label in (*UNPAID_LABELS, *TAMPERINGS):
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
 
 
 def _check_totals(history: History, final: FinalRound) -> Iterator[Violation]:
-    """A round is whole, and pays no more than its reward."""
+    """The statements that the keys read add up to the header."""
     header = final.header
-    if (total := header.worker_reward + header.validator_reward) > final.parameters.round_reward:
-        message = f"rewards sum to {total}, above round_reward {final.parameters.round_reward}"
-        yield Violation("P3/overpaid", message)
     results = history.select_events(ResultRead, header.round_number)
     if len(results) != history.plan.scenario.workers + REFERENCE_COUNT:
         return
     for field, observed in {
-        "commit_count": sum(result.commitment is not None for result in results),
         "reveal_count": sum(result.digest is not None for result in results),
         "accepted_count": sum(result.weight > 0 for result in results),
         "worker_reward": sum(result.reward for result in results),
+        "vested_amount": sum(result.vested for result in results),
+        "forfeited_amount": sum(result.forfeited for result in results),
     }.items():
         if observed != getattr(header, field):
             message = f"header.{field} is {getattr(header, field)}, but results give {observed}"
             yield Violation("P4/partial-round", message)
-
-
-def _check_abandonment(history: History, final: FinalRound) -> Iterator[Violation]:
-    """An abandoned round pays nobody, slashes nobody and keeps the model."""
-    header, number = final.header, final.header.round_number
-    if header.abandon_reason is None:
-        return
-    previous = history.final_rounds.get(number - 1)
-    if (
-        header.step
-        or (previous and previous.header.model.digest != header.model.digest)
-        or any(read.weight or read.reward for read in history.select_events(ResultRead, number))
-        or any(
-            item.reward or item.slashed for item in history.select_events(ValidatorOutcome, number)
-        )
-    ):
-        yield Violation("P4/abandoned-in-part", "it has a new model, a reward or a slash")
 
 
 def _check_disputes(history: History, final: FinalRound) -> Iterator[Violation]:
@@ -193,8 +165,8 @@ def _check_disputes(history: History, final: FinalRound) -> Iterator[Violation]:
         yield Violation("disputes/too-many-juries", message)
 
 
-def _check_audits(history: History, final: FinalRound) -> Iterator[Violation]:
-    """The model and the measurements can be recomputed."""
+def _check_recomputations(history: History, final: FinalRound) -> Iterator[Violation]:
+    """The record verifies, and its model and measurements can be recomputed."""
     for verification in history.select_events(Verification, final.header.round_number):
         for error in verification.errors:
             yield Violation("P2/not-reproducible", error)
@@ -207,20 +179,15 @@ _ROUND_CHECKS = (
     _check_acknowledgements,
     _check_accepted_updates,
     _check_totals,
-    _check_abandonment,
     _check_disputes,
-    _check_audits,
+    _check_recomputations,
 )
 
 
 def _check_headers(history: History) -> Iterator[Violation]:
-    """Every coordinator serves the same chain of headers and models, at all times."""
+    """Every coordinator serves the same headers and models, at all times."""
     headers = {number: final.header for number, final in history.final_rounds.items()}
     digests = {number: compute_header_digest(header) for number, header in headers.items()}
-    for previous, header in pairwise(headers.values()):
-        if header.previous_digest != digests[previous.round_number]:
-            message = f"round {header.round_number} does not extend round {previous.round_number}"
-            yield Violation("P4/broken-chain", message)
     probe_reads = [
         HeaderRead("a probe", final.header.round_number, compute_header_digest(final.header))
         for final in history.select_events(FinalRound)
@@ -240,16 +207,39 @@ def _check_headers(history: History) -> Iterator[Violation]:
 
 
 def _check_balances(history: History) -> Iterator[Violation]:
-    """After every fault, each key's earnings are the sum of the rewards that it was shown."""
-    shown: Counter[int] = Counter()
+    """After every fault, each key's account is the sum of the statements that it was shown."""
+    vested: Counter[int] = Counter()
+    pending: Counter[int] = Counter()
     for result in history.select_events(ResultRead):
-        shown[result.worker_index] += result.reward
+        vested[result.worker_index] += result.vested
+        pending[result.worker_index] += result.reward - result.vested - result.forfeited
     for balance in history.select_events(BalanceRead):
-        expected = shown[balance.worker_index]
-        if balance.earned != expected:
-            rule = "P3/reward-lost" if balance.earned < expected else "P3/paid-twice"
-            message = f"worker {balance.worker_index} earned {balance.earned}, expected {expected}"
-            yield Violation(rule, message)
+        index = balance.worker_index
+        for name, amount, expected in (
+            ("vested", balance.vested, vested[index]),
+            ("pending", balance.pending, pending[index]),
+        ):
+            if amount != expected:
+                rule = "P3/reward-lost" if amount < expected else "P3/paid-twice"
+                yield Violation(rule, f"worker {index} has {amount} {name}, expected {expected}")
+
+
+def _check_vesting(history: History) -> Iterator[Violation]:
+    """A key that never trains honestly vests nothing, and one that always does forfeits nothing."""
+    if history.plan.scenario.build_parameters().training.mode == "open":
+        return
+    labels = defaultdict(set)
+    for commit in history.select_events(CommitAttempt):
+        if commit.commitment:
+            labels[commit.worker_index].add(commit.label)
+    for result in history.select_events(ResultRead):
+        key_labels = labels.get(result.worker_index, {HONEST})  # a reference worker has none
+        subject = f"round {result.round_number}: worker {result.worker_index}"
+        if result.vested and HONEST not in key_labels:
+            message = f"{subject} ({min(key_labels)}) vested {result.vested}"
+            yield Violation("P6/attacker-vested", message)
+        if result.forfeited and key_labels == {HONEST}:
+            yield Violation("P6/honest-forfeited", f"{subject} forfeited {result.forfeited}")
 
 
 def _check_status_order(history: History) -> Iterator[Violation]:

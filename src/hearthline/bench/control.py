@@ -1,6 +1,6 @@
 """The operator's part of a run, and the barriers at which machines meet.
 
-A machine reaches a barrier by depositing a stake, too small to be drawn, for a key of its own.
+A machine reaches a barrier by setting the payout address of a key of its own.
 Machines therefore need no connection except to the pool.
 """
 
@@ -13,7 +13,9 @@ import msgspec
 
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.watcher import PoolWatcher
-from hearthline.protocol.crypto import PublicKey, get_public_key
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
+from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.entries import (
     OperatorEntry,
     RegisterValidator,
@@ -21,6 +23,7 @@ from hearthline.protocol.entries import (
     SetParameters,
     SetPaused,
 )
+from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.records import Phase
 
 Barrier = Literal["ready", "finished"]
@@ -40,29 +43,28 @@ class RunControl:
     ) -> None:
         self._context = context
         self._plan = context.plan
-        self._parameters = context.pool.genesis.parameters
+        self._parameters = context.pool.config.parameters
         self._watcher = watcher
         self._report_message = report_message
 
-    async def reach_barrier(self, barrier: Barrier, value: int = 1) -> None:
-        """Publish that this machine has reached `barrier`, with a positive `value`."""
-        key = self._derive_barrier_key(barrier, self._context.machine_index)
-        amount = min(value, self._parameters.minimum_stake - 1)
-        await self._append_entries([RegisterValidator(key, amount, deposit_id=key)])
+    async def reach_barrier(self, barrier: Barrier, value: int = 0) -> None:
+        """Publish that this machine has reached `barrier`, with a `value` that is set once."""
+        key = self._plan.derive_key("barrier", barrier, self._context.machine_index)
+        if await self._read_barrier(barrier, self._context.machine_index) is None:
+            message = sign_message(key, self._context.pool.pool_id, PayoutAddress(str(value), 1))
+            await self._watcher.coordinator.submit_payout_address(message)
 
     async def wait_for_barrier(self, barrier: Barrier) -> list[int]:
         """Wait until every machine has reached `barrier`, and return their values."""
-        keys = [self._derive_barrier_key(barrier, i) for i in range(len(self._plan.machines))]
-        notice_time_s = time.monotonic() + _NOTICE_INTERVAL_S
-        while True:
-            stakes = await self._watcher.coordinator.get_stakes()
-            missing = [index for index, key in enumerate(keys) if key not in stakes]
-            if not missing:
-                return [stakes[key].amount for key in keys]
-            if time.monotonic() >= notice_time_s:
-                self._report_message(f"{len(missing)} machines are not {barrier}: {missing[:10]}")
-                notice_time_s += _NOTICE_INTERVAL_S
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        values, notice_time_s = [], time.monotonic() + _NOTICE_INTERVAL_S
+        for index in range(len(self._plan.machines)):
+            while (value := await self._read_barrier(barrier, index)) is None:
+                if time.monotonic() >= notice_time_s:
+                    self._report_message(f"machine {index} is not {barrier}")
+                    notice_time_s += _NOTICE_INTERVAL_S
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            values.append(value)
+        return values
 
     async def wait_for_finish(self) -> None:
         """Wait until no machine needs this one's servers. Coordinators are the last to stop."""
@@ -95,6 +97,7 @@ class RunControl:
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
             slack_ms = _COMMIT_SLACK_MS + parameters.reveal_window_ms // 12
             window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + slack_ms
+            window_ms = window_ms * 100 // (100 - parameters.draw_percent)
             parameters = msgspec.structs.replace(parameters, commit_window_ms=window_ms)
         self._report_message(
             f"the slowest load generator trains for {training_ms / 1000:.1f} s; "
@@ -106,9 +109,16 @@ class RunControl:
     def _build_deposits(self, keys: Iterable[PublicKey]) -> list[RegisterValidator]:
         return [RegisterValidator(key, self._parameters.minimum_stake, key) for key in keys]
 
-    def _derive_barrier_key(self, barrier: Barrier, machine_index: int) -> PublicKey:
-        return get_public_key(self._plan.derive_key("barrier", barrier, machine_index))
+    async def _read_barrier(self, barrier: Barrier, machine_index: int) -> int | None:
+        key = get_public_key(self._plan.derive_key("barrier", barrier, machine_index))
+        address = (await self._watcher.coordinator.get_account(key)).payout_address
+        return None if address is None else int(address)
 
     async def _append_entries(self, entries: Sequence[OperatorEntry]) -> None:
-        for outcome in await self._watcher.coordinator.append_entries(entries):
-            outcome.raise_refusal()
+        pool = self._context.pool
+        async with create_session(pool.config.ca_file) as session:
+            client = CoordinatorClient(
+                pool.config.coordinator_urls, operator_token=pool.operator_token, session=session
+            )
+            for outcome in await client.append_entries(entries):
+                outcome.raise_refusal()

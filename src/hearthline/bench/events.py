@@ -8,7 +8,6 @@ from typing import TypeVar
 
 import msgspec
 
-from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, RoundHeader
 
 # An attempt's outcome is one of these, or the error code of its refusal.
@@ -48,27 +47,30 @@ class RevealAttempt(_Event, frozen=True):
     scheduled_pool_ms: int
     lag_ms: int
     latency_ms: int
+    size: int = 0
+    is_late: bool = False  # its last byte was sent after a status had shown the deadline as past
 
 
 class ResultRead(_Event, frozen=True):
-    """One key's result in a final round. `commitment` is None if the round has none for it."""
+    """One key's statement for a final round. `commitment` is None if the round has none for it."""
 
     round_number: int
     worker_index: int
     commitment: str | None = None
     digest: str | None = None
-    is_reveal_matching: bool = False  # the recorded reveal opens the recorded commitment
-    scorer_count: int = 0
     zero_reason: str | None = None
     weight: int = 0
     reward: int = 0
+    vested: int = 0  # of the rewards of this and earlier rounds
+    forfeited: int = 0
 
 
 class BalanceRead(_Event, frozen=True):
-    """One key's total earnings, read after the last round."""
+    """One key's account, read after the last round."""
 
     worker_index: int
-    earned: int
+    vested: int
+    pending: int
 
 
 class StatusRead(_Event, frozen=True):
@@ -92,11 +94,10 @@ class HeaderRead(_Event, frozen=True):
 
 
 class FinalRound(_Event, frozen=True):
-    """A probe held the model and a reward `elapsed_ms` after the reveal deadline."""
+    """A probe held the model and a reward `elapsed_ms` after `published_deadline_ms`."""
 
     header: RoundHeader
-    parameters: Parameters
-    validator_count: int
+    published_deadline_ms: int  # the reveal deadline in the opening
     elapsed_ms: int
 
 
@@ -141,10 +142,11 @@ class ValidatorUsage(_Event, frozen=True):
 
 
 class Verification(_Event, frozen=True):
-    """The outcome of recomputing a round from its public record."""
+    """The outcome of recomputing a round from its public record, and the record's timeline."""
 
     round_number: int
     errors: list[str]
+    timeline_ms: dict[str, int]
 
 
 class Recomputation(_Event, frozen=True):

@@ -7,16 +7,15 @@ from pathlib import Path
 
 import msgspec
 
-from hearthline.bench.chaos.actions import FaultActions
-from hearthline.bench.chaos.convergence import check_convergence
+from hearthline.bench.convergence import check_convergence
 from hearthline.bench.events import FaultInjected
 from hearthline.bench.history import Recorder
+from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.local.processes import ProcessGroup
 from hearthline.pool.config import PoolConfig
 from hearthline.protocol.records import Phase
 
@@ -78,20 +77,13 @@ def _draw_validator_pauses(plan: RunPlan, reveal_window_s: float) -> Iterator[Fa
 
 
 class FaultInjector:
-    """Applies faults to the nodes of one machine. A killed node is in `stopped_names`."""
+    """Applies faults to the nodes of one machine."""
 
-    def __init__(
-        self,
-        context: MachineContext,
-        watcher: PoolWatcher,
-        group: ProcessGroup,
-        stopped_names: set[str],
-    ) -> None:
+    def __init__(self, context: MachineContext, watcher: PoolWatcher, nodes: MachineNodes) -> None:
         self._context = context
         self._watcher = watcher
-        self._group = group
+        self._nodes = nodes
         self._recorder = Recorder(context)
-        self._actions = FaultActions(context, group, stopped_names)
         self._coordinator_names = [node.name for node in context.pool.config.coordinators]
         self._leader_lookups: dict[tuple[int, Anchor, float], asyncio.Task[str]] = {}
         self._unfinished_count = 0
@@ -104,8 +96,8 @@ class FaultInjector:
         await self._watcher.wait_for_anchor(fault.round_number, fault.anchor, fault.offset_s)
         await asyncio.sleep(fault.delay_s)
         is_over = self._watcher.has_reached(fault.round_number, Phase.FINAL)
-        if name in self._group.names and not (is_over and fault.duration_s is None):
-            async with self._actions.apply_action(fault.action, name, disk_copies.get(name)):
+        if name in self._nodes.names and not (is_over and fault.duration_s is None):
+            async with self._nodes.apply_action(fault.action, name, disk_copies.get(name)):
                 now_ms = self._watcher.coordinator.get_pool_time_ms()
                 event = FaultInjected(fault.round_number, fault.action, name, now_ms)
                 self._recorder.record_event(event)
@@ -118,15 +110,15 @@ class FaultInjector:
         if plan.scenario.faults and len(plan.machines) == 1:
             while self._unfinished_count:
                 await asyncio.sleep(0.1)
-            names = set(filter(self._group.is_running, self._group.names))
+            names = set(filter(self._nodes.is_running, self._nodes.names))
             await check_convergence(self._context, self._watcher.coordinator, names)
 
     async def _copy_disks(self, fault: Fault) -> dict[str, Path]:
         """Copy the disk of each possible target when the round before that of `fault` opens."""
         await self._watcher.wait_for_phase(max(1, fault.round_number - 1), Phase.COMMIT)
         names = self._coordinator_names if fault.target.startswith(LEADER) else [fault.target]
-        local_names = [name for name in names if name in self._group.names]
-        return {name: await self._actions.copy_disk(name) for name in local_names}
+        local_names = [name for name in names if name in self._nodes.names]
+        return {name: await self._nodes.copy_disk(name) for name in local_names}
 
     async def _resolve_target(self, fault: Fault) -> str:
         """Return the target's name. Faults with the same moment agree on the leader."""

@@ -12,14 +12,14 @@ import aiohttp
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.bench.audit import recompute_measurements
-from hearthline.bench.events import NOT_TRAINED, CommitAttempt, HeaderRead
+from hearthline.bench.events import NOT_TRAINED, HeaderRead
 from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_adapter, fetch_result, fetch_update
-from hearthline.bench.schedule import RevealTiming
-from hearthline.bench.tampering import DEFAULT_TAMPERING_MIX, TAMPERINGS, Delivery
+from hearthline.bench.recomputation import recompute_measurements
+from hearthline.bench.results import fetch_result, fetch_update
+from hearthline.bench.schedule import compute_reveal_schedule
+from hearthline.bench.tampering import DEFAULT_TAMPERING_MIX, TAMPERINGS, SubmissionPlan
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.bench.workers.behavior import (
     DEFAULT_ATTACKER_MIX,
@@ -38,7 +38,7 @@ from hearthline.model.training import train_update
 from hearthline.pool.files import write_atomically
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.arithmetic.tensors import decode_update
-from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase, RoundOpening
 from hearthline.protocol.sampling import compute_shard
@@ -49,10 +49,13 @@ _SHARED_WORK_UPDATE_COUNT = 3  # allowance for work that attackers do once for a
 
 
 async def run_generator(context: MachineContext, generator_index: int) -> None:
-    """Run one load generator through every round, then audit its keys' results."""
+    """Run one load generator through every round, then check its keys' results."""
     genesis = context.pool.genesis
     set_thread_count(1)
-    async with watch_pool(context) as watcher, create_session() as session:
+    async with (
+        watch_pool(context) as watcher,
+        create_session(context.pool.config.ca_file) as session,
+    ):
         assets = AssetCache(watcher.storage, genesis, context.cache_directory)
         network = Network(genesis.model, await assets.fetch_base_directory())
         training_set = await assets.fetch_training_set([genesis.data])
@@ -62,8 +65,8 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
         write_atomically(context.get_estimate_path(generator_index), b"%d" % estimate_ms)
         for round_number in range(1, context.plan.scenario.rounds + 1):
             await generator.run_round(round_number)
-        await asyncio.sleep(context.audit_delay_s)
-        await generator.audit_results()
+        await asyncio.sleep(context.check_delay_s)
+        await generator.check_results()
 
 
 class LoadGenerator:
@@ -112,13 +115,18 @@ class LoadGenerator:
         """Take every key through one round."""
         await self._watcher.wait_for_phase(round_number, Phase.COMMIT)
         opening = await self._watcher.coordinator.get_opening(round_number)
-        submissions = self._generate_submissions(await self._build_behavior_context(opening))
-        timing = RevealTiming(self._context, self._watcher, opening, frozenset(self._workers))
+        shard_seeds = await self._reserve_slots(opening)
+        context = await self._build_behavior_context(opening, shard_seeds)
+        submissions = self._generate_submissions(context)
+        window_ms = opening.parameters.reveal_window_ms
+        lead_times_ms = compute_reveal_schedule(self._plan, round_number, window_ms)
         commits: dict[PublicKey, asyncio.Task[Receipt | None]] = {}
         header_reads: set[HeaderRead] = set()
         held_model = self._models.held_model  # which all keys share, to save memory
 
-        async def finish_round(worker: HostedWorker, delivery: Delivery | None) -> None:
+        async def finish_round(
+            worker: HostedWorker, submission_plan: SubmissionPlan | None
+        ) -> None:
             models = None
             if worker.key == next(iter(self._workers)):
                 models = self._models
@@ -126,9 +134,8 @@ class LoadGenerator:
                 models = ModelFollower(self._watcher.storage, self._spec, held_model)
             if models is not None:
                 models.start_prefetch(opening)
-            if delivery and (receipt := await commits[worker.key]):
-                lead_time_ms = await timing.choose_lead_time_ms(worker.index, receipt)
-                await worker.send_reveal(delivery, lead_time_ms)
+            if submission_plan and await commits[worker.key]:
+                await worker.send_reveal(submission_plan, int(lead_times_ms[worker.index]))
             header_reads.add(await worker.fetch_round(opening, models))
 
         async with asyncio.TaskGroup() as tasks:
@@ -137,20 +144,20 @@ class LoadGenerator:
                 submission := await asyncio.to_thread(next, submissions, None)
             ):
                 worker = self._workers[submission.key]
-                delivery = self._build_delivery(opening, submission, victim)
-                victim = delivery if worker.behavior == HONEST else victim
+                submission_plan = self._plan_submission(opening, submission, victim)
+                victim = submission_plan if worker.behavior == HONEST else victim
                 predecessor = commits.get(submission.commit_after or "")
-                commit = self._send_commit(submission, delivery, predecessor)
+                commit = self._send_commit(submission, submission_plan, predecessor)
                 commits[worker.key] = tasks.create_task(commit)
-                tasks.create_task(finish_round(worker, delivery))
+                tasks.create_task(finish_round(worker, submission_plan))
             for worker in [self._workers[key] for key in self._workers.keys() - commits.keys()]:
-                identity = (round_number, worker.index, worker.behavior, worker.behavior)
-                self._recorder.record_event(CommitAttempt(*identity, NOT_TRAINED))
+                if worker.key in shard_seeds:
+                    worker.record_missing_commit(round_number, NOT_TRAINED)
                 tasks.create_task(finish_round(worker, None))
         for header_read in header_reads:
             self._recorder.record_event(header_read)
 
-    async def audit_results(self) -> None:
+    async def check_results(self) -> None:
         """Read every key's balance, and recompute `audit_fraction` of their measurements."""
         for worker in self._workers.values():
             await worker.record_balance()
@@ -170,14 +177,20 @@ class LoadGenerator:
     def _has_attackers(self) -> bool:
         return any(_get_training_behavior(worker) != HONEST for worker in self._workers.values())
 
-    async def _build_behavior_context(self, opening: RoundOpening) -> BehaviorContext:
+    async def _reserve_slots(self, opening: RoundOpening) -> dict[PublicKey, Seed]:
+        requests = (worker.reserve_slot(opening) for worker in self._workers.values())
+        seeds = zip(self._workers, await asyncio.gather(*requests), strict=True)
+        return {key: seed for key, seed in seeds if seed is not None}
+
+    async def _build_behavior_context(
+        self, opening: RoundOpening, shard_seeds: dict[PublicKey, Seed]
+    ) -> BehaviorContext:
         if self._previous_adapter is not None and self._has_attackers():
             updates = await self._fetch_public_updates(opening.round_number - 1)
             self._past_rounds.append(PastRound(self._previous_adapter, updates))
             del self._past_rounds[:-_PAST_ROUND_COUNT]
-        adapter = await fetch_adapter(self._models, opening.model)
+        adapter = await self._models.fetch_adapter(opening.model)
         self._previous_adapter = adapter
-        nonce_rng = self._plan.create_rng("shard-nonce", self._index, opening.round_number)
         return BehaviorContext(
             network=self._network,
             spec=self._spec,
@@ -185,9 +198,9 @@ class LoadGenerator:
             adapter=adapter,
             training_set=self._training_set,
             keys=(),
-            shard_nonce=int(nonce_rng.integers(2**53)),
+            shard_seeds=shard_seeds,
             rng=self._plan.create_rng("behavior", self._index, opening.round_number),
-            sequence_count=self._spec.shard_sequence_count,
+            sequence_count=opening.procedure.shard_sequence_count,
             history=self._past_rounds,
         )
 
@@ -206,39 +219,38 @@ class LoadGenerator:
 
     def _generate_submissions(self, context: BehaviorContext) -> Iterator[Submission]:
         for name, workers in groupby(self._workers.values(), _get_training_behavior):
-            keys = [worker.key for worker in workers]
-            yield from load_behavior(name)(replace(context, keys=keys))
+            if keys := [worker.key for worker in workers if worker.key in context.shard_seeds]:
+                yield from load_behavior(name)(replace(context, keys=keys))
 
-    def _build_delivery(
-        self, opening: RoundOpening, submission: Submission, victim: Delivery | None
-    ) -> Delivery:
+    def _plan_submission(
+        self, opening: RoundOpening, submission: Submission, victim: SubmissionPlan | None
+    ) -> SubmissionPlan:
         worker = self._workers[submission.key]
-        delivery = Delivery(
+        submission_plan = SubmissionPlan(
             worker.signing_key,
             self._context.pool.pool_id,
             opening,
             submission.data,
             submission.sequence_count,
-            submission.shard_nonce,
             salt=secrets.token_hex(32),
         )
         if worker.behavior not in TAMPERINGS:
-            return delivery
+            return submission_plan
         unused_key = self._plan.derive_key("victim", worker.index)
-        victim = victim or replace(delivery, signing_key=unused_key)
-        return TAMPERINGS[worker.behavior](delivery, victim)
+        victim = victim or replace(submission_plan, signing_key=unused_key)
+        return TAMPERINGS[worker.behavior](submission_plan, victim)
 
     async def _send_commit(
         self,
         submission: Submission,
-        delivery: Delivery,
+        submission_plan: SubmissionPlan,
         predecessor: asyncio.Task[Receipt | None] | None,
     ) -> Receipt | None:
         if predecessor is not None:
             await predecessor
         worker = self._workers[submission.key]
         label = worker.behavior if worker.behavior in TAMPERINGS else submission.label
-        return await worker.send_commit(delivery, label)
+        return await worker.send_commit(submission_plan, label)
 
 
 def _get_training_behavior(worker: HostedWorker) -> str:

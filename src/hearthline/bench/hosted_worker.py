@@ -2,10 +2,11 @@
 
 import asyncio
 import time
-from collections.abc import Coroutine
-from typing import Any, Literal
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any
 
 import aiohttp
+import msgspec
 
 from hearthline.bench.events import (
     ACKNOWLEDGED,
@@ -18,15 +19,18 @@ from hearthline.bench.events import (
 )
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_adapter, summarize_result
-from hearthline.bench.schedule import BURST_SHARE
-from hearthline.bench.tampering import Delivery
+from hearthline.bench.results import summarize_statement
+from hearthline.bench.schedule import BURST_SHARE, compute_last_send_margin_ms
+from hearthline.bench.tampering import SubmissionPlan
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.models import ModelFollower
-from hearthline.protocol.crypto import Signed, get_public_key
-from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.messages import Receipt
+from hearthline.client.reservations import reserve_slot
+from hearthline.client.sessions import read_response
+from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.protocol.crypto import Seed, Signed, get_public_key
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import (
     Phase,
     RoundHeader,
@@ -35,7 +39,8 @@ from hearthline.protocol.records import (
     compute_header_digest,
 )
 
-_LATENESS_S = 0.1  # how long after a deadline a late message is sent
+_MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s
+_STATUS_INTERVAL_S = 0.01
 _ANSWER_TIMEOUT_S = 10.0  # after the round is final
 
 
@@ -60,23 +65,34 @@ class HostedWorker:
         self._watcher = watcher
         self._recorder = recorder
         self._session = session
-        self._client = CoordinatorClient(context.pool.config.coordinator_urls, session=session)
+        self._client = CoordinatorClient(
+            context.pool.config.coordinator_urls, session=session, role="worker", pool=watcher.pool
+        )
 
-    async def send_commit(self, delivery: Delivery, label: str) -> Receipt | None:
+    async def reserve_slot(self, opening: RoundOpening) -> Seed | None:
+        """Return the key's shard seed, or record why it has none."""
+        pool_id = self._context.pool.pool_id
+        try:
+            return await reserve_slot(self._client, self.signing_key, pool_id, opening)
+        except RefusedError as error:
+            self.record_missing_commit(opening.round_number, error.code)
+            return None
+
+    def record_missing_commit(self, round_number: int, outcome: str) -> None:
+        """Record that the key sends no commit in the round."""
+        attempt = CommitAttempt(round_number, self.index, self.behavior, self.behavior, outcome)
+        self._recorder.record_event(attempt)
+
+    async def send_commit(self, submission_plan: SubmissionPlan, label: str) -> Receipt | None:
         """Commit, and return the receipt unless the pool refused."""
-        round_number = delivery.opening.round_number
-        if delivery.is_commit_late:
-            await self._wait_past_deadline(round_number, "commit_deadline")
-        status = self._watcher.status
-        while True:
-            commit = await asyncio.to_thread(delivery.build_commit, status.ticket_bits)
-            start_s = time.monotonic()
-            outcome, receipt = await self._send_request(
-                round_number, self._client.submit_commit(commit)
-            )
-            if outcome != ErrorCode.TICKET_TOO_WEAK:
-                break
-            status = await self._client.get_status()
+        round_number = submission_plan.opening.round_number
+        commit = await asyncio.to_thread(submission_plan.build_commit)
+        if submission_plan.is_commit_late:
+            await self._watcher.wait_for_phase(round_number, Phase.REVEAL)
+        status, start_s = self._watcher.status, time.monotonic()
+        outcome, receipt = await self._send_request(
+            round_number, self._client.submit_commit(commit)
+        )
         self._recorder.record_event(
             CommitAttempt(
                 round_number,
@@ -85,7 +101,7 @@ class HostedWorker:
                 label,
                 outcome,
                 commitment=shorten_digest(commit.body.commitment),
-                is_valid=delivery.is_commit_signed,
+                is_valid=submission_plan.is_commit_signed,
                 sent_pool_ms=status.now_ms,
                 latency_ms=_measure_elapsed_ms(start_s),
                 update_index=receipt.update_index if receipt else None,
@@ -93,19 +109,26 @@ class HostedWorker:
         )
         return receipt
 
-    async def send_reveal(self, delivery: Delivery, lead_time_ms: int) -> None:
+    async def send_reveal(self, submission_plan: SubmissionPlan, lead_time_ms: int) -> None:
         """Start the upload `lead_time_ms` before the deadline that the reveal phase began with."""
-        opening, watcher = delivery.opening, self._watcher
-        reveal, data = delivery.build_reveal()
+        opening, watcher = submission_plan.opening, self._watcher
+        reveal, data = submission_plan.build_reveal()
         await watcher.wait_for_phase(opening.round_number, Phase.REVEAL)
+        is_over = watcher.status.round_number > opening.round_number
+        timely_byte_count = submission_plan.timely_byte_count
+        if timely_byte_count is not None:
+            lead_time_ms = compute_last_send_margin_ms(opening.parameters.reveal_window_ms)
         scheduled_pool_ms = watcher.status.reveal_deadline_ms - lead_time_ms
-        if delivery.is_reveal_late or watcher.status.round_number > opening.round_number:
-            await self._wait_past_deadline(opening.round_number, "reveal_deadline")
+        if is_over or (submission_plan.is_reveal_late and timely_byte_count is None):
+            await self._wait_past_deadline(opening.round_number)
             scheduled_pool_ms = watcher.status.now_ms
         scheduled_s = watcher.convert_to_local_s(scheduled_pool_ms)
         await asyncio.sleep(scheduled_s - time.monotonic())
         lag_ms = _measure_elapsed_ms(scheduled_s)
-        upload = watcher.storage.upload_reveal(reveal, data)
+        if timely_byte_count is None:
+            upload = watcher.storage.upload_reveal(reveal, data)
+        else:
+            upload = self._upload_across_deadline(reveal, data, timely_byte_count)
         outcome, _ = await self._send_request(opening.round_number, upload)
         self._recorder.record_event(
             RevealAttempt(
@@ -113,11 +136,13 @@ class HostedWorker:
                 self.index,
                 outcome,
                 digest=shorten_digest(reveal.body.digest),
-                is_valid=delivery.is_reveal_valid,
+                is_valid=submission_plan.is_reveal_valid,
                 is_in_burst=lead_time_ms <= opening.parameters.reveal_window_ms * BURST_SHARE,
                 scheduled_pool_ms=scheduled_pool_ms,
                 lag_ms=lag_ms,
                 latency_ms=_measure_elapsed_ms(scheduled_s),
+                size=len(data),
+                is_late=is_over or submission_plan.is_reveal_late,
             )
         )
 
@@ -126,12 +151,15 @@ class HostedWorker:
         statement = await self._client.wait_for_statement(opening.round_number, self.key)
         header = statement.header
         assert header is not None
+        result_ms = self._watcher.measure_since_deadline_ms(opening)
         durations_ms = await asyncio.gather(
-            self._record_result(opening, header, statement.result),
-            self._fetch_model(models, header) if models else asyncio.sleep(0),
-            self._fetch_next_opening(header),
+            self._fetch_model(models, opening, header) if models else asyncio.sleep(0),
+            self._fetch_next_opening(opening),
         )
-        self._recorder.record_event(RoundFetch(header.round_number, *durations_ms))
+        if statement.result is not None:
+            self.results[header.round_number] = statement.result
+        self._recorder.record_event(summarize_statement(header.round_number, self.index, statement))
+        self._recorder.record_event(RoundFetch(header.round_number, result_ms, *durations_ms))
         source = f"a worker on machine {self._context.machine_index}"
         digest = shorten_digest(compute_header_digest(header))
         return HeaderRead(source, header.round_number, digest)
@@ -142,36 +170,49 @@ class HostedWorker:
             self._client.urls[1:] or self._client.urls, session=self._session
         )
         account = await client.get_account(self.key)
-        self._recorder.record_event(BalanceRead(self.index, account.balance))
+        self._recorder.record_event(BalanceRead(self.index, account.vested, account.pending))
 
-    async def _record_result(
-        self, opening: RoundOpening, header: RoundHeader, result: UpdateResult | None
+    async def _fetch_model(
+        self, models: ModelFollower, opening: RoundOpening, header: RoundHeader
     ) -> int:
-        pool_id = self._context.pool.pool_id
-        self._recorder.record_event(summarize_result(pool_id, opening, self.index, result))
-        if result is not None:
-            self.results[header.round_number] = result
-        return self._watcher.measure_since_deadline_ms(header)
+        await models.fetch_adapter(header.model, header.step)
+        return self._watcher.measure_since_deadline_ms(opening)
 
-    async def _fetch_model(self, models: ModelFollower, header: RoundHeader) -> int:
-        await fetch_adapter(models, header.model, header.step)
-        return self._watcher.measure_since_deadline_ms(header)
-
-    async def _fetch_next_opening(self, header: RoundHeader) -> int | None:
-        if header.round_number == self._context.plan.scenario.rounds:
+    async def _fetch_next_opening(self, opening: RoundOpening) -> int | None:
+        if opening.round_number == self._context.plan.scenario.rounds:
             return None
         status = self._client.latest_status or await self._client.get_status()
-        while status.round_number <= header.round_number:
+        while status.round_number <= opening.round_number:
             status = await self._client.get_status(status.version)
-        await self._client.get_worker_opening(header.round_number + 1)
-        return self._watcher.measure_since_deadline_ms(header)
+        await self._client.get_worker_opening(opening.round_number + 1)
+        return self._watcher.measure_since_deadline_ms(opening)
 
-    async def _wait_past_deadline(
-        self, round_number: int, deadline: Literal["commit_deadline", "reveal_deadline"]
-    ) -> None:
-        """Wait until a coordinator has shown a pool time after `deadline`."""
-        await self._watcher.wait_for_anchor(round_number, deadline, _LATENESS_S)
-        await self._watcher.refresh_status()
+    async def _upload_across_deadline(
+        self, reveal: Signed[Reveal], data: bytes, timely_byte_count: int
+    ) -> Signed[Receipt]:
+        """Send the headers and `timely_byte_count` bytes now, and the rest after the deadline."""
+
+        async def generate_body() -> AsyncIterator[bytes]:
+            yield data[:timely_byte_count]
+            await self._wait_past_deadline(reveal.body.round_number)
+            yield data[timely_byte_count:]
+
+        storage = self._watcher.storage
+        url = storage.urls[storage.placement.rank_nodes(reveal.body.digest)[0]]
+        return await put_reveal(self._session, url, reveal, generate_body())
+
+    async def _wait_past_deadline(self, round_number: int) -> None:
+        """Wait until a coordinator has shown a pool time after the reveal deadline."""
+        watcher = self._watcher
+        rng = self._context.plan.create_rng("lateness", round_number, self.index)
+        lateness_s = _MAX_LATENESS_S * rng.random() ** 3
+        while True:
+            await watcher.wait_for_anchor(round_number, "reveal_deadline", lateness_s)
+            await watcher.refresh_status()
+            status = watcher.status
+            if status.round_number > round_number or status.now_ms > status.reveal_deadline_ms:
+                return
+            await asyncio.sleep(_STATUS_INTERVAL_S)
 
     async def _send_request(
         self, round_number: int, request: Coroutine[Any, Any, Signed[Receipt]]
@@ -186,8 +227,25 @@ class HostedWorker:
             return (ACKNOWLEDGED, task.result().body) if task.done() else (UNANSWERED, None)
         except RefusedError as error:
             return error.code, None
+        except (aiohttp.ClientError, TimeoutError):  # only of a request without retries
+            return UNANSWERED, None
         finally:
             task.cancel()
+
+
+async def put_reveal(
+    session: aiohttp.ClientSession,
+    url: str,
+    reveal: Signed[Reveal],
+    body: AsyncIterator[bytes] | bytes,
+) -> Signed[Receipt]:
+    """Send one upload request to the storage node at `url`, without failover."""
+    headers = {
+        "Content-Length": str(reveal.body.size),
+        MESSAGE_HEADER: msgspec.json.encode(reveal).decode(),
+    }
+    async with session.put(f"{url}/v1/reveals", data=body, headers=headers) as response:
+        return msgspec.json.decode(await read_response(response), type=Signed[Receipt])
 
 
 def _measure_elapsed_ms(start_s: float) -> int:

@@ -1,21 +1,22 @@
 """Runs one machine's share of a run, from its first process to its output files."""
 
 import asyncio
+import pkgutil
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from hearthline.bench.chaos.hosts import open_process_group
 from hearthline.bench.control import RunControl
 from hearthline.bench.events import Event, Failure
 from hearthline.bench.faults import FaultInjector, build_fault_schedule, fetch_leader_name
 from hearthline.bench.history import Recorder
+from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.outputs import read_last_warnings, read_tail, write_history, write_log_tails
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.watcher import PoolWatcher, watch_pool
-from hearthline.local.pool import LocalPool
+from hearthline.local.pool import bypass_proxies
 from hearthline.local.signals import run_until_signal
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
@@ -28,7 +29,7 @@ _CLIENT_ROLES = ("generator", "probe", "verifier")
 _VALIDATOR_READY_TEXT = b"self-test passed"
 
 
-class Progress(NamedTuple):
+class RunProgress(NamedTuple):
     """One step of a run. `status` is set once the pool answers, `header` when a round is final."""
 
     message: str  # empty when only `status` is new, once a second
@@ -36,7 +37,7 @@ class Progress(NamedTuple):
     header: RoundHeader | None = None
 
 
-ProgressCallback = Callable[[Progress], None]
+ProgressCallback = Callable[[RunProgress], None]
 
 
 def run_machine(
@@ -59,8 +60,9 @@ def run_machine(
         raise HearthlineError(f"index is {index}, expected 0 to {count - 1}")
     _claim_data_directory(context)
     raise_open_file_limit()  # each hosted key has its own connections
-    with open_process_group(context) as group:
-        machine = _Machine(context, group, output_directory, report_progress)
+    with pkgutil.resolve_name(context.plan.scenario.launcher)(context) as nodes:
+        bypass_proxies(context.pool.config)
+        machine = _Machine(context, nodes, output_directory, report_progress)
         if not run_until_signal(machine.run_share(start_time_s)):
             raise KeyboardInterrupt
 
@@ -81,22 +83,21 @@ class _Machine:
     def __init__(
         self,
         context: MachineContext,
-        group: LocalPool,
+        nodes: MachineNodes,
         output_directory: Path,
         report_progress: ProgressCallback,
     ) -> None:
         self._context = context
         self._plan = plan = context.plan
         self._share = context.share
-        self._group = group
-        group.set_model_process_count(plan.scenario.validators + len(self._share.references))
+        self._nodes = nodes
+        nodes.set_model_process_count(plan.scenario.validators + len(self._share.references))
         self._output_directory = output_directory
         self._report_progress = report_progress
         self._recorder = Recorder(context)
         peer_host = plan.machines[context.machine_index - 1].host
-        self._sampler = ResourceSampler(context.machine_index, group, peer_host)
+        self._sampler = ResourceSampler(context.machine_index, nodes, peer_host)
         self._watcher: PoolWatcher | None = None
-        self._stopped_names: set[str] = set()  # whose exit is expected or already recorded
 
     async def run_share(self, start_time_s: float) -> bool:
         """Return True once this machine has nothing left to do or to serve."""
@@ -104,7 +105,7 @@ class _Machine:
             async with asyncio.TaskGroup() as tasks:
                 self._start_servers()
                 supervisor = tasks.create_task(self._supervise_processes())
-                async with watch_pool(self._context, is_operator=True) as watcher:
+                async with watch_pool(self._context) as watcher:
                     self._watcher = watcher
                     await self._run_rounds(watcher, start_time_s)
                 supervisor.cancel()
@@ -121,9 +122,9 @@ class _Machine:
     def _start_servers(self) -> None:
         config, data_directory = self._context.pool.config, self._context.data_directory
         for name in [config.coordinators[index].name for index in self._share.coordinators]:
-            self._group.start_coordinator(name, data_directory=data_directory / name)
+            self._nodes.start_coordinator(name, data_directory=data_directory / name)
         for name in [config.storage[index].name for index in self._share.storage_nodes]:
-            self._group.start_storage(name, data_directory=data_directory / name)
+            self._nodes.start_storage(name, data_directory=data_directory / name)
 
     def _start_clients(self, round_number: int) -> None:
         if round_number and (self._share.generators or self._share.probes):
@@ -133,12 +134,12 @@ class _Machine:
         for name in [f"reference-{index}" for index in self._share.references]:
             directory = self._context.create_key_directory(name)
             cache_directory = self._context.cache_directory
-            self._group.start_worker(name, directory=directory, cache_directory=cache_directory)
+            self._nodes.start_worker(name, directory=directory, cache_directory=cache_directory)
         for index in self._share.probes:
             self._start_client(f"probe-{index}", "probe:run_probe", probe_index=index)
 
     def _start_client(self, name: str, target: str, niceness: int = 0, **arguments: int) -> None:
-        self._group.start(
+        self._nodes.start_node(
             name,
             f"hearthline.bench.{target}",
             {"context": self._context, **arguments},
@@ -149,12 +150,12 @@ class _Machine:
     def _start_validator(self, index: int, round_number: int) -> None:
         name = self._plan.get_validator_name(index, round_number)
         arguments = {"validator_index": index, "round_number": round_number}
-        niceness = self._group.model_niceness
+        niceness = self._nodes.model_niceness
         self._start_client(name, "validators:run_planned_validator", niceness, **arguments)
 
     async def _run_rounds(self, watcher: PoolWatcher, start_time_s: float) -> None:
         control = RunControl(self._context, watcher, self._report_message)
-        injector = FaultInjector(self._context, watcher, self._group, self._stopped_names)
+        injector = FaultInjector(self._context, watcher, self._nodes)
         resumed_round_number = watcher.status.round_number
         self._start_clients(resumed_round_number)
         coroutines = [
@@ -169,7 +170,7 @@ class _Machine:
             tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
             await control.reach_barrier("ready", await self._start_generators())
             await watcher.wait_for_phase(self._plan.scenario.rounds, Phase.FINAL)
-            await self._run_audits()
+            await self._run_verifiers()
             await injector.check_recovery()
             if len(self._plan.machines) > 1:
                 await self._serve_other_machines(control)
@@ -181,8 +182,8 @@ class _Machine:
 
         They start after the validators' self-tests, which would inflate that time.
         """
-        names = [name for name in self._group.names if name.startswith(("validator", "colluder"))]
-        log_paths = [self._group.get_log_path(name) for name in names]
+        names = [name for name in self._nodes.names if name.startswith(("validator", "colluder"))]
+        log_paths = [self._nodes.get_log_path(name) for name in names]
         await _poll_until(
             lambda: all(p.exists() and _VALIDATOR_READY_TEXT in p.read_bytes() for p in log_paths)
         )
@@ -203,9 +204,9 @@ class _Machine:
         for round_number in range(max(1, watcher.status.round_number), rounds + 1):
             await watcher.wait_for_phase(round_number, Phase.COMMIT)
             for index in indexes:
-                if self._group.is_running(name := plan.get_validator_name(index, round_number - 1)):
-                    self._stopped_names.add(name)
-                    self._group.kill(name)
+                if self._nodes.is_running(name := plan.get_validator_name(index, round_number - 1)):
+                    self._nodes.stopped_names.add(name)
+                    self._nodes.kill_node(name)
                 if round_number < rounds:
                     self._start_validator(index, round_number + 1)
 
@@ -224,21 +225,24 @@ class _Machine:
             self._report_message(f"round {number}: scoring and merging")
             await watcher.wait_for_phase(number, Phase.FINAL)
             header = await watcher.coordinator.get_header(number)
-            elapsed_ms = header.timeline_ms["final"] - header.timeline_ms["reveal_deadline"]
+            elapsed_ms = watcher.status.now_ms - header.deadlines.reveal_deadline_ms
             message = (
-                f"round {number}: final {elapsed_ms / 1000:.2f} s after the deadline; "
+                f"round {number}: final {(elapsed_ms + header.extension_ms) / 1000:.1f} s "
+                "after the deadline; "
                 f"{header.commit_count} commits, {header.reveal_count} reveals, "
                 f"{header.accepted_count} accepted, {header.jury_count} juries"
             )
-            self._report_progress(Progress(message, watcher.status, header))
+            self._report_progress(RunProgress(message, watcher.status, header))
 
-    async def _run_audits(self) -> None:
-        await asyncio.sleep(self._context.audit_delay_s)
+    async def _run_verifiers(self) -> None:
+        await asyncio.sleep(self._context.check_delay_s)
         self._report_message("verifying rounds and recomputing measurements")
         for number in self._share.verified_rounds:
-            self._start_client(f"verifier-{number}", "audit:run_verifier", round_number=number)
-        names = [name for name in self._group.names if name.startswith(_CLIENT_ROLES)]
-        await _poll_until(lambda: not any(map(self._group.is_running, names)))
+            self._start_client(
+                f"verifier-{number}", "recomputation:run_verifier", round_number=number
+            )
+        names = [name for name in self._nodes.names if name.startswith(_CLIENT_ROLES)]
+        await _poll_until(lambda: not any(map(self._nodes.is_running, names)))
         self._check_processes()
 
     async def _serve_other_machines(self, control: RunControl) -> None:
@@ -275,12 +279,12 @@ class _Machine:
 
     def _check_processes(self) -> None:
         """A node's crash during a round is recorded; any other failed process ends the run."""
-        for name, exit_code in self._group.get_exit_codes().items():
+        for name, exit_code in self._nodes.get_exit_codes().items():
             is_client = name.startswith(_CLIENT_ROLES)
-            if name in self._stopped_names or (is_client and exit_code == 0):
+            if name in self._nodes.stopped_names or (is_client and exit_code == 0):
                 continue
-            self._stopped_names.add(name)
-            tail = read_tail(self._group.get_log_path(name), 1500).decode(errors="replace")
+            self._nodes.stopped_names.add(name)
+            tail = read_tail(self._nodes.get_log_path(name), 1500).decode(errors="replace")
             message = f"{name} exited with code {exit_code}; its log ends:\n{tail}"
             if is_client or self._watcher is None or self._watcher.status.round_number == 0:
                 raise HearthlineError(message)
@@ -291,14 +295,14 @@ class _Machine:
         self._recorder.record_event(Failure(f"machine {self._context.machine_index}: {message}"))
 
     def _report_message(self, message: str) -> None:
-        self._report_progress(Progress(message, self._watcher.status if self._watcher else None))
+        self._report_progress(RunProgress(message, self._watcher.status if self._watcher else None))
 
     def _write_output(self) -> None:
         events: list[Event] = [*self._sampler.summarize_roles()]
-        for name in self._group.names:
-            events += read_last_warnings(name, self._group.get_log_path(name))
+        for name in self._nodes.names:
+            events += read_last_warnings(name, self._nodes.get_log_path(name))
         write_history(self._context, self._output_directory, events)
-        write_log_tails(self._group, self._output_directory)
+        write_log_tails(self._nodes, self._output_directory)
 
 
 async def _poll_until(condition: Callable[[], bool]) -> None:

@@ -104,13 +104,14 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def assign_machines(scenario: Scenario, hosts: Sequence[str]) -> list[MachineShare]:
-    """Assign roles: dedicated coordinators first, then dedicated storage, then everything else."""
+    """Assign roles: dedicated coordinators first, then storage, validators and the rest."""
     placement = scenario.placement
     machines = [MachineShare(host) for host in hosts]
-    coordinator_count = dedicated_count = 0
+    coordinator_count = server_count = dedicated_count = 0
     if len(hosts) > 1:
         coordinator_count = scenario.coordinators if placement.dedicated_coordinators else 0
-        dedicated_count = coordinator_count + placement.dedicated_storage_nodes
+        server_count = coordinator_count + placement.dedicated_storage_nodes
+        dedicated_count = server_count + placement.validator_machines
     shared = machines[dedicated_count:]
     if not shared:
         raise HearthlineError(
@@ -121,15 +122,16 @@ def assign_machines(scenario: Scenario, hosts: Sequence[str]) -> list[MachineSha
     for index in range(scenario.coordinators):
         coordinator_machines[index % len(coordinator_machines)].coordinators.append(index)
     storage_count = scenario.storage_nodes or max(3, len(machines) - coordinator_count)
-    storage_machines = machines[coordinator_count:dedicated_count] + shared * storage_count
+    storage_machines = machines[coordinator_count:server_count] + shared * storage_count
     for index in range(storage_count):
         storage_machines[index].storage_nodes.append(index)
 
     per_machine = placement.generators_per_machine or len(psutil.Process().cpu_affinity() or [0])
     for index in range(min(scenario.workers, per_machine * len(shared))):
         shared[index % len(shared)].generators.append(index)
+    validator_machines = machines[server_count:dedicated_count] or shared
     for index in range(scenario.validators):
-        shared[index % len(shared)].validators.append(index)
+        validator_machines[index % len(validator_machines)].validators.append(index)
     for index in range(scenario.rounds):
         shared[index % len(shared)].verified_rounds.append(index + 1)
     for index in range(REFERENCE_COUNT):
@@ -193,9 +195,9 @@ class MachineContext:
         return frozenset(map(self.plan.derive_worker_key, indexes))
 
     @property
-    def audit_delay_s(self) -> float:
-        """How long audits wait after the last round, to stay out of its timed fetches."""
-        return self.pool.genesis.parameters.reveal_window_ms / 8000
+    def check_delay_s(self) -> float:
+        """How long checks wait after the last round, to stay out of its timed fetches."""
+        return self.pool.config.parameters.reveal_window_ms / 8000
 
     def create_key_directory(self, name: str) -> Path:
         """Return the directory of validator or reference worker `name`, with its key in it."""

@@ -3,28 +3,25 @@
 import pkgutil
 import secrets
 from collections.abc import Callable, Sequence
-from itertools import count
 from pathlib import Path
 
 import msgspec
 
+from hearthline.bench.addresses import build_config
 from hearthline.bench.plan import PLAN_FILE, REFERENCE_COUNT, RunPlan, assign_machines
-from hearthline.bench.scenario import LEADER, Scenario
+from hearthline.bench.scenario import LEADER, Scenario, is_host_fault
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import load_behavior
 from hearthline.model.network import set_thread_count
 from hearthline.model.presets import PRESETS, ModelOptions
 from hearthline.operations.init import create_pool
 from hearthline.pool.config import (
-    CoordinatorConfig,
     PoolConfig,
-    StorageConfig,
-    build_local_config,
-    is_loopback_url,
 )
+from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import fill_empty_directory, write_atomically
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.pool_state import BATCHES_PER_ROUND
+from hearthline.protocol.scoring.rules import compute_capacity, compute_gradient_batch_count
 
 
 def prepare_run(
@@ -36,17 +33,12 @@ def prepare_run(
     """Fill `run_directory`. Without `hosts`, the run has one machine, on free loopback ports."""
     machines = assign_machines(scenario, hosts or ["127.0.0.1"])
     plan = RunPlan(run_id=secrets.token_hex(8), scenario=scenario, machines=machines)
-    storage_count = sum(len(machine.storage_nodes) for machine in machines)
-    config = (
-        build_host_config(plan)
-        if hosts
-        else build_local_config(scenario.coordinators, storage_count)
-    )
     _check_behaviors(scenario)
-    _check_fault_targets(plan, config)
     parameters = scenario.build_parameters()
     set_thread_count(1)  # as validators run, so that the measured evaluation time is theirs
     with fill_empty_directory(run_directory):
+        config = build_host_config(plan, run_directory, has_free_ports=not hosts)
+        _check_fault_targets(plan, config)
         pool = create_pool(
             run_directory / "pool",
             model=scenario.model,
@@ -59,17 +51,32 @@ def prepare_run(
             model_options=_build_model_options(scenario),
             report_progress=report_message,
         )
-        max_rounds = pool.genesis.data.held_out_batch_count // BATCHES_PER_ROUND
-        if scenario.rounds > max_rounds:
-            raise HearthlineError(
-                f"rounds is {scenario.rounds}, but the held-out data serves {max_rounds}"
-            )
+        _check_pool_limits(scenario, pool, report_message)
         write_atomically(run_directory / PLAN_FILE, msgspec.json.encode(plan))
     return plan
 
 
+def _check_pool_limits(
+    scenario: Scenario, pool: PoolDirectory, report_message: Callable[[str], None]
+) -> None:
+    arguments = (pool.genesis.model, pool.config.parameters, scenario.validators)
+    batches_per_round = compute_gradient_batch_count(*arguments) + 1
+    max_rounds = pool.genesis.data.held_out_batch_count // batches_per_round
+    if scenario.rounds > max_rounds:
+        raise HearthlineError(
+            f"rounds is {scenario.rounds}, but the held-out data serves {max_rounds}"
+        )
+    if (capacity := compute_capacity(*arguments)) < scenario.workers + REFERENCE_COUNT:
+        report_message(
+            f"{scenario.validators} validators admit {capacity} keys per round; "
+            "the others will be refused with pool_full"
+        )
+
+
 def _build_model_options(scenario: Scenario) -> ModelOptions:
     fields = msgspec.structs.asdict(PRESETS.get(scenario.model, ModelOptions()))
+    # A pool's own default fills the commit window, which a load generator shares among its keys.
+    fields["shard_sequence_count"] = scenario.build_parameters().training.shard_sequence_count
     if unknown := scenario.init.keys() - fields.keys():
         raise HearthlineError(f"init has the key {min(unknown)!r}, expected {', '.join(fields)}")
     try:
@@ -78,28 +85,17 @@ def _build_model_options(scenario: Scenario) -> ModelOptions:
         raise HearthlineError(f"init: {error}") from error
 
 
-def build_host_config(plan: RunPlan) -> PoolConfig:
-    """Give every node its own ports, so that several hosts may be one machine."""
-    ports = count(plan.scenario.placement.base_port)
-
-    def allocate_addresses(host: str) -> tuple[str, str]:
-        port = next(ports)
-        url = f"http://{host}:{port}"
-        return url, f"{host if is_loopback_url(url) else '0.0.0.0'}:{port}"
-
-    machines = plan.machines
-    coordinators = []
-    for index, host in sorted((i, share.host) for share in machines for i in share.coordinators):
-        addresses = allocate_addresses(host)
-        etcd_urls = [f"https://{host}:{next(ports)}" for _ in range(3)]
-        coordinators.append(CoordinatorConfig(f"coordinator-{index}", *addresses, *etcd_urls))
-    storage = [
-        StorageConfig(f"storage-{index}", *allocate_addresses(host))
-        for index, host in sorted(
-            (i, share.host) for share in machines for i in share.storage_nodes
-        )
-    ]
-    return PoolConfig(tuple(coordinators), tuple(storage), allow_cleartext=True)
+def build_host_config(plan: RunPlan, run_directory: Path, has_free_ports: bool) -> PoolConfig:
+    """Return the addresses of the servers of `plan`, and write their certificates."""
+    machines, scenario = plan.machines, plan.scenario
+    coordinators = sorted((i, share.host) for share in machines for i in share.coordinators)
+    storage_nodes = sorted((i, share.host) for share in machines for i in share.storage_nodes)
+    return build_config(
+        [host for _, host in coordinators],
+        [host for _, host in storage_nodes],
+        None if has_free_ports else scenario.placement.base_port,
+        run_directory if scenario.tls else None,
+    )
 
 
 def _check_behaviors(scenario: Scenario) -> None:
@@ -121,7 +117,7 @@ def _check_fault_targets(plan: RunPlan, config: PoolConfig) -> None:
             f"crash_storage_nodes ({scenario.crash_storage_nodes}) exceeds "
             f"storage_nodes ({len(config.storage)})"
         )
-    if scenario.needs_virtual_hosts and len(plan.machines) > 1:
+    if any(map(is_host_fault, scenario.faults)) and len(plan.machines) > 1:
         raise HearthlineError("network, power, disk and clock faults need a run on one machine")
     names = {LEADER, *(f"{LEADER}+{rank}" for rank in range(scenario.coordinators))}
     names |= {node.name for node in config.coordinators} | {node.name for node in config.storage}

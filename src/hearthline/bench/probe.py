@@ -9,7 +9,7 @@ import aiohttp
 from hearthline.bench.events import BalanceRead, FinalRound, HeaderRead, ReadLatency, StatusRead
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_adapter, fetch_result, summarize_result
+from hearthline.bench.results import fetch_result, summarize_statement
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.models import ModelFollower
@@ -25,10 +25,10 @@ _READ_TIMEOUT_S = 5.0
 async def run_probe(context: MachineContext, probe_index: int) -> None:
     """Observe every round. Probe 0 also records the reference workers' results."""
     recorder = Recorder(context)
-    references = context.pool.genesis.parameters.reference_workers if probe_index == 0 else ()
+    references = context.pool.config.parameters.reference_workers if probe_index == 0 else ()
     async with (
         watch_pool(context) as watcher,
-        create_session() as session,
+        create_session(context.pool.config.ca_file) as session,
         asyncio.TaskGroup() as tasks,
     ):
         readers = [
@@ -39,15 +39,13 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
         models = ModelFollower(watcher.storage, context.pool.genesis.model)
         for round_number in range(1, context.plan.scenario.rounds + 1):
             recorder.record_event(await _measure_finality(watcher, models, round_number))
-            opening = await watcher.coordinator.get_opening(round_number)
             for index, key in enumerate(references):
-                result = await fetch_result(watcher.coordinator, round_number, key)
-                summary = summarize_result(context.pool.pool_id, opening, ~index, result)
-                recorder.record_event(summary)
-        await asyncio.sleep(context.audit_delay_s)
+                statement = await watcher.coordinator.wait_for_statement(round_number, key)
+                recorder.record_event(summarize_statement(round_number, ~index, statement))
+        await asyncio.sleep(context.check_delay_s)
         for index, key in enumerate(references):
             account = await watcher.coordinator.get_account(key)
-            recorder.record_event(BalanceRead(~index, account.balance))
+            recorder.record_event(BalanceRead(~index, account.vested, account.pending))
         for task in reader_tasks:
             task.cancel()
 
@@ -58,16 +56,16 @@ async def _measure_finality(
     """Time the wait from the reveal deadline until this client holds the model and a reward."""
     await watcher.wait_for_phase(round_number, Phase.COMMIT)
     opening = await watcher.coordinator.get_opening(round_number)
-    await fetch_adapter(models, opening.model)
+    await models.fetch_adapter(opening.model)
     models.start_prefetch(opening)
     await watcher.wait_for_phase(round_number, Phase.FINAL)
     header = await watcher.coordinator.get_header(round_number)
     await asyncio.gather(
-        fetch_adapter(models, header.model, header.step),
+        models.fetch_adapter(header.model, header.step),
         fetch_result(watcher.coordinator, round_number, opening.parameters.reference_workers[0]),
     )
-    elapsed_ms = watcher.measure_since_deadline_ms(header)
-    return FinalRound(header, opening.parameters, len(opening.validators), elapsed_ms)
+    elapsed_ms = watcher.measure_since_deadline_ms(opening)
+    return FinalRound(header, opening.deadlines.reveal_deadline_ms, elapsed_ms)
 
 
 @dataclass

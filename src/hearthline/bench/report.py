@@ -1,7 +1,9 @@
 """Builds the JSON report from a merged history."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
 from statistics import fmean
 from typing import Any
 
@@ -24,6 +26,7 @@ from hearthline.bench.events import (
     RoundFetch,
     ValidatorOutcome,
     ValidatorUsage,
+    Verification,
 )
 from hearthline.bench.history import History
 from hearthline.bench.tampering import TAMPERINGS
@@ -67,7 +70,7 @@ def _find_warnings(summary: Report) -> Iterator[str]:
     for field, description in {
         "missed_commit_count": "keys had no commit acknowledged in the commit window",
         "timely_reveal_refused_count": "reveals sent in time were not acknowledged",
-        "late_sent_reveal_count": "reveals were lost because a generator sent them late",
+        "late_sent_reveal_count": "reveals were lost because their sender or its link was late",
     }.items():
         if summary[field]:
             yield f"round {summary['round_number']}: {summary[field]} {description}"
@@ -83,7 +86,7 @@ def _compute_percentiles_s(durations_ms: Iterable[int | None]) -> dict[str, floa
 
 def _summarize_round(history: History, final: FinalRound) -> Report:
     header = final.header
-    number, deadline_ms = header.round_number, header.timeline_ms["reveal_deadline"]
+    number, deadline_ms = header.round_number, final.published_deadline_ms
     probes = [event for event in history.select_events(FinalRound) if event.header == header]
     elapsed_ms = sorted(probe.elapsed_ms for probe in probes)
     losses = dict(header.step_losses)
@@ -95,13 +98,20 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "deadline_to_final_by_probe_s": [elapsed / 1000 for elapsed in elapsed_ms],
         "extension_ms": header.extension_ms,
         "extensions": msgspec.to_builtins(header.extensions),
-        "original_deadline_to_final_s": (elapsed_ms[-1] + header.extension_ms) / 1000,
-        "timeline_ms": {name: time - deadline_ms for name, time in header.timeline_ms.items()},
+        "original_deadline_to_final_s": elapsed_ms[-1] / 1000,
+        "timeline_ms": {
+            name: time_ms - deadline_ms
+            for verification in history.select_events(Verification, number)
+            for name, time_ms in verification.timeline_ms.items()
+        },
         "held_out_loss_drop": (losses.get(0, 0) - losses.get(header.step, 0)) / LOSS_SCALE,
         "evaluation_loss": header.evaluation_loss and header.evaluation_loss / LOSS_SCALE,
         "step": header.step,
         "accepted_count": header.accepted_count,
         "jury_count": header.jury_count,
+        "commit_count": header.commit_count,
+        "passed_audit_count": header.passed_audit_count,
+        "failed_audit_count": header.failed_audit_count,
         **_summarize_submissions(history, final),
         **_summarize_validators(history, number),
         "behaviors": _summarize_behaviors(history, number, _get_behavior_name),
@@ -127,7 +137,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
 
 
 def _summarize_submissions(history: History, final: FinalRound) -> Report:
-    number = final.header.round_number
+    number, deadlines = final.header.round_number, final.header.deadlines
     commits = {
         commit.worker_index: commit
         for commit in history.select_events(CommitAttempt, number)
@@ -142,18 +152,19 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
     burst_latency = _compute_percentiles_s(reveal.latency_ms for reveal in burst)
     commit_outcomes = Counter(commit.outcome for commit in commits.values())
     reveal_outcomes = Counter(reveal.outcome for reveal in reveals)
+    delivery_times_ms = _compute_delivery_times_ms(history, number)
     late_sent_count = sum(
-        reveal.scheduled_pool_ms + reveal.lag_ms > final.header.timeline_ms["reveal_deadline"]
+        delivery_times_ms[reveal.worker_index] > deadlines.reveal_deadline_ms
         for reveal in reveals
         if reveal.outcome != ACKNOWLEDGED
     )
     refused_count = len(reveals) - reveal_outcomes[ACKNOWLEDGED]
     sent_times_ms = [commit.sent_pool_ms for commit in commits.values() if commit.commitment]
-    last_ms = max(sent_times_ms, default=final.header.timeline_ms["commit_deadline"])
+    last_ms = max(sent_times_ms, default=deadlines.commit_deadline_ms)
     return {
         "commit_outcomes": dict(commit_outcomes),
         "missed_commit_count": len(commits) - commit_outcomes[ACKNOWLEDGED],
-        "unused_commit_window_s": (final.header.timeline_ms["commit_deadline"] - last_ms) / 1000,
+        "unused_commit_window_s": (deadlines.commit_deadline_ms - last_ms) / 1000,
         "commit_ack_s": _compute_percentiles_s(
             commit.latency_ms for commit in commits.values() if commit.outcome == ACKNOWLEDGED
         ),
@@ -165,6 +176,26 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
         "reveal_ack_s": _compute_percentiles_s(reveal.latency_ms for reveal in reveals),
         "reveal_send_lag_s": _compute_percentiles_s(reveal.lag_ms for reveal in reveals),
     }
+
+
+def _compute_delivery_times_ms(history: History, round_number: int) -> dict[int, float]:
+    """Return, by worker index, the earliest pool time of the last byte of its reveal.
+
+    Each machine sends its reveals in the order in which they start, at `link_mbit_s`.
+    """
+    plan, times_ms = history.plan, {}
+    bytes_per_ms = (plan.scenario.link_mbit_s or math.inf) * 1000 / 8
+    sends = {
+        reveal.worker_index: (reveal.scheduled_pool_ms + reveal.lag_ms, reveal.size)
+        for reveal in history.select_events(RevealAttempt, round_number)
+    }
+    for machine in plan.machines:
+        indexes = sends.keys() & chain(*map(plan.get_worker_indexes, machine.generators))
+        end_ms = 0.0
+        for index in sorted(indexes, key=sends.__getitem__):
+            start_ms, size = sends[index]
+            times_ms[index] = end_ms = max(end_ms, start_ms) + size / bytes_per_ms
+    return times_ms
 
 
 def _summarize_validators(history: History, round_number: int) -> Report:
@@ -229,7 +260,11 @@ def _summarize_behaviors(
         name: {
             "count": len(results),
             "paid_count": sum(result.reward > 0 for result in results),
+            "vested_count": sum(result.vested > 0 for result in results),
+            "forfeited_count": sum(result.forfeited > 0 for result in results),
             "reward": sum(result.reward for result in results),
+            "vested": sum(result.vested for result in results),
+            "forfeited": sum(result.forfeited for result in results),
             "zero_reasons": dict(Counter(filter(None, map(_get_zero_reason, results)))),
             "refusals": dict(refusals[name]),
         }

@@ -1,20 +1,17 @@
-"""Reads the results, updates and models of final rounds."""
+"""Reads the results and updates of final rounds."""
 
-import numpy as np
-from numpy.typing import NDArray
+from msgspec.structs import replace
 
 from hearthline.bench.events import ResultRead
 from hearthline.bench.history import shorten_digest
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.models import ModelFollower
-from hearthline.client.retries import retry_request
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.arithmetic.tensors import Buffer
-from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.messages import Reveal, compute_commitment
-from hearthline.protocol.records import RoundOpening, UpdateResult
+from hearthline.protocol.messages import Reveal
+from hearthline.protocol.records import UpdateResult, WorkerStatement
 
 
 async def fetch_result(
@@ -24,33 +21,27 @@ async def fetch_result(
     return await fetch_optional(client.get_update_result(round_number, key))
 
 
-async def fetch_adapter(
-    models: ModelFollower, model: BlobRef, step: int = 0
-) -> NDArray[np.float32]:
-    """Call `ModelFollower.fetch_adapter` until storage is available."""
-    return await retry_request(lambda: models.fetch_adapter(model, step))
-
-
 async def fetch_update(storage: StorageClient, reveal: Reveal) -> Buffer:
     """Download the update that `reveal` names."""
-    return await retry_request(lambda: storage.fetch_blob(BlobRef(reveal.digest, reveal.size)))
+    return await storage.fetch_blob(BlobRef(reveal.digest, reveal.size))
 
 
-def summarize_result(
-    pool_id: Digest, opening: RoundOpening, worker_index: int, result: UpdateResult | None
+def summarize_statement(
+    round_number: int, worker_index: int, statement: WorkerStatement
 ) -> ResultRead:
-    """Return the history's form of `result`."""
-    if result is None:
-        return ResultRead(opening.round_number, worker_index)
-    commit, reveal = result.commit, result.reveal
-    opened = reveal and compute_commitment(pool_id, opening.model.digest, commit.key, reveal)
-    return ResultRead(
-        opening.round_number,
+    """Return the history's form of `statement`."""
+    read = ResultRead(
+        round_number,
         worker_index,
-        commitment=shorten_digest(commit.body.commitment),
-        digest=shorten_digest(reveal.digest) if reveal else None,
-        is_reveal_matching=opened == commit.body.commitment,
-        scorer_count=len(set(result.scorers)),
+        vested=sum(transfer.vested for transfer in statement.transfers),
+        forfeited=sum(transfer.forfeited for transfer in statement.transfers),
+    )
+    if (result := statement.result) is None:
+        return read
+    return replace(
+        read,
+        commitment=shorten_digest(result.commit.body.commitment),
+        digest=shorten_digest(result.reveal.digest) if result.reveal else None,
         zero_reason=result.zero_reason,
         weight=result.weight,
         reward=result.reward,

@@ -4,7 +4,7 @@ import tempfile
 from pathlib import Path
 
 from hearthline.bench.history import read_history
-from hearthline.bench.machine import Progress, ProgressCallback, run_machine
+from hearthline.bench.machine import ProgressCallback, RunProgress, run_machine
 from hearthline.bench.prepare import prepare_run
 from hearthline.bench.report import Report, build_report
 from hearthline.bench.scenario import Scenario
@@ -24,7 +24,7 @@ def run_benchmark(
     with tempfile.TemporaryDirectory(prefix="hearthline-bench-") as temporary_directory:
         directory = work_directory or Path(temporary_directory)
         run, data, output = (directory / name for name in ("run", "data", "output"))
-        prepare_run(run, scenario, (), lambda message: report_progress(Progress(message)))
+        prepare_run(run, scenario, (), lambda message: report_progress(RunProgress(message)))
         try:
             run_machine(run, 0, data, output, report_progress)
         except HearthlineError:

@@ -18,7 +18,7 @@ NonNegative = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=86_400)]
 Anchor = Literal["opened", "commit_deadline", "reveal_deadline", "sealed", "scored", "final"]
 CoordinatorCount = Literal[1, 3, 5]
-# These actions need virtual hosts: one Linux machine, and root.
+# These actions need another `launcher`, which gives each node a virtual host.
 HostAction = Literal[
     "isolate",
     "partition",
@@ -41,6 +41,7 @@ Action = Literal[
 ]
 
 LEADER = "leader"
+DEFAULT_LAUNCHER = "hearthline.bench.nodes:MachineNodes"
 
 
 class _Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -63,20 +64,26 @@ class Fault(_Section, frozen=True, kw_only=True):
             raise ValueError(f"offset_s ({self.offset_s}) is negative for anchor {self.anchor!r}")
 
 
+def is_host_fault(fault: Fault) -> bool:
+    """Return whether `fault` acts on a node's network, file system or clock."""
+    return fault.action in get_args(HostAction)
+
+
 class CoalitionOptions(_Section, frozen=True, kw_only=True):
     """The behavior of colluding validators."""
 
     # Called with (strategy, validator_keys, worker_keys, seed); returns a ValidatorRound subclass.
     factory: str = "hearthline.bench.coalition.validator:build_round_class"
     strategy: str = "mixed"
-    first_starving_round: Positive = 1  # from which its workers time their reveals, if they do
+    first_starving_round: Positive = 1  # from which its workers reveal at the last instant
 
 
-class Placement(_Section, frozen=True, kw_only=True):
+class PlacementOptions(_Section, frozen=True, kw_only=True):
     """How roles are spread when a run has several machines."""
 
     dedicated_coordinators: bool = False  # each coordinator has a machine to itself
     dedicated_storage_nodes: NonNegative = 0  # this many storage nodes do, too
+    validator_machines: NonNegative = 0  # this many further machines run all the validators
     generators_per_machine: Positive | None = None  # None: one per core of the preparing machine
     threads_per_validator: Positive = 1
     probe_count: Positive = 3
@@ -93,6 +100,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     storage_nodes: Annotated[int, Meta(ge=1, le=1000)] | None = None  # None: 1 per machine, or 3
     rounds: Positive = 3
     seed: NonNegative = 0
+    tls: bool = True
 
     model: str = "stand-in"
     data: tuple[str, ...] = ()
@@ -114,11 +122,13 @@ class Scenario(_Section, frozen=True, kw_only=True):
     crash_storage_nodes: NonNegative = 0
     crash_round: Positive | None = None  # None: the middle round
     faults: tuple[Fault, ...] = ()
+    launcher: str = DEFAULT_LAUNCHER  # called with the MachineContext; yields MachineNodes
 
+    link_mbit_s: Positive | None = None  # the rate to which each machine is limited from outside
     fetch_model_per_key: bool = True  # False: once per load generator
     audit_fraction: Fraction = 1.0  # share of recorded measurements that are recomputed
     stall_timeout_s: Seconds = 1800.0  # longest wait beyond the pool's own deadlines
-    placement: Placement = msgspec.field(default_factory=Placement)
+    placement: PlacementOptions = msgspec.field(default_factory=PlacementOptions)
 
     def __post_init__(self) -> None:
         if self.colluder_count + self.paused_count > self.validators:
@@ -133,12 +143,12 @@ class Scenario(_Section, frozen=True, kw_only=True):
             raise ValueError(f"a fault is in round {last_round}, but rounds is {self.rounds}")
         if reserved := self.parameters.keys() & {"reference_workers", "stake_delay_rounds"}:
             raise ValueError(f"parameters.{min(reserved)} is set by the benchmark")
+        if self.launcher == DEFAULT_LAUNCHER and any(map(is_host_fault, self.faults)):
+            raise ValueError(
+                "network, power, disk and clock faults need root, a source checkout and "
+                'launcher = "devtools.faults.hosts:open_virtual_hosts"'
+            )
         self.build_parameters()
-
-    @property
-    def needs_virtual_hosts(self) -> bool:
-        """Whether a fault acts on a node's network, file system or clock."""
-        return any(fault.action in get_args(HostAction) for fault in self.faults)
 
     @property
     def attacker_count(self) -> int:
@@ -160,6 +170,8 @@ class Scenario(_Section, frozen=True, kw_only=True):
         fields = msgspec.to_builtins(Parameters())
         fields["max_workers"] = max(fields["max_workers"], self.workers * 5 // 4)
         fields["stake_delay_rounds"] = 0  # a fresh coalition is drawn in the next round
+        fields["quorum_size"] = min(fields["quorum_size"], self.validators // 2 + 1)
+        fields["plateau_rounds"] = 0  # every round has the scenario's load
         for name, value in self.parameters.items():
             is_table = isinstance(value, dict) and isinstance(fields.get(name), dict)
             fields[name] = fields[name] | value if is_table else value

@@ -1,20 +1,15 @@
 """The open-loop schedule of a round's reveals."""
 
-import asyncio
+import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.bench.coalition.knowledge import Coalition, RoundKnowledge
-from hearthline.bench.plan import MachineContext, RunPlan
-from hearthline.bench.watcher import PoolWatcher
-from hearthline.protocol.committees.assignment import Assignment
-from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.messages import Receipt
-from hearthline.protocol.records import Phase, RoundOpening
+from hearthline.bench.plan import RunPlan
 
 BURST_SHARE = 0.25  # of the reveal window
 _STARVING_STRATEGIES = ("starve_honest", "mixed")
+_LAST_INSTANT_SHARE = 0.25  # of the attackers
 _HOST_SKEW_EXPONENT = 1 / 3  # of 120 machines, the busiest sends 3.4 times the mean rate
 
 
@@ -49,52 +44,18 @@ def compute_reveal_schedule(
     distances = rng.exponential(size=scenario.workers) / weights
     schedule = np.empty(scenario.workers, np.int64)
     schedule[distances.argsort()] = np.sort(np.concatenate([burst, early])).round()
+    schedule[_draw_last_instant_workers(plan, round_number)] = margin_ms
     return schedule
 
 
-class RevealTiming:
-    """Chooses when the `keys` of one load generator reveal in one round."""
-
-    def __init__(
-        self,
-        context: MachineContext,
-        watcher: PoolWatcher,
-        opening: RoundOpening,
-        keys: frozenset[PublicKey],
-    ) -> None:
-        self._context = context
-        self._watcher = watcher
-        self._opening = opening
-        self._keys = keys
-        self._window_ms = opening.parameters.reveal_window_ms
-        self._schedule = compute_reveal_schedule(
-            context.plan, opening.round_number, self._window_ms
-        )
-        self._knowledge: asyncio.Task[RoundKnowledge] | None = None
-
-    async def choose_lead_time_ms(self, worker_index: int, receipt: Receipt) -> int:
-        """Follow the schedule, unless the coalition delays the update to starve its scorers."""
-        plan = self._context.plan
-        if (
-            worker_index >= plan.honest_worker_count
-            and plan.scenario.colluder_count
-            and self._opening.round_number >= plan.scenario.coalition.first_starving_round
-            and plan.scenario.coalition.strategy in _STARVING_STRATEGIES
-        ):
-            self._knowledge = self._knowledge or asyncio.create_task(self._build_knowledge())
-            if (await self._knowledge).list_late_updates({receipt.update_index: receipt.worker}):
-                return compute_last_send_margin_ms(self._window_ms)
-        return int(self._schedule[worker_index])
-
-    async def _build_knowledge(self) -> RoundKnowledge:
-        plan, opening = self._context.plan, self._opening
-        await self._watcher.wait_for_phase(opening.round_number, Phase.REVEAL)
-        commit_count = self._watcher.status.commit_count
-        if self._watcher.status.round_number > opening.round_number:
-            header = await self._watcher.coordinator.get_header(opening.round_number)
-            commit_count = header.commit_count
-        seed = (await self._watcher.coordinator.get_challenge(opening.round_number)).seed
-        assignment = Assignment(self._context.pool.genesis.model, opening, seed, commit_count, 0)
-        colluders = frozenset(plan.derive_colluder_keys(opening.round_number))
-        coalition = Coalition(plan.scenario.coalition.strategy, colluders, self._keys)
-        return RoundKnowledge(coalition, opening, assignment)
+def _draw_last_instant_workers(plan: RunPlan, round_number: int) -> NDArray[np.int64]:
+    """Draw the attackers that reveal last, to give honest validators a backlog at the seal."""
+    scenario, coalition = plan.scenario, plan.scenario.coalition
+    is_active = (
+        scenario.colluder_count > 0
+        and round_number >= coalition.first_starving_round
+        and coalition.strategy in _STARVING_STRATEGIES
+    )
+    count = math.ceil(scenario.attacker_count * _LAST_INSTANT_SHARE) if is_active else 0
+    attackers = plan.create_rng("last-instant", round_number).permutation(scenario.attacker_count)
+    return plan.honest_worker_count + attackers[:count]

@@ -10,11 +10,11 @@ from nacl.signing import SigningKey
 from hearthline.protocol.crypto import BodyT, Digest, Signed, sign_message
 from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.records import RoundOpening
-from hearthline.worker.submission import SignedSubmission, sign_commit, sign_submission
+from hearthline.worker.submission import SignedSubmission, sign_submission
 
 
 @dataclass(frozen=True)
-class Delivery:
+class SubmissionPlan:
     """One key's update, and how the key submits it. The defaults follow the protocol."""
 
     signing_key: SigningKey
@@ -22,38 +22,34 @@ class Delivery:
     opening: RoundOpening
     data: bytes
     sequence_count: int
-    shard_nonce: int
     salt: Digest
-    victim: "Delivery | None" = None  # whose commitment and reveal are repeated
+    victim: "SubmissionPlan | None" = None  # whose commitment and reveal are repeated
     substitute_data: bytes | None = None  # sent instead of the committed bytes
     is_well_formed: bool = True
     is_commit_signed: bool = True
     is_reveal_signed: bool = True
     is_commit_late: bool = False
     is_reveal_late: bool = False
+    timely_byte_count: int | None = None  # of a late reveal whose request starts in time
 
     @cached_property
     def messages(self) -> SignedSubmission:
         """The messages that an honest worker would send."""
         arguments = (self.signing_key, self.pool_id, self.opening, self.data, self.sequence_count)
-        return sign_submission(*arguments, shard_nonce=self.shard_nonce, salt=self.salt)
+        return sign_submission(*arguments, salt=self.salt)
 
     @property
     def is_reveal_valid(self) -> bool:
         """Whether the pool may acknowledge the reveal if it arrives in time."""
         return self.is_well_formed and self.is_reveal_signed and self.substitute_data is None
 
-    def build_commit(self, ticket_bits: int) -> Signed[Commit]:
-        """Return the commit to send, with a ticket of `ticket_bits`."""
-        identity = (self.signing_key, self.pool_id)
-        reveal = self.messages.reveal
-        commit = sign_commit(
-            *identity, self.opening, reveal, self.sequence_count, self.shard_nonce, ticket_bits
-        )
+    def build_commit(self) -> Signed[Commit]:
+        """Return the commit to send."""
+        commit = self.messages.commit
         if self.victim is not None:
             stolen = self.victim.messages.commit.body.commitment
             body = msgspec.structs.replace(commit.body, commitment=stolen)
-            commit = sign_message(*identity, body)
+            commit = sign_message(self.signing_key, self.pool_id, body)
         return commit if self.is_commit_signed else _erase_signature(commit)
 
     def build_reveal(self) -> tuple[Signed[Reveal], bytes]:
@@ -74,8 +70,8 @@ def _flip_bit(data: bytes, byte_index: int) -> bytes:
     return bytes(changed)
 
 
-# Each takes the key's own delivery and another key's.
-TAMPERINGS: dict[str, Callable[[Delivery, Delivery], Delivery]] = {
+# Each takes the key's own submission_plan and another key's.
+TAMPERINGS: dict[str, Callable[[SubmissionPlan, SubmissionPlan], SubmissionPlan]] = {
     "stolen-commitment": lambda own, other: replace(own, victim=other, substitute_data=other.data),
     "mismatched": lambda own, _: replace(own, substitute_data=_flip_bit(own.data, -1)),
     "malformed": lambda own, _: replace(own, data=_flip_bit(own.data, 7), is_well_formed=False),
@@ -84,7 +80,9 @@ TAMPERINGS: dict[str, Callable[[Delivery, Delivery], Delivery]] = {
     "unsigned-reveal": lambda own, _: replace(own, is_reveal_signed=False),
     "late-commit": lambda own, _: replace(own, is_commit_late=True),
     "late-reveal": lambda own, _: replace(own, is_reveal_late=True),
+    "late-body": lambda own, _: replace(own, is_reveal_late=True, timely_byte_count=0),
+    "late-last-byte": lambda own, _: replace(
+        own, is_reveal_late=True, timely_byte_count=len(own.data) - 1
+    ),
 }
-# An extension of the window can make a late message timely, so those are judged by send time.
-UNPAID_TAMPERINGS = tuple(name for name in TAMPERINGS if not name.startswith("late-"))
 DEFAULT_TAMPERING_MIX = dict.fromkeys(TAMPERINGS, 0.4) | {"stolen-commitment": 3.0}

@@ -1,6 +1,7 @@
 """Follows a pool's rounds, so that load and faults can be timed against them."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
@@ -8,8 +9,9 @@ from contextlib import asynccontextmanager, suppress
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import Anchor
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.protocol.records import Phase, RoundHeader, Status
+from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status
 
 _ANCHOR_PHASES: dict[Anchor, Phase] = {
     "opened": Phase.COMMIT,
@@ -27,12 +29,15 @@ def compute_position(round_number: int, phase: Phase) -> tuple[int, int]:
 class PoolWatcher:
     """One process's clients, and the latest status that they have seen."""
 
-    def __init__(self, coordinator: CoordinatorClient, storage: StorageClient, status: Status):
+    def __init__(
+        self, coordinator: CoordinatorClient, storage: StorageClient, pool: PoolInfo, status: Status
+    ) -> None:
         self.coordinator = coordinator
         self.storage = storage
+        self.pool = pool
         self.status = status
         self._changed = asyncio.Event()
-        self._local_deadlines_s: dict[int, float] = {}
+        self._clock_origins_s: dict[int, float] = {}  # local time of pool time 0, by round
 
     def has_reached(self, round_number: int, phase: Phase) -> bool:
         """Return whether the pool is in `phase` of the round, or past it."""
@@ -43,14 +48,14 @@ class PoolWatcher:
         """Return the value of `time.monotonic()` at `pool_time_ms`."""
         return time.monotonic() + (pool_time_ms - self.coordinator.get_pool_time_ms()) / 1000
 
-    def measure_since_deadline_ms(self, header: RoundHeader) -> int:
-        """Return the time since the reveal deadline of the round of `header`.
+    def measure_since_deadline_ms(self, opening: RoundOpening) -> int:
+        """Return the time since the reveal deadline that `opening` published.
 
         Pool time stops while all coordinators are down, so the local clock counts if it says more.
         """
-        deadline_s = self.convert_to_local_s(header.timeline_ms["reveal_deadline"])
-        deadline_s = min(deadline_s, self._local_deadlines_s.get(header.round_number, deadline_s))
-        return round((time.monotonic() - deadline_s) * 1000)
+        origin_s = self._clock_origins_s.get(opening.round_number, math.inf)
+        origin_s = min(origin_s, self.convert_to_local_s(0))
+        return round((time.monotonic() - origin_s) * 1000) - opening.deadlines.reveal_deadline_ms
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:
         """Wait for a status after which `condition` holds."""
@@ -80,11 +85,7 @@ class PoolWatcher:
         """Read the status once; with `after_version`, as a long poll."""
         status = await self.coordinator.get_status(after_version)
         previous, self.status = self.status, status
-        if status.now_ms <= status.reveal_deadline_ms:
-            remaining_s = (status.reveal_deadline_ms - status.now_ms) / 1000
-            self._local_deadlines_s[status.round_number] = time.monotonic() + remaining_s
-        elif status.reveal_deadline_ms != previous.reveal_deadline_ms:
-            self._local_deadlines_s.pop(status.round_number, None)
+        self._clock_origins_s.setdefault(status.round_number, self.convert_to_local_s(0))
         if status.version != previous.version:
             self._changed.set()
             self._changed = asyncio.Event()
@@ -97,19 +98,18 @@ class PoolWatcher:
 
 
 @asynccontextmanager
-async def watch_pool(
-    context: MachineContext, *, is_operator: bool = False
-) -> AsyncIterator[PoolWatcher]:
+async def watch_pool(context: MachineContext) -> AsyncIterator[PoolWatcher]:
     """Connect to the run's pool and follow its status."""
-    token = context.pool.operator_token if is_operator else None
+    config = context.pool.config
     async with (
-        CoordinatorClient(
-            context.pool.config.coordinator_urls, operator_token=token
-        ) as coordinator,
-        StorageClient(context.pool.config.storage_nodes) as storage,
+        create_session(config.ca_file) as session,
+        CoordinatorClient(config.coordinator_urls, session=session) as coordinator,
+        StorageClient(config.storage_nodes, session=session, timeout_s=None) as storage,
         asyncio.TaskGroup() as tasks,
     ):
-        watcher = PoolWatcher(coordinator, storage, await coordinator.get_status())
+        watcher = PoolWatcher(
+            coordinator, storage, await coordinator.get_pool(), await coordinator.get_status()
+        )
         follower = tasks.create_task(watcher.follow_status())
         yield watcher
         follower.cancel()

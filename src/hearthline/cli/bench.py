@@ -13,7 +13,7 @@ from hearthline.cli.options import JsonOption
 from hearthline.cli.output import ExitCode, print_json, print_table
 
 if TYPE_CHECKING:
-    from hearthline.bench.machine import Progress
+    from hearthline.bench.machine import RunProgress
 
 app = typer.Typer(rich_markup_mode=None)
 
@@ -68,6 +68,9 @@ def run_bench(
     ] = None,
     reveal_window_s: Annotated[float | None, Option(help="Reveal window.  [default: 120]")] = None,
     seed: Annotated[int | None, Option(help="Seeds keys, load and faults.  [default: 0]")] = None,
+    tls: Annotated[
+        bool | None, Option("--tls/--no-tls", help="Serve HTTPS.  [default: tls]")
+    ] = None,
     work_directory: Annotated[
         Path | None, Option(help="Keep the pool, its data and its logs here.")
     ] = None,
@@ -83,7 +86,7 @@ def run_bench(
     overrides = {key: value for key, value in context.params.items() if key not in _OUTPUT_OPTIONS}
     accepted = {None: context.params, "prepare": {"scenario", *overrides}}
     for name, value in context.params.items():
-        is_given = value is not None and value is not False
+        is_given = value if name == "is_json" else value is not None
         if is_given and name not in accepted.get(context.invoked_subcommand, ()):
             option = "--" + name.removeprefix("is_").replace("_", "-")
             raise typer.BadParameter(f"{option} has no effect before {context.invoked_subcommand}")
@@ -158,7 +161,7 @@ def _print_message(message: str) -> None:
     typer.echo(f"{time.strftime('%H:%M:%S')} {message}", err=True)
 
 
-def _print_progress(progress: "Progress") -> None:
+def _print_progress(progress: "RunProgress") -> None:
     if progress.message:
         _print_message(progress.message)
 

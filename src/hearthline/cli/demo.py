@@ -12,7 +12,7 @@ from hearthline.cli.progress import open_progress_line
 from hearthline.cli.status import describe_progress
 
 if TYPE_CHECKING:
-    from hearthline.bench.machine import Progress
+    from hearthline.bench.machine import RunProgress
     from hearthline.bench.report import Report
 
 HONEST_COUNT = 2  # beside the pool's three reference workers
@@ -38,7 +38,7 @@ def run_demo(
         err=True,
     )
     from hearthline.bench.runner import run_benchmark
-    from hearthline.bench.scenario import CoalitionOptions, Placement, Scenario
+    from hearthline.bench.scenario import CoalitionOptions, PlacementOptions, Scenario
 
     worker_count = HONEST_COUNT + len(ATTACKERS)
     scenario = Scenario(
@@ -56,11 +56,11 @@ def run_demo(
         scoring="bounded",
         reveal_window_s=6.0,
         audit_fraction=0.0,
-        placement=Placement(generators_per_machine=2),
+        placement=PlacementOptions(generators_per_machine=2),
     )
     with open_progress_line(stderr=True) as show_progress:
 
-        def report_progress(progress: "Progress") -> None:
+        def report_progress(progress: "RunProgress") -> None:
             message, status, header = progress
             if header is not None:
                 print(message, file=sys.stderr)

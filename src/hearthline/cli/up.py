@@ -23,13 +23,14 @@ def start_pool(
     as_json: JsonOption = False,
 ) -> None:
     """Run all nodes of a pool here until Ctrl-C."""
-    from hearthline.local.pool import LocalPool, check_single_machine
+    from hearthline.local.pool import LocalPool, bypass_proxies, check_single_machine
     from hearthline.local.signals import run_until_signal
     from hearthline.local.supervisor import Supervisor
     from hearthline.pool.directory import PoolDirectory
     from hearthline.pool.files import lock_directory
 
     pool = PoolDirectory(pool_path)
+    bypass_proxies(pool.config)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with lock_directory(pool.path), LocalPool(pool) as local_pool:
         check_single_machine(pool.config)

@@ -1,7 +1,10 @@
 """All nodes of a pool as processes on this machine."""
 
 import asyncio
+import os
+import urllib.request
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from hearthline.client.sessions import create_session
 from hearthline.local.health import HEALTHY, check_health
@@ -32,6 +35,14 @@ def check_single_machine(config: PoolConfig) -> None:
     for url, state in asyncio.run(check_coordinators()).items():
         if state == HEALTHY:
             raise HearthlineError(f"a coordinator is already running at {url}; stop it first")
+
+
+def bypass_proxies(config: PoolConfig) -> None:
+    """Add the pool's hosts to `no_proxy`, for this process and the nodes that it starts."""
+    urls = (*config.coordinator_urls, *(node.url for node in config.storage))
+    hosts = sorted({urlsplit(url).hostname or "" for url in urls})
+    if (previous := urllib.request.getproxies().get("no", "")) != "*":
+        os.environ["no_proxy"] = ",".join(filter(None, [previous, *hosts]))
 
 
 class LocalPool(ProcessGroup):
@@ -90,7 +101,9 @@ class LocalPool(ProcessGroup):
         self._start_client(name, "hearthline.worker.node:run_worker", options)
 
     def _start_server(self, name: str, target: str, options: dict[str, object]) -> None:
-        self.start_node(name, target, {"pool": PoolDirectory(self.pool.path), "name": name} | options)
+        self.start_node(
+            name, target, {"pool": PoolDirectory(self.pool.path), "name": name} | options
+        )
 
     def _start_client(self, name: str, target: str, options: dict[str, object]) -> None:
         defaults = {
@@ -98,4 +111,6 @@ class LocalPool(ProcessGroup):
             "directory": self.pool.get_node_directory(name),
             "cache_directory": self.pool.public_directory,
         }
-        self.start_node(name, target, defaults | options, uses_torch=True, niceness=self.model_niceness)
+        self.start_node(
+            name, target, defaults | options, uses_torch=True, niceness=self.model_niceness
+        )

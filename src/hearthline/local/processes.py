@@ -14,9 +14,10 @@ from hearthline.local.fork_server import ForkServer, NodeSpec, signal_group
 from hearthline.protocol.errors import HearthlineError
 
 STOP_TIMEOUT_S = 5.0
-# transformers imports these on first use, which would happen in every node after the fork.
 _TORCH_MODULES = (
+    "hearthline.model",  # pins the kernels, so it precedes torch
     "torch",
+    # transformers imports these on first use, which would happen in every node after the fork.
     "transformers.models.auto.modeling_auto",
     "transformers.models.llama.modeling_llama",
     "peft",

@@ -5,11 +5,12 @@ import time
 from collections import Counter
 from contextlib import suppress
 
-from hearthline.bench.chaos.actions import BLOB_PATTERN
 from hearthline.bench.events import Failure, HeaderRead
 from hearthline.bench.history import Recorder, shorten_digest
+from hearthline.bench.nodes import BLOB_PATTERN
 from hearthline.bench.plan import MachineContext
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
 from hearthline.pool.files import compute_file_digest
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
@@ -38,7 +39,9 @@ async def _check_coordinators(
     ledgers = []
     for node in [node for node in context.pool.config.coordinators if node.name in names]:
         try:
-            async with CoordinatorClient(node.url, timeout_s=scenario.stall_timeout_s) as client:
+            async with create_session(context.pool.config.ca_file) as session:
+                timeout_s = scenario.stall_timeout_s
+                client = CoordinatorClient(node.url, session=session, timeout_s=timeout_s)
                 for number in range(1, scenario.rounds + 1):
                     digest = compute_header_digest(await client.get_header(number))
                     recorder.record_event(HeaderRead(node.name, number, shorten_digest(digest)))
@@ -58,11 +61,11 @@ async def _check_copies(
         record = await client.get_record(number)
         outputs = (record.header.model, record.header.velocity)
         digests.update(blob.digest for blob in outputs if blob is not None)
-        if not context.pool.genesis.parameters.retention_rounds:
+        if not context.pool.config.parameters.retention_rounds:
             updates = record.body.updates
             digests.update(item.reveal.digest for item in updates if item.reveal and item.weight)
     storage_names = [node.name for node in context.pool.config.storage if node.name in names]
-    expected_count = min(context.pool.genesis.parameters.replica_count, len(storage_names))
+    expected_count = min(context.pool.config.parameters.replica_count, len(storage_names))
     deadline_s = time.monotonic() + context.plan.scenario.stall_timeout_s
     while True:
         counts = await asyncio.to_thread(_count_intact_copies, context, storage_names)

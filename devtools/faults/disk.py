@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryFile
 
-from hearthline.bench.chaos.namespaces import run_command
+from devtools.faults.namespaces import run_command
 from hearthline.protocol.errors import HearthlineError
 
 _DISK_SIZE = 16 * 2**30

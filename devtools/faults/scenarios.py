@@ -1,4 +1,4 @@
-"""Seeded random scenarios. An episode is a group of faults that start from one moment."""
+"""Seeded random scenarios. The faults of a fault group start from one moment."""
 
 import random
 from collections.abc import Sequence
@@ -6,16 +6,19 @@ from typing import NamedTuple, get_args
 
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.scenario import (
+    DEFAULT_LAUNCHER,
     LEADER,
     Action,
     Anchor,
     CoordinatorCount,
     Fault,
-    Placement,
+    PlacementOptions,
     Scenario,
+    is_host_fault,
 )
 from hearthline.bench.tampering import TAMPERINGS
 
+_VIRTUAL_HOST_LAUNCHER = "devtools.faults.hosts:open_virtual_hosts"
 _FAULT_ROUND_COUNT = 3  # one more round follows, which needs the pool to have recovered
 _STORAGE_COUNT = 4
 _VALIDATOR_COUNT = 5
@@ -48,7 +51,7 @@ _OFFSET_RANGES_S: dict[Anchor, tuple[float, float]] = {
 
 
 class Step(NamedTuple):
-    """One fault of an episode."""
+    """One fault of a fault group."""
 
     action: Action
     target: str
@@ -56,7 +59,7 @@ class Step(NamedTuple):
     delay_s: float = 0.0
 
 
-def schedule_episode(
+def schedule_fault_group(
     steps: Sequence[Step], round_number: int, anchor: Anchor, offset_s: float = 0.0
 ) -> list[Fault]:
     """Return the faults of `steps`, which start from `offset_s` after `anchor`."""
@@ -66,7 +69,7 @@ def schedule_episode(
     ]
 
 
-def build_rollback_episode(disk_loss: Action, coordinator_count: int) -> list[Step]:
+def build_rollback_fault_group(disk_loss: Action, coordinator_count: int) -> list[Step]:
     """Return the faults under which an unsupervised etcd cluster loses acknowledged writes.
 
     A minority misses some writes. Then the majority that has them crashes, and one of its members
@@ -90,7 +93,7 @@ def build_fault_scenario(
         init={"batch_sequence_count": 16, "shard_sequence_count": 16},
         scoring="bounded",
         seed=seed,
-        workers=32,
+        workers=4 * len(TAMPERINGS),
         validators=_VALIDATOR_COUNT,
         coordinators=coordinator_count,
         storage_nodes=_STORAGE_COUNT,
@@ -100,13 +103,15 @@ def build_fault_scenario(
         attackers=0.25,
         attacker_mix=dict.fromkeys(TAMPERINGS, 1.0),
         faults=tuple(faults),
+        launcher=_VIRTUAL_HOST_LAUNCHER if any(map(is_host_fault, faults)) else DEFAULT_LAUNCHER,
+        tls=seed % 4 != 3,
         stall_timeout_s=120.0,
-        placement=Placement(generators_per_machine=1),
+        placement=PlacementOptions(generators_per_machine=1),
     )
 
 
 def draw_scenario(seed: int) -> Scenario:
-    """Return a scenario in which each round but the last has one episode for each role.
+    """Return a scenario in which each round but the last has one fault group for each role.
 
     Disks are lost within the pool's assumptions: once per run for a minority of coordinators, and
     once for one storage node.
@@ -118,16 +123,16 @@ def draw_scenario(seed: int) -> Scenario:
     faults = []
     for round_number in rounds:
         for steps in (
-            _draw_coordinator_episode(
+            _draw_coordinator_fault_group(
                 rng, coordinator_count, round_number == coordinator_loss_round
             ),
-            _draw_storage_episode(rng, round_number == storage_loss_round),
+            _draw_storage_fault_group(rng, round_number == storage_loss_round),
             _draw_steps(rng, "validator-", _VALIDATOR_COUNT, rng.choice((1, 2, 4))),
             _draw_steps(rng, "reference-", REFERENCE_COUNT, 1),
         ):
             anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
             offset_s = rng.uniform(*_OFFSET_RANGES_S[anchor])
-            faults += schedule_episode(steps, round_number, anchor, offset_s)
+            faults += schedule_fault_group(steps, round_number, anchor, offset_s)
     return build_fault_scenario(faults, coordinator_count, seed)
 
 
@@ -147,21 +152,21 @@ def _draw_steps(
     ]
 
 
-def _draw_coordinator_episode(rng: random.Random, count: int, loses_disks: bool) -> list[Step]:
+def _draw_coordinator_fault_group(rng: random.Random, count: int, loses_disks: bool) -> list[Step]:
     prefix, minority = f"{LEADER}+", count // 2
     crash_of_all = _draw_steps(rng, prefix, count, count, ("kill", "power_loss"))
     if loses_disks and minority:
         losses = [
             step._replace(action=rng.choice(_DISK_LOSSES)) for step in crash_of_all[:minority]
         ]
-        rollback = build_rollback_episode(rng.choice(_DISK_LOSSES), count)
+        rollback = build_rollback_fault_group(rng.choice(_DISK_LOSSES), count)
         return rng.choice([losses, losses + crash_of_all[minority:], rollback])
     leader_fault = _draw_steps(rng, prefix, 1, 1)
     subset_faults = _draw_steps(rng, prefix, count, rng.randint(1, count))
     return rng.choices([leader_fault, subset_faults, crash_of_all], weights=(3, 4, 1))[0]
 
 
-def _draw_storage_episode(rng: random.Random, loses_blobs: bool) -> list[Step]:
+def _draw_storage_fault_group(rng: random.Random, loses_blobs: bool) -> list[Step]:
     if loses_blobs:
         return _draw_steps(rng, "storage-", _STORAGE_COUNT, 1, _BLOB_LOSSES)
     return _draw_steps(rng, "storage-", _STORAGE_COUNT, rng.choice((1, 1, 2, _STORAGE_COUNT)))

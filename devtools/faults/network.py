@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from ipaddress import IPv4Address
 from pathlib import Path
 
-from hearthline.bench.chaos.namespaces import run_command
+from devtools.faults.namespaces import run_command
 
 CLIENTS = "clients"  # the namespace of the caller, which holds the bridge
 _FIRST_ADDRESS = IPv4Address("198.18.0.1")  # reserved for benchmarks by RFC 2544

@@ -6,10 +6,9 @@ from collections.abc import Sequence
 from hearthline.bench.events import Recomputation, ValidatorOutcome, Verification
 from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_adapter, fetch_update
+from hearthline.bench.results import fetch_update
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.models import ModelFollower
-from hearthline.client.retries import retry_request
 from hearthline.model.network import Network
 from hearthline.model.scorer import RoundScorer
 from hearthline.operations.verify import RoundVerifier
@@ -36,8 +35,9 @@ async def run_verifier(context: MachineContext, round_number: int) -> None:
             )
         pool = await watcher.coordinator.get_pool()
         verifier = RoundVerifier(pool, watcher.coordinator, watcher.storage)
-        verdict = await retry_request(lambda: verifier.verify_round(round_number))
-        recorder.record_event(Verification(round_number, verdict.problems[:_MAX_PROBLEM_COUNT]))
+        verification = await verifier.verify_round(round_number)
+        problems = verification.problems[:_MAX_PROBLEM_COUNT]
+        recorder.record_event(Verification(round_number, problems, record.diagnostics.timeline_ms))
 
 
 async def recompute_measurements(
@@ -54,7 +54,7 @@ async def recompute_measurements(
     opening = await watcher.coordinator.get_opening(round_number)
     challenge = await watcher.coordinator.get_challenge(round_number)
     batch = await watcher.coordinator.get_batch(round_number, "score")
-    adapter = await fetch_adapter(ModelFollower(watcher.storage, spec), opening.model)
+    adapter = await ModelFollower(watcher.storage, spec).fetch_adapter(opening.model)
     tokens = decode_held_out_batch(spec, opening.data, batch)
     scorer = await asyncio.to_thread(
         RoundScorer, network, adapter, tokens, challenge, opening.shard_seed, training_set

@@ -1,0 +1,1 @@
+"""Faults that need root on Linux, random fault scenarios, and floods."""

@@ -1,1 +1,0 @@
-"""Network, disk and clock faults on one machine, and randomized fault scenarios."""
