@@ -1,4 +1,4 @@
-"""A LoRA layer whose factors are arguments of each pass, and the matrix product under it."""
+"""Linear layers with frozen weights. A LoRA layer's factors are arguments of each pass."""
 
 from typing import Any
 
@@ -6,63 +6,52 @@ import torch
 from torch import Tensor, nn
 from transformers.pytorch_utils import Conv1D
 
-from hearthline.protocol.errors import HearthlineError
-
-# Below this many multiplications, the call overhead of oneDNN exceeds its gain.
-_MIN_ONEDNN_SIZE = 1_500_000
-_HAS_ONEDNN: bool = torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
+from hearthline.model.kernels import apply_transposed_weight, apply_weight, multiply_transposed
 
 
-def multiply_transposed(left: Tensor, right: Tensor) -> Tensor:
-    """Return `left @ right.T`. oneDNN is up to twice as fast (journal/model-pass-speed.md)."""
-    if _HAS_ONEDNN and left.is_cpu and len(left) * right.numel() >= _MIN_ONEDNN_SIZE:
-        product: Tensor = torch.ops.mkldnn._linear_pointwise(left, right, None, "none", [], "")
-        return product
-    return nn.functional.linear(left, right)
-
-
-class _FactorGradients(torch.autograd.Function):
-    """Computes the gradients of A and B from that of a placeholder for the layer's outputs.
-
-    As a separate graph node, it is skipped by the shard proof's backward pass.
-    """
+class _FrozenProduct(torch.autograd.Function):
+    """Computes `rows @ weight.T`, and the gradient of `rows`."""
 
     @staticmethod
-    def forward(context: Any, a: Tensor, b: Tensor, rows: Tensor, scale: float) -> Any:
-        reduced = multiply_transposed(rows, a).mul_(scale)
-        context.save_for_backward(rows, reduced)
-        return rows.new_zeros(()).expand(len(rows), len(b)), reduced
+    def forward(context: Any, rows: Tensor, weight: Tensor) -> Any:
+        context.weight = weight
+        return apply_weight(rows, weight)
 
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> Any:
-        rows, reduced = context.saved_tensors
-        output_gradient, scaled_gradient = gradients
-        b_gradient = multiply_transposed(reduced.T, output_gradient.T).T
-        return multiply_transposed(scaled_gradient.T, rows.T), b_gradient, None, None
+        return apply_transposed_weight(gradients[0].contiguous(), context.weight), None
+
+
+class FrozenLinear(nn.Linear):
+    """A linear layer without an adapter. torch's own product is slow with pinned kernels."""
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        rows = inputs.reshape(-1, inputs.shape[-1])
+        outputs: Tensor = _FrozenProduct.apply(rows, self.weight)  # type: ignore[no-untyped-call]
+        return (outputs if self.bias is None else outputs + self.bias).view(*inputs.shape[:-1], -1)
 
 
 class _LoraProduct(torch.autograd.Function):
-    """Computes a layer's outputs, and the gradient of its input `rows`."""
+    """Computes a LoRA layer's outputs, and the gradients of its input `rows` and its factors."""
 
     @staticmethod
-    def forward(context: Any, rows: Tensor, _placeholder: Any, reduced: Tensor, layer: Any) -> Any:
-        context.constants = layer.weight, *layer.factors, layer.scale
-        return _compute_outputs(layer, rows, reduced)
+    def forward(context: Any, rows: Tensor, a: Tensor, b: Tensor, layer: "LoraLinear") -> Any:
+        outputs, reduced = layer.compute_outputs(rows)
+        context.save_for_backward(rows, reduced, a, b)
+        context.layer = layer
+        return outputs
 
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> Any:
-        weight, a, b, scale = context.constants
-        output_gradient = gradients[0].contiguous()
-        scaled_gradient = multiply_transposed(output_gradient, b.T).mul_(scale)
-        row_gradient = multiply_transposed(output_gradient, weight.T)
-        row_gradient.add_(multiply_transposed(scaled_gradient, a.T))
-        return row_gradient, output_gradient, scaled_gradient, None
-
-
-def _compute_outputs(layer: "LoraLinear", rows: Tensor, reduced: Tensor) -> Tensor:
-    outputs = multiply_transposed(rows, layer.weight)
-    outputs.add_(multiply_transposed(reduced, layer.factors[1]))
-    return outputs if layer.bias is None else outputs.add_(layer.bias)
+        rows, reduced, a, b = context.saved_tensors
+        layer, output_gradient = context.layer, gradients[0].contiguous()
+        reduced_gradient = multiply_transposed(output_gradient, b.T).mul_(layer.scale)
+        row_gradient = None
+        if context.needs_input_grad[0]:
+            row_gradient = apply_transposed_weight(output_gradient, layer.weight)
+            row_gradient.add_(multiply_transposed(reduced_gradient, a.T))
+        a_gradient = multiply_transposed(reduced_gradient.T, rows.T)
+        return row_gradient, a_gradient, multiply_transposed(reduced.T, output_gradient.T).T, None
 
 
 class LoraLinear(nn.Module):
@@ -70,55 +59,28 @@ class LoraLinear(nn.Module):
 
     def __init__(self, base: nn.Linear | Conv1D, scale: float) -> None:
         super().__init__()
-        self.weight = nn.Parameter(get_weight_matrix(base), requires_grad=False)
+        self.weight = nn.Parameter(get_weight_matrix(base).contiguous(), requires_grad=False)
         self.out_features, self.in_features = self.weight.shape  # some models read these
         self.bias = base.bias
         self.scale = scale
         self.factors: list[Tensor] = []
 
+    def compute_outputs(self, rows: Tensor) -> tuple[Tensor, Tensor]:
+        """Return the outputs and `scale * rows @ A.T`, without gradients."""
+        reduced = multiply_transposed(rows, self.factors[0]).mul_(self.scale)
+        outputs = apply_weight(rows, self.weight)
+        outputs.add_(multiply_transposed(reduced, self.factors[1]))
+        return outputs if self.bias is None else outputs.add_(self.bias), reduced
+
     def forward(self, inputs: Tensor) -> Tensor:
         rows = inputs.reshape(-1, inputs.shape[-1])
         if torch.is_grad_enabled():
-            links = _FactorGradients.apply(*self.factors, rows.detach(), self.scale)  # type: ignore[no-untyped-call]
-            outputs: Tensor = _LoraProduct.apply(rows, *links, self)  # type: ignore[no-untyped-call]
+            outputs: Tensor = _LoraProduct.apply(rows, *self.factors, self)  # type: ignore[no-untyped-call]
         else:
-            reduced = multiply_transposed(rows, self.factors[0]).mul_(self.scale)
-            outputs = _compute_outputs(self, rows, reduced)
+            outputs = self.compute_outputs(rows)[0]
         return outputs.view(*inputs.shape[:-1], -1)
 
 
 def get_weight_matrix(layer: nn.Linear | Conv1D) -> Tensor:
     """Return the weight of `layer` with shape (output size, input size)."""
     return layer.weight.detach().T if isinstance(layer, Conv1D) else layer.weight.detach()
-
-
-def find_target_layers(model: Any, targets: tuple[str, ...]) -> dict[str, nn.Linear | Conv1D]:
-    """Return the layers whose path ends in one of `targets`; all linear layers if it is empty."""
-    layers = {
-        path: layer
-        for path, layer in model.named_modules()
-        if isinstance(layer, nn.Linear | Conv1D) and layer is not model.get_output_embeddings()
-    }
-    selected: dict[str, nn.Linear | Conv1D] = {}
-    for target in targets:
-        paths = [path for path in layers if f".{path}".endswith(f".{target}")]
-        if not paths:
-            names = ", ".join(sorted({path.rpartition(".")[2] for path in layers}))
-            raise HearthlineError(f"target module {target!r} not found; the model has {names}")
-        selected |= {path: layers[path] for path in paths}
-    return selected or layers
-
-
-def choose_default_targets(model: Any) -> tuple[str, ...]:
-    """Return names that select all linear layers, and nothing else, in PEFT too.
-
-    PEFT also applies a bare `up_proj` to fused expert weights, and a bare `0` to whole blocks.
-    """
-    has_experts = any(
-        value.ndim == 3 and "experts" in name for name, value in model.named_parameters()
-    )
-    targets = set()
-    for path in find_target_layers(model, ()):
-        parts = path.split(".")
-        targets.add(".".join(parts[-2:]) if has_experts or parts[-1].isdigit() else parts[-1])
-    return tuple(targets)

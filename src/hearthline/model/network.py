@@ -1,21 +1,23 @@
 """The model boundary: every pass through the base model starts here and is counted here."""
 
 import json
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from safetensors import SafetensorError
 from torch import Tensor
 from transformers import AutoModelForCausalLM
 from transformers.utils.logging import disable_progress_bar
 
 from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
-from hearthline.model.layers import LoraLinear, find_target_layers
+from hearthline.model.kernels import limit_thread_count as limit_thread_count
+from hearthline.model.kernels import set_thread_count as set_thread_count
+from hearthline.model.layers import FrozenLinear, LoraLinear
+from hearthline.model.library_errors import explain_library_errors
+from hearthline.model.targets import find_target_layers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, LOSS_SCALE
@@ -26,22 +28,6 @@ MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss
 _CPU_PASS_TOKEN_COUNT = 256  # bounds the activations that a pass keeps in memory
 _ACCELERATOR_PASS_TOKEN_COUNT = 2048
 _WEIGHTS_PER_THREAD = 2**16  # with less of a layer per thread, synchronization dominates
-
-
-def set_thread_count(thread_count: int) -> None:
-    """Set how many threads this process uses for model passes."""
-    torch.set_num_threads(thread_count)
-
-
-@contextmanager
-def limit_thread_count(max_thread_count: int) -> Iterator[None]:
-    """Use at most `max_thread_count` threads inside the block."""
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(min(thread_count, max_thread_count))
-    try:
-        yield
-    finally:
-        torch.set_num_threads(thread_count)
 
 
 def _check_base_files(directory: Path) -> None:
@@ -61,12 +47,12 @@ def _read_json(path: Path) -> dict[str, Any]:
     return dict(json.loads(path.read_bytes()))
 
 
-def load_base_model(base_directory: Path) -> Any:
+def load_base_model(base_directory: Path, model_class: Any = AutoModelForCausalLM) -> Any:
     """Load a frozen causal language model in float32 with eager attention."""
     disable_progress_bar()  # type: ignore[no-untyped-call]
-    try:
+    with explain_library_errors(f"cannot load a causal language model from {base_directory}"):
         _check_base_files(base_directory)
-        loaded: Any = AutoModelForCausalLM.from_pretrained(
+        loaded = model_class.from_pretrained(
             base_directory,
             dtype=torch.float32,
             attn_implementation="eager",
@@ -75,10 +61,6 @@ def load_base_model(base_directory: Path) -> Any:
             trust_remote_code=False,
             output_loading_info=True,
         )
-    except (OSError, TypeError, ValueError, RuntimeError, ImportError, SafetensorError) as error:
-        raise HearthlineError(
-            f"cannot load a causal language model from {base_directory}: {error}"
-        ) from error
     model, missing_names = loaded[0], sorted(loaded[1]["missing_keys"])
     if missing_names:  # transformers gives them random values, which differ between validators
         raise HearthlineError(
@@ -125,16 +107,19 @@ class Network:
             raise HearthlineError(f"device {device!r} is not usable: {error}") from error
         self.model = load_base_model(base_directory).to(self.device)
         self.model.get_output_embeddings().register_forward_pre_hook(self._count_pass)
-        self._layers: list[tuple[LoraLinear, str, str]] = []
+        self.layers: list[tuple[LoraLinear, str, str]] = []  # with the names of A and B
         for path, base in find_target_layers(self.model, spec.target_modules).items():
             layer = LoraLinear(base, spec.alpha / spec.rank)
             self.model.set_submodule(path, layer)
-            self._layers.append((layer, build_tensor_name(path, "A"), build_tensor_name(path, "B")))
+            self.layers.append((layer, build_tensor_name(path, "A"), build_tensor_name(path, "B")))
+        for module in self.model.modules():
+            if type(module) is torch.nn.Linear:
+                module.__class__ = FrozenLinear  # keeps its hooks and tied weights
 
     @property
     def max_thread_count(self) -> int:
         """The number of threads that the model's largest layer can keep busy."""
-        return max(1, *(layer.weight.numel() // _WEIGHTS_PER_THREAD for layer, *_ in self._layers))
+        return max(1, *(layer.weight.numel() // _WEIGHTS_PER_THREAD for layer, *_ in self.layers))
 
     def load_vector(self, vector: NDArray[Any]) -> Tensor:
         """Return a copy of `vector` on the model's device, in the model's precision."""
@@ -161,7 +146,7 @@ class Network:
 
     def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
         """Run one forward pass with the adapter `factors`."""
-        for layer, a_name, b_name in self._layers:
+        for layer, a_name, b_name in self.layers:
             layer.factors[:] = factors[a_name], factors[b_name]
         input_ids = torch.tensor(split_tokens(tokens)[0], dtype=torch.int64, device=self.device)
         logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
