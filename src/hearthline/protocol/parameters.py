@@ -47,6 +47,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     validator_bytes_per_s: Annotated[
         int, describe_setting("Download rate of the slowest supported validator.")
     ] = 100_000_000
+    storage_bytes_per_s: Annotated[
+        int, describe_setting("Link rate of the slowest storage node.")
+    ] = 100_000_000
 
     committee_size: Annotated[int, describe_setting("Seats per leaf and per sum task.", 1, 64)] = 7
     quorum_size: Annotated[int, describe_setting("Matching reports that a score needs.", 1, 64)] = 4

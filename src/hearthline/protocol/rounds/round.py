@@ -271,4 +271,4 @@ class Round:
         if self.submissions.reveals:
             (step_batch,) = self._pool.take_batches(self.opening.data, 1)
             self.disclosed_batches = replace(self.disclosed_batches, step=step_batch)
-            self.committees.seal_reveals()
+            self.committees.seal_reveals(step_batch)
