@@ -1,6 +1,6 @@
 """Commands about one key: rewards, payout-address, statement and leave."""
 
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
@@ -19,58 +19,88 @@ from hearthline.cli.options import (
 from hearthline.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
+    from hearthline.client.accounts import Statement
     from hearthline.client.coordinator import CoordinatorClient
+    from hearthline.protocol.committees.records import ValidatorResult
     from hearthline.protocol.ledger.accounts import Account
-    from hearthline.protocol.records import Stake, UpdateResult, ValidatorResult
+    from hearthline.protocol.records import Stake, UpdateResult
 
 ResultT = TypeVar("ResultT")
 
 RoundsOption = Annotated[
     int, typer.Option("--rounds", min=1, max=1000, help="How many of the latest rounds to cover.")
 ]
+_TRANSFER_REASONS = {
+    "audit_passed": "validators reproduced the update of round {}",
+    "audit_failed": "the update of round {} differs from its replay",
+    "open_training": "round {} allowed any training, so it needs no audit",
+}
 
 
-def describe_stake(stake: "Stake") -> str:
+def describe_stake(stake: "Stake", minimum_stake: int = 0) -> str:
+    if stake.release_round is None and stake.amount < minimum_stake:
+        return f"{stake.amount:,}, below the minimum of {minimum_stake:,}; not drawn"
     if stake.release_round is None:
         return f"{stake.amount:,}, eligible from round {stake.first_round}"
     state = "ejected" if stake.is_ejected else "retired"
     return f"{stake.amount:,}, {state}, free from round {stake.release_round}"
 
 
-def _print_account(account: "Account") -> None:
+def _print_account(account: "Account", minimum_stake: int = 0) -> None:
     print_fields(
         {
             "Key": account.key,
             "Balance": f"{account.balance:,} after round {account.last_round}",
+            "Pending": f"{account.pending:,}" + (", awaiting audits" if account.pending else ""),
+            "Vested": f"{account.vested:,}, of which settlements have paid {account.paid:,}",
+            "Forfeited": f"{account.forfeited:,}",
             "Payout address": account.payout_address.address if account.payout_address else "none",
-            "Stake": account.stake and describe_stake(account.stake),
+            "Stake": account.stake and describe_stake(account.stake, minimum_stake),
         }
     )
 
 
-def _print_worker_rounds(rounds: "Mapping[int, UpdateResult | None]") -> None:
+def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
     from hearthline.protocol.scoring.credit import explain_zero
     from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
+    rounds = statement.rounds
     rows = [
         (
             number,
             result.commit.body.sequence_count,
-            result.measurement and f"{result.measurement.score / LOSS_SCALE:.6f}",
+            result.measurement and f"{result.measurement.gain / LOSS_SCALE:.6f}",
             result.reward,
             result.zero_reason or "accepted",
         )
         if result
-        else (number, None, None, 0, "no commitment")
+        else (number, None, None, 0, _describe_absence(statement, number, "no commitment"))
         for number, result in rounds.items()
     ]
     print_table(["Round", "Sequences", "Score (nats)", "Reward", "Outcome"], rows)
     reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
+    transfer_rows = [
+        (
+            entry.round_number,
+            transfer.vested,
+            transfer.forfeited,
+            _TRANSFER_REASONS[transfer.reason].format(transfer.audited_round),
+        )
+        for entry in reversed(statement.account.entries)
+        for transfer in entry.transfers
+        if entry.round_number in rounds or transfer.forfeited
+    ]
+    if transfer_rows:
+        print_table(["Round", "Vested", "Forfeited", "Reason"], transfer_rows)
 
 
-def _print_validator_rounds(rounds: "Mapping[int, ValidatorResult | None]") -> None:
+def _describe_absence(statement: "Statement[ResultT]", round_number: int, default: str) -> str:
+    return "lost in a restore" if round_number in statement.lost_rounds else default
+
+
+def _print_validator_rounds(statement: "Statement[ValidatorResult]") -> None:
     rows = [
         (
             number,
@@ -82,8 +112,8 @@ def _print_validator_rounds(rounds: "Mapping[int, ValidatorResult | None]") -> N
             result.conviction,
         )
         if result
-        else (number, None, None, None, 0, 0, "not drawn")
-        for number, result in rounds.items()
+        else (number, None, None, None, 0, 0, _describe_absence(statement, number, "not drawn"))
+        for number, result in statement.rounds.items()
     ]
     print_table(["Round", "Reports", "Missed", "Disputes", "Reward", "Slashed", "Note"], rows)
 
@@ -92,7 +122,7 @@ def _build_statement_command(
     role: str,
     description: str,
     select_query: "Callable[[CoordinatorClient], Callable[[int, str], Awaitable[ResultT]]]",
-    print_rounds: Callable[[Mapping[int, ResultT | None]], None],
+    print_rounds: "Callable[[Statement[ResultT]], None]",
 ) -> Callable[..., None]:
     """Return the command that prints the account of a key of `role`, and its latest rounds."""
 
@@ -115,8 +145,8 @@ def _build_statement_command(
         if as_json:
             print_json(statement)
             return
-        _print_account(statement.account)
-        print_rounds(statement.rounds)
+        _print_account(statement.account, statement.minimum_stake)
+        print_rounds(statement)
 
     show_account.__doc__ = description
     return show_account

@@ -1,41 +1,122 @@
-"""Commands for paying out: balances and settlement."""
+"""Commands for paying out: balances, settle and settlement."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
-from hearthline.cli.connections import query_pool, run_connected
+from hearthline.cli.connections import query_pool, run_as_operator, run_connected
 from hearthline.cli.options import (
     BULK_TIMEOUT_S,
     DEFAULT_TIMEOUT_S,
     JsonOption,
+    PoolArgument,
     PoolIdOption,
     TimeoutOption,
     UrlArgument,
 )
-from hearthline.cli.output import print_fields, print_json
+from hearthline.cli.output import print_fields, print_json, print_table
+
+if TYPE_CHECKING:
+    from hearthline.protocol.ledger.settlements import Settlement, SettlementHistory
 
 
 def show_balances(
     url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
-    """List what every key has earned in total."""
+    """List every key's pending, vested, forfeited and paid rewards."""
     balances = query_pool(url, timeout_s, lambda client: client.get_balances())
     if as_json:
         print_json(balances)
         return
-    amounts = {row.key: row.balance for row in sorted(balances, key=lambda row: -row.balance)}
-    print_fields(amounts | {"Total": sum(amounts.values())})
+    rows = [
+        (row.key, row.balance, row.pending, row.vested, row.forfeited, row.paid)
+        for row in sorted(balances, key=lambda row: -row.balance)
+    ]
+    totals = [sum(row[1:][column] for row in rows) for column in range(5)]
+    headings = ["Key", "Balance", "Pending", "Vested", "Forfeited", "Paid"]
+    lines = [
+        [str(key), *map("{:,}".format, amounts)] for key, *amounts in (*rows, ("Total", *totals))
+    ]
+    widths = [max(map(len, column)) for column in zip(headings, *lines, strict=True)]
+    for key, *cells in (headings, *lines):  # `print_table` would wrap the keys, and is too slow
+        typer.echo("  ".join([key.ljust(widths[0]), *map(str.rjust, cells, widths[1:])]))
+
+
+def settle_rewards(
+    pool_path: PoolArgument,
+    paid_through_round: Annotated[
+        int | None,
+        typer.Option(min=0, help="The first time: the last round that you have paid, or 0."),
+    ] = None,
+    last_settlement: Annotated[
+        int | None,
+        typer.Option(min=0, help="After a restore: the number of the last settlement, or 0."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Record and export what has vested since the last settlement.
+
+    No reward is in two settlements. That of a key without a payout address is carried forward.
+    """
+    from hearthline.operations.settlement import settle_vested_rewards
+
+    settlement, path, is_new, history = run_as_operator(
+        pool_path,
+        lambda connection, pool: settle_vested_rewards(
+            connection, pool, paid_through_round, last_settlement
+        ),
+    )
+    if as_json:
+        summary = settlement and settlement.summary
+        print_json({"settlement": summary, "path": path and str(path), "is_new": is_new})
+        return
+    if settlement is None:
+        typer.echo("Nothing to pay: no key with a payout address has unpaid vested rewards.")
+    else:
+        typer.echo(f"Settlement {settlement.number}: {_describe_payments(settlement)}")
+        earlier = "An earlier command recorded it. Unless you have paid it, pay"
+        typer.echo(f"{'Pay' if is_new else earlier} {path}")
+    _print_unpaid_amounts(history)
+
+
+def _describe_payments(settlement: "Settlement") -> str:
+    missing_count = sum(payment.address is None for payment in settlement.payments)
+    missing = f" ({missing_count:,} without an address)" if settlement.format_version == 1 else ""
+    return (
+        f"{settlement.payment_count:,} payments{missing}, "
+        f"total {settlement.total_amount:,}, root {settlement.root}"
+    )
+
+
+def _print_unpaid_amounts(history: "SettlementHistory") -> None:
+    print_fields(
+        {
+            "Payable": f"{history.payable_amount:,} vested by round {history.last_round}",
+            "Carried forward": f"{history.carried_amount:,} vested, without a payout address",
+            "Pending": f"{history.pending_amount:,} awaiting audits",
+            "Forfeited": f"{history.forfeited_amount:,} after failed audits",
+        }
+    )
+
+
+def _print_history(history: "SettlementHistory") -> None:
+    rows = [
+        (item.number, item.last_round, item.payment_count, item.total_amount, item.root)
+        for item in history.settlements
+    ]
+    print_table(["Settlement", "Last round", "Payments", "Total", "Root"], rows)
+    _print_unpaid_amounts(history)
 
 
 def export_settlement(
     url: UrlArgument,
-    first_round: Annotated[int, typer.Option(min=1, help="The first round that is not yet paid.")],
+    number: Annotated[int | None, typer.Option(min=1, help="A recorded settlement.")] = None,
+    first_round: Annotated[int | None, typer.Option(min=1, help="The start of a range.")] = None,
     last_round: Annotated[
-        int, typer.Option(min=1, help="The last round to pay. It must be final.")
-    ],
+        int | None, typer.Option(min=1, help="The end of the range. It must be final.")
+    ] = None,
     output: Annotated[
         Path | None, typer.Option(dir_okay=False, help="A .csv or .json file.  [default: stdout]")
     ] = None,
@@ -50,19 +131,38 @@ def export_settlement(
     timeout_s: TimeoutOption = BULK_TIMEOUT_S,
     as_json: Annotated[bool, typer.Option("--json", help="Write JSON instead of CSV.")] = False,
 ) -> None:
-    """Export payments with Merkle proofs.
+    """List the recorded settlements, or export payments with Merkle proofs.
 
-    The same range of rounds always gives the same bytes.
+    The same --number, or range of rounds, always gives the same bytes. This records nothing.
     """
-    from hearthline.operations.settlement import fetch_settlement, format_settlement_csv
+    from hearthline.operations.settlement import (
+        fetch_recorded_settlement,
+        fetch_settlement,
+        format_settlement_csv,
+    )
     from hearthline.pool.files import write_atomically
 
-    settlement = run_connected(
-        url,
-        pool_id,
-        timeout_s,
-        lambda pool: fetch_settlement(pool, first_round, last_round, allow_revoked_addresses),
-    )
+    settlement: Settlement
+    if not (number or first_round or last_round or output):
+        history = run_connected(
+            url, pool_id, timeout_s, lambda pool: pool.coordinator.get_settlement_history()
+        )
+        (print_json if as_json else _print_history)(history)
+        return
+    if number and not (first_round or last_round):
+        settlement = run_connected(
+            url, pool_id, timeout_s, lambda pool: fetch_recorded_settlement(pool, number)
+        )
+    elif first_round and last_round and not number:
+        settlement = run_connected(
+            url,
+            pool_id,
+            timeout_s,
+            lambda pool: fetch_settlement(pool, first_round, last_round, allow_revoked_addresses),
+        )
+        typer.echo("The ledger does not record a range; pay with `hearthline settle`.", err=True)
+    else:
+        raise typer.BadParameter("pass either --number, or both --first-round and --last-round")
     if as_json or (output and output.suffix.lower() == ".json"):
         data = msgspec.json.encode(settlement) + b"\n"
     else:
@@ -73,9 +173,4 @@ def export_settlement(
         raise typer.BadParameter(f"{output} exists with other content", param_hint="--output")
     else:
         write_atomically(output, data)
-    missing_count = sum(payment.address is None for payment in settlement.payments)
-    typer.echo(
-        f"{len(settlement.payments):,} payments ({missing_count:,} without an address), "
-        f"total {settlement.total_amount:,}, root {settlement.root}",
-        err=True,
-    )
+    typer.echo(_describe_payments(settlement), err=True)

@@ -28,6 +28,8 @@ class Statement(msgspec.Struct, Generic[ResultT], frozen=True):
 
     account: Account
     rounds: dict[int, ResultT | None]
+    lost_rounds: list[int]  # those of `rounds` that a restore lost
+    minimum_stake: int
 
 
 async def fetch_optional(request: Awaitable[ResultT]) -> ResultT | None:
@@ -48,12 +50,18 @@ async def fetch_statement(
 ) -> Statement[ResultT]:
     """Return the account of `key`, with `get_result` of the last `round_count` final rounds."""
     account = await client.get_account(key)
+    if round_count > len(account.entries) > 0:
+        entries = await client.get_ledger_entries(key, account.last_round + 1, round_count)
+        account = msgspec.structs.replace(account, entries=entries)
     numbers = range(max(1, account.last_round - round_count + 1), account.last_round + 1)
     results: list[ResultT | None] = []
     for start in range(0, len(numbers), _CONCURRENT_REQUEST_COUNT):
         batch = numbers[start : start + _CONCURRENT_REQUEST_COUNT]
         results += await asyncio.gather(*(fetch_optional(get_result(n, key)) for n in batch))
-    return Statement(account, dict(zip(numbers, results, strict=True)))
+    headers = await client.get_headers(numbers.start, len(numbers))
+    lost_rounds = sorted(set(numbers) - {header.round_number for header in headers})
+    rounds = dict(zip(numbers, results, strict=True))
+    return Statement(account, rounds, lost_rounds, (await client.get_parameters()).minimum_stake)
 
 
 def warn_about_missing_address(account: Account) -> None:

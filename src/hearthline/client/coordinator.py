@@ -23,7 +23,6 @@ from hearthline.client.wire import (
     SIGNATURE_HEADER,
     Accepted,
     BatchPurpose,
-    FeedRequest,
     Publication,
     PublicationResponse,
     WorkerResult,
@@ -31,7 +30,7 @@ from hearthline.client.wire import (
 )
 from hearthline.compat.v1 import views
 from hearthline.pool.files import compute_blob_ref
-from hearthline.protocol.committees.messages import Report, SumClaim
+from hearthline.protocol.committees.messages import FeedRequest, Report, SumClaim
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
 from hearthline.protocol.committees.tasks import Feed
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid, sign_message
@@ -204,7 +203,7 @@ class CoordinatorClient:
             )
             query = f"?round_number={round_number}&key={key}&wait_ms={wait_ms}"
             publication, worker = await self._fetch_publication(query, wait_ms)
-        if worker is None:  # a later round is final already, or this one was skipped
+        if worker is None or publication.header is None:  # an earlier or a skipped round
             path = f"/v1/rounds/{round_number}/statements/{key}"
             statement = await self._transport.send_request(Request(path), _decode_statement)
             self._adopt_status(statement.status)

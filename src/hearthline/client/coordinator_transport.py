@@ -1,6 +1,7 @@
 """Idempotent requests to any of a pool's equivalent nodes."""
 
 import asyncio
+import math
 import random
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -8,19 +9,22 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import aiohttp
-import msgspec
 
 from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy, NodeHealth
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
 
-_POLICY = HedgePolicy(stall_timeout_s=0.5, abandon_timeout_s=6.0, retries_nodes=True)
-_BULK_POLICY = HedgePolicy(stall_timeout_s=5.0, abandon_timeout_s=60.0, retries_nodes=True)
+_POLICY = HedgePolicy(
+    stall_timeout_s=0.5, abandon_timeout_s=6.0, retry_timeout_s=math.inf, max_backoff_s=0.5
+)
+_BULK_POLICY = HedgePolicy(
+    stall_timeout_s=5.0, abandon_timeout_s=60.0, retry_timeout_s=math.inf, max_backoff_s=0.5
+)
 _IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _UPLOAD_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5.0, sock_read=60.0)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
@@ -62,7 +66,6 @@ class CoordinatorTransport:
         self._owns_session = session is None
         self._timeout_s = timeout_s
         self._health = NodeHealth()
-        self._last_failure = "no response"
         self.add_urls(urls)
         if not self.urls:
             raise HearthlineError("at least one coordinator URL is required")
@@ -88,31 +91,29 @@ class CoordinatorTransport:
             await asyncio.gather(*map(self._check_identity, self.urls))
         urls = self._health.sort_nodes((*request.relay_urls, *self.urls))
 
-        async def run_attempt(attempt: Attempt) -> T | Refusal:
-            result = await self._fetch_result(attempt, request, decode)
-            if isinstance(result, Refusal) and (
-                result.code.is_retryable or attempt.name in request.relay_urls
-            ):
-                self._last_failure = f"{attempt.name}: {result.message}"
-                raise RefusedError(ErrorCode.UNAVAILABLE, result.message)
+        async def run_attempt(attempt: Attempt) -> T:
+            try:
+                result = decode(await self._fetch_body(attempt, request))
+            except RefusedError as error:
+                if attempt.name in request.relay_urls:  # only a coordinator's refusal is final
+                    raise RefusedError(ErrorCode.UNAVAILABLE, error.refusal.message) from None
+                raise
             if attempt.name != urls[0] and urls[0] in self.urls:
                 self.urls.append(self.urls.pop(self.urls.index(urls[0])))
             return result
 
         policy = _BULK_POLICY if request.is_bulk else _POLICY
+        subject = request.path.partition("?")[0]
         operation = HedgedOperation(urls, run_attempt, policy, self._health)
         try:
             async with asyncio.timeout(self._timeout_s):
-                result = (await operation.collect_results(request.path))[0]
+                return (await operation.collect_results(subject))[0]
         except TimeoutError:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
                 f"no coordinator of {', '.join(sorted(self.urls))} answered within "
-                f"{self._timeout_s} s ({self._last_failure})",
+                f"{self._timeout_s} s: {operation.describe_failure(subject)}",
             ) from None
-        if isinstance(result, Refusal):
-            raise RefusedError.from_refusal(result)
-        return result
 
     async def upload_file(self, url: str, path: Path) -> None:
         """PUT the content of `path` to `url`, once."""
@@ -121,24 +122,6 @@ class CoordinatorTransport:
                 url, data=file, headers=self._headers, timeout=_UPLOAD_TIMEOUT
             ) as response:
                 await read_response(response)
-
-    async def _fetch_result(
-        self, attempt: Attempt, request: Request, decode: Callable[[bytes], T]
-    ) -> T | Refusal:
-        try:
-            return decode(await self._fetch_body(attempt, request))
-        except RefusedError as error:
-            return error.refusal
-        except aiohttp.ClientConnectorCertificateError as error:
-            fix = "for a private authority, set SSL_CERT_FILE to its certificate"
-            return Refusal(ErrorCode.UNAVAILABLE, f"{error.certificate_error}; {fix}")
-        except aiohttp.ClientHttpProxyError as error:  # its text has the proxy's password
-            return Refusal(ErrorCode.UNAVAILABLE, f"the proxy answered HTTP status {error.status}")
-        except aiohttp.ServerDisconnectedError as error:
-            fix = "; if it uses TLS, use https://" if attempt.name.lower()[4] == ":" else ""
-            return Refusal(ErrorCode.UNAVAILABLE, f"{error}{fix}")
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError) as error:
-            return Refusal(ErrorCode.UNAVAILABLE, str(error) or type(error).__name__)
 
     async def _fetch_body(self, attempt: Attempt, request: Request) -> bytes:
         url, headers = attempt.name, {**self._headers, **request.headers}

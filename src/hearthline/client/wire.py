@@ -4,7 +4,7 @@ from typing import ClassVar, Generic, Literal, TypeVar
 
 import msgspec
 
-from hearthline.protocol.crypto import Count, Signable, Signature
+from hearthline.protocol.crypto import Signable, Signature
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.records import RoundHeader, RoundOpening, Status, UpdateResult
 
@@ -25,13 +25,6 @@ MAX_REPORTS_PER_REQUEST = 16
 
 class Accepted(msgspec.Struct, frozen=True):
     """The empty response to a message that is in the log and has no receipt."""
-
-
-class FeedRequest(Signable, frozen=True):
-    """A validator's credential for its own feed in one round."""
-
-    domain: ClassVar[str] = "feed"
-    round_number: Count
 
 
 class CurrentUrls(Signable, frozen=True):

@@ -1,17 +1,41 @@
 """Final rounds: the latest one from memory, earlier ones from the database."""
 
+from collections import defaultdict
+
 import msgspec
 from msgspec import Raw
 
-from hearthline.coordinator import queries
+from hearthline.coordinator import round_tables
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.database import Database
-from hearthline.coordinator.queries import IndexedResult, ResultKind
+from hearthline.coordinator.round_tables import FinalRound, IndexedResult, ResultKind, RoundOutline
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.records import RoundRecord
 
-_CACHED_SUMMARY_COUNT = 16
+_CACHED_OUTLINE_COUNT = 128  # auditors read the openings of many earlier rounds
+
+
+class _LatestRound:
+    """The record that every participant asks for, indexed by key."""
+
+    def __init__(self, record: RoundRecord, final_round: FinalRound) -> None:
+        body = record.body
+        self.number = final_round.round_number
+        self.outline = RoundOutline(
+            Raw(final_round.header),
+            msgspec.json.decode(final_round.encode_outline(), type=dict[str, Raw]),
+            final_round.unhashed_fields,
+        )
+        self.results = {kind: final_round.body[kind] for kind in ("updates", "validators")}
+        self.indexes = {
+            "updates": {result.commit.key: index for index, result in enumerate(body.updates)},
+            "validators": {result.key: index for index, result in enumerate(body.validators)},
+        }
+        self.transfers: dict[PublicKey, list[Transfer]] = defaultdict(list)
+        for transfer in body.transfers:
+            self.transfers[transfer.key].append(transfer)
 
 
 class Archive:
@@ -19,41 +43,44 @@ class Archive:
 
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._latest: RoundRecord | None = None
-        self._latest_indexes: dict[ResultKind, dict[PublicKey, int]] = {}
-        self._summaries = TaskCache[RoundRecord](_CACHED_SUMMARY_COUNT)
+        self._latest: _LatestRound | None = None
+        self._outlines = TaskCache[RoundOutline](_CACHED_OUTLINE_COUNT)
 
     def add_round(self, record: RoundRecord) -> None:
         """Store the record of a final round."""
-        self._latest = record
-        body = record.body
-        self._latest_indexes = {
-            "updates": {result.commit.key: index for index, result in enumerate(body.updates)},
-            "validators": {result.key: index for index, result in enumerate(body.validators)},
-        }
-        self._database.add_round(record)
+        final_round = FinalRound.from_record(record)
+        self._latest = _LatestRound(record, final_round)
+        self._database.add_ledger_change(final_round)
 
-    async def get_summary(self, round_number: int) -> RoundRecord:
-        """Return the record of a round that is over; its updates and validators may be omitted."""
-        if self._latest is not None and self._latest.header.round_number == round_number:
-            return self._latest
-        return await self._summaries.get_value(
-            round_number, lambda: self._read_summary(round_number)
+    async def get_outline(self, round_number: int) -> RoundOutline:
+        """Return the small parts of a round that is over."""
+        if self._latest is not None and self._latest.number == round_number:
+            return self._latest.outline
+        return await self._outlines.get_value(
+            round_number, lambda: self._read_outline(round_number)
         )
 
     async def find_result(
         self, round_number: int, kind: ResultKind, key: PublicKey
     ) -> IndexedResult | None:
         """Return the encoded result of `key` in a round that is over, if it took part."""
-        if self._latest is not None and self._latest.header.round_number == round_number:
-            if (index := self._latest_indexes[kind].get(key)) is None:
-                return None
-            result = getattr(self._latest.body, kind)[index]
-            return IndexedResult(index, Raw(msgspec.json.encode(result)))
-        return await self._database.run_query(queries.read_result, round_number, kind, key)
+        if (latest := self._latest) is None or latest.number != round_number:
+            return await self._database.run_query(round_tables.read_result, round_number, kind, key)
+        if (index := latest.indexes[kind].get(key)) is None:
+            return None
+        return IndexedResult(index, Raw(msgspec.json.encode(latest.results[kind][index])))
 
-    async def _read_summary(self, round_number: int) -> RoundRecord:
-        summary = await self._database.run_query(queries.read_summary, round_number)
-        if summary is None:
-            raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} was skipped")
-        return summary
+    async def get_worker_result(self, round_number: int, key: PublicKey) -> dict[str, object]:
+        """Return the fields of the `WorkerResult` of `key` in a round that is over."""
+        found = await self.find_result(round_number, "updates", key)
+        result = None if found is None else found.result
+        if self._latest is not None and self._latest.number == round_number:
+            return {"result": result, "transfers": self._latest.transfers.get(key, [])}
+        transfers = await self._database.run_query(round_tables.read_transfers, round_number, key)
+        return {"result": result, "transfers": transfers}
+
+    async def _read_outline(self, round_number: int) -> RoundOutline:
+        outline = await self._database.run_query(round_tables.read_outline, round_number)
+        if outline is None:
+            raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} was lost in a restore")
+        return outline

@@ -7,18 +7,20 @@ below the `durable_index` of a majority.
 import asyncio
 import logging
 import sqlite3
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+from hearthline.coordinator.changes import Changes, LedgerChange, write_changes
 from hearthline.coordinator.concurrency import Waiters
-from hearthline.coordinator.formats import AddressChange, Checkpoint
+from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
-from hearthline.coordinator.schema import Changes, prepare_schema, write_changes
+from hearthline.coordinator.round_tables import ChunkQuery, FinalRound, read_chunk
+from hearthline.coordinator.schema import prepare_schema
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.records import RoundRecord
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -42,16 +44,19 @@ class _ConnectionThread:
         self, function: Callable[[sqlite3.Connection, *Arguments], T], *arguments: *Arguments
     ) -> T:
         """Return `function(connection, *arguments)`; a database error is `unavailable`."""
-
-        def call_function() -> T:
-            with self.connection:
-                self.connection.execute("BEGIN")
-                return function(self.connection, *arguments)
-
+        call = partial(self.call_in_transaction, function, *arguments)
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, call_function)
+            return await asyncio.get_running_loop().run_in_executor(self._executor, call)
         except sqlite3.DatabaseError as error:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"database error: {error}") from error
+
+    def call_in_transaction(
+        self, function: Callable[[sqlite3.Connection, *Arguments], T], *arguments: *Arguments
+    ) -> T:
+        """Return `function(connection, *arguments)`, computed on the calling thread."""
+        with self.connection:
+            self.connection.execute("BEGIN")
+            return function(self.connection, *arguments)
 
     def close(self) -> None:
         """Finish the running transaction and close the connection."""
@@ -87,27 +92,44 @@ class Database:
         """Whether the replica must stop applying records until the disk has caught up."""
         changes = self._changes
         return (
-            len(changes.rounds) >= MAX_BUFFERED_ROUNDS
+            changes.round_count >= MAX_BUFFERED_ROUNDS
             or len(changes.records) >= MAX_BUFFERED_RECORDS
         )
 
-    def add_record(self, record: LogRecord) -> None:
+    def add_record(self, record: LogRecord, format_version: int) -> None:
         """Buffer an applied log record."""
         self._changes.records.append(record)
+        self._changes.is_version_1 &= format_version == 1
 
     def set_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Buffer a checkpoint, which replaces the records up to its position."""
         self._changes.checkpoint = checkpoint
+        self._changes.is_version_1 &= checkpoint.format_version == 1
 
-    def add_round(self, record: RoundRecord) -> None:
-        """Buffer a final round with its ledger entries."""
-        self._changes.rounds.append(record)
-        self._request_flush()
+    def add_ledger_change(self, change: LedgerChange) -> None:
+        """Buffer a final round, a payout address or a settlement. Later queries see it."""
+        self._changes.ledger_changes.append(change)
+        self._changes.round_count += isinstance(change, FinalRound)
+        self._changes.is_version_1 &= isinstance(change, AddressChange)
+        self._ledger_version += 1
+        self._waiters.notify_topic("requested")
 
-    def add_address_change(self, change: AddressChange) -> None:
-        """Buffer a payout address."""
-        self._changes.address_changes.append(change)
-        self._request_flush()
+    def add_snapshot_rows(self, snapshot: Snapshot) -> None:
+        """Buffer the payout addresses and write-offs of another database's `snapshot`."""
+        changes: list[LedgerChange] = [*snapshot.address_changes, *snapshot.write_offs]
+        for change in changes:
+            self.add_ledger_change(change)
+
+    def flush_changes(self) -> None:
+        """Write the buffered changes now. Only for a database without `run_flushes`."""
+        changes, self._changes = self._changes, Changes()
+        self._writer.call_in_transaction(write_changes, changes)
+        self._durable_ledger_version = self._ledger_version
+
+    async def stream_chunks(self, chunks: Iterable[bytes | ChunkQuery]) -> AsyncIterator[bytes]:
+        """Yield the content of `chunks`, reading one at a time."""
+        for chunk in chunks:
+            yield chunk if isinstance(chunk, bytes) else await self.run_query(read_chunk, chunk)
 
     async def run_query(
         self,
@@ -115,7 +137,7 @@ class Database:
         *arguments: *Arguments,
         is_bulk: bool = False,
     ) -> T:
-        """Run `query` on a state that includes every round and address added before this call."""
+        """Run `query` on a state that includes every ledger change added before this call."""
         version = self._ledger_version
         while self._durable_ledger_version < version:
             if self._write_failure is not None:
@@ -145,7 +167,3 @@ class Database:
                 self._write_failure = error.refusal.message
                 self._waiters.notify_topic("flushed")
                 await asyncio.sleep(FLUSH_INTERVAL_S)
-
-    def _request_flush(self) -> None:
-        self._ledger_version += 1
-        self._waiters.notify_topic("requested")

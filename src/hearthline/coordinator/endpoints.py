@@ -1,128 +1,127 @@
 """Typed endpoint declarations, from which the routes and the OpenAPI description derive."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Annotated, Any, TypeVar, get_type_hints
+from typing import Any, Literal, TypeVar, get_type_hints
 
 from aiohttp import web
-from msgspec import Meta, Struct
 
-from hearthline.client.coordinator import HEARTBEAT_INTERVAL_S, MAX_WAIT_MS
-from hearthline.coordinator.components import Caller, Coordinator
+from hearthline.client.wire import PROTOCOL_HEADER
+from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.tokens import OPERATOR
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.service import (
-    encode_response,
-    is_operator,
-    read_message,
-    read_parameters,
-    require_operator,
-)
+from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.service import encode_response, read_message, read_parameters
 
 Function = Callable[..., Awaitable[Any]]
 FunctionT = TypeVar("FunctionT", bound=Function)
+Caller = Literal["operator", "storage", "validator", "worker", "public"]
 
-MAX_BULK_RESPONSES = 8
-BULK_CHUNK_SIZE = 2**18
-BULK_CHUNK_TIMEOUT_S = 15.0
-_HEARTBEAT_DESCRIPTION = f"Send a space every {HEARTBEAT_INTERVAL_S} s until the JSON is ready."
-
-
-class LongPollQuery(Struct, kw_only=True):
-    """The query parameters that all long polls share."""
-
-    wait_ms: Annotated[
-        int, Meta(ge=0, le=MAX_WAIT_MS, description="Longest wait of the long poll.")
-    ] = 0
-    heartbeats: Annotated[bool, Meta(description=_HEARTBEAT_DESCRIPTION)] = False
+# Only shared caches may store a response, and briefly: a restore can lose a final round.
+_IMMUTABLE = "public, max-age=0, s-maxage=60"
 
 
 @dataclass(frozen=True)
 class Endpoint:
-    """One route. Paths under `/internal/` require the operator token.
+    """One route.
 
     `function` takes the coordinator and any of `parameters` (a Struct of path and query
-    parameters), `message` (the body) and `request`. A bulk function returns encoded bytes.
+    parameters), `message` (the body), `request` and `principal` (whose token the request has).
+    It returns a message, or an asynchronous iterator over the JSON text of a large one.
     """
 
     method: str
     path: str
     function: Function
     response_type: Any
-    max_size: int
-    is_bulk: bool
-    caller: Caller  # selects the admission queue of a request without the operator token
+    max_size: int = 4096  # of the request body
+    caller: Caller = "public"  # selects the required token, or else the admission queue
+    is_immutable: bool = False  # a successful response never changes
+    is_version_1: bool = False  # clients of protocol version 1 can use it
 
     @cached_property
     def argument_types(self) -> dict[str, Any]:
         """The annotations of `function`."""
         return get_type_hints(self.function, include_extras=True)
 
-    @cached_property
+    @property
     def is_internal(self) -> bool:
-        """Whether the endpoint requires the operator token."""
-        return self.path.startswith("/internal/")
+        """Whether the endpoint requires a token."""
+        return self.caller in ("operator", "storage")
 
     async def handle_request(
         self, coordinator: Coordinator, request: web.Request
     ) -> web.StreamResponse:
         """Authorize and parse `request`, call `function` and encode its result."""
-        if self.is_internal:
-            require_operator(request, coordinator.pool.operator_token)
-        parameter_type = self.argument_types.get("parameters")
-        parameters = read_parameters(request, parameter_type) if parameter_type else None
-        call = self._call_function(coordinator, request, parameters)
-        if isinstance(parameters, LongPollQuery) and parameters.heartbeats:
-            return await coordinator.heartbeats.respond_with_heartbeats(request, call)
-        if isinstance(result := await call, web.StreamResponse):
-            return result
-        return coordinator.mark_response(encode_response(result))
-
-    async def _call_function(
-        self, coordinator: Coordinator, request: web.Request, parameters: object
-    ) -> object:
-        has_token = self.is_internal or is_operator(request, coordinator.pool.operator_token)
-        if queue := coordinator.admission_queues.get("operator" if has_token else self.caller):
+        self._check_protocol_version(request)
+        principal, types = await self._authorize_request(coordinator, request), self.argument_types
+        context = {"request": request, "principal": principal}
+        arguments: dict[str, object] = {name: context[name] for name in context if name in types}
+        if "parameters" in types:
+            arguments["parameters"] = read_parameters(request, types["parameters"])
+        if principal is None and (queue := coordinator.admission_queues.get(self.caller)):
             await queue.wait_for_admission()
         if request.transport is None:
             raise RefusedError(ErrorCode.REQUEST_TIMEOUT, "the client closed the connection")
-        types = self.argument_types
-        arguments: dict[str, object] = {"request": request} if "request" in types else {}
-        if parameters is not None:
-            arguments["parameters"] = parameters
         if "message" in types:
             arguments["message"] = await read_message(request, types["message"], self.max_size)
-        if not self.is_bulk:
-            return await self.function(coordinator, **arguments)
-        if coordinator.bulk_response_count >= MAX_BULK_RESPONSES and not has_token:
+        result = await self.function(coordinator, **arguments)
+        if isinstance(result, web.StreamResponse):
+            return result
+        headers = {"Cache-Control": _IMMUTABLE if self.is_immutable else "no-store"}
+        if isinstance(result, AsyncIterator):
+            return await _stream_response(request, result, headers)
+        response = encode_response(result)
+        response.headers.update(headers)
+        return response
+
+    def _check_protocol_version(self, request: web.Request) -> None:
+        """Refuse a client that would misread the response, and then retry forever.
+
+        Release 0.1.0 sends no version, only aiohttp's User-Agent, and knows no `upgrade_required`.
+        """
+        version, code = request.headers.get(PROTOCOL_HEADER), ErrorCode.UPGRADE_REQUIRED
+        if version is None and not self.is_version_1 and not self.is_internal:
+            version = "1" if " aiohttp/" in request.headers.get("User-Agent", "") else None
+            code = ErrorCode.MALFORMED
+        if version not in (None, str(PROTOCOL_VERSION)):
             raise RefusedError(
-                ErrorCode.OVERLOADED, f"{MAX_BULK_RESPONSES} large downloads are in progress"
+                code,
+                f"this pool uses protocol version {PROTOCOL_VERSION}: upgrade Hearthline and "
+                f"restart this program. Other clients send `{PROTOCOL_HEADER}: {PROTOCOL_VERSION}`",
             )
-        return await self._send_bulk_response(coordinator, request, arguments)
 
-    async def _send_bulk_response(
-        self, coordinator: Coordinator, request: web.Request, arguments: dict[str, object]
-    ) -> web.StreamResponse:
-        """Send megabytes in bounded memory: few responses at once, and no copy per client."""
-        coordinator.bulk_response_count += 1
-        try:
-            return await _stream_body(request, await self.function(coordinator, **arguments))
-        finally:
-            coordinator.bulk_response_count -= 1
+    async def _authorize_request(
+        self, coordinator: Coordinator, request: web.Request
+    ) -> str | None:
+        principal = coordinator.tokens.find_principal(request)
+        if self.caller == "storage" and principal is None and "Authorization" in request.headers:
+            await coordinator.wait_for_storage_nodes()  # the log may just have added the token
+            principal = coordinator.tokens.find_principal(request)
+        if self.caller == "operator" and principal != OPERATOR:
+            raise RefusedError(ErrorCode.UNAUTHORIZED, "this endpoint requires the operator token")
+        if self.caller == "storage" and principal is None:
+            raise RefusedError(
+                ErrorCode.UNAUTHORIZED,
+                "this endpoint requires the current token of a storage node, or the operator token",
+            )
+        return principal
 
 
-async def _stream_body(request: web.Request, body: bytes) -> web.StreamResponse:
-    response = web.StreamResponse(headers={"Content-Type": "application/json"})
-    response.content_length = len(body)
-    try:
+async def _stream_response(
+    request: web.Request, chunks: AsyncIterator[bytes], headers: dict[str, str]
+) -> web.StreamResponse:
+    """Hold one chunk per client, so that slow readers need no limit."""
+    response = web.StreamResponse(headers={**headers, "Content-Type": "application/json"})
+    with suppress(ConnectionError, RefusedError):
         await response.prepare(request)
-        for start in range(0, len(body), BULK_CHUNK_SIZE):
-            async with asyncio.timeout(BULK_CHUNK_TIMEOUT_S):
-                await response.write(body[start : start + BULK_CHUNK_SIZE])
-    except (TimeoutError, ConnectionError):
-        if request.transport is not None:
-            request.transport.abort()
+        async for chunk in chunks:
+            await response.write(chunk)
+        return response
+    if request.transport is not None:
+        request.transport.abort()
     return response
 
 
@@ -130,19 +129,14 @@ class EndpointTable(list[Endpoint]):
     """A list of endpoints that a decorator extends."""
 
     def add_endpoint(
-        self,
-        method: str,
-        path: str,
-        response_type: object,
-        *,
-        max_size: int = 4096,
-        is_bulk: bool = False,
-        caller: Caller = "public",
+        self, method: str, path: str, response_type: object, **options: Any
     ) -> Callable[[FunctionT], FunctionT]:
-        """Return a decorator that registers a function. `max_size` limits the request body."""
+        """Return a decorator that registers a function. `options` are fields of `Endpoint`."""
+        if path.startswith("/internal/"):
+            options.setdefault("caller", "operator")
 
         def register_function(function: FunctionT) -> FunctionT:
-            self.append(Endpoint(method, path, function, response_type, max_size, is_bulk, caller))
+            self.append(Endpoint(method, path, function, response_type, **options))
             return function
 
         return register_function

@@ -1,35 +1,51 @@
 """What coordinators write to the log and their databases, and send to each other."""
 
+from contextlib import suppress
 from typing import Annotated, Generic, Literal, TypeVar
 
 import msgspec
 
 from hearthline.coordinator.replication.log import LogPosition, LogRecord
-from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Entry
-from hearthline.protocol.errors import Refusal
+from hearthline.protocol.errors import HearthlineError, Refusal
 from hearthline.protocol.messages import Receipt
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
+EntryT = TypeVar("EntryT")
 ProposalT = TypeVar("ProposalT")
 
 
-class Proposal(msgspec.Struct, frozen=True, omit_defaults=True):
+class Proposal(msgspec.Struct, Generic[EntryT], frozen=True, omit_defaults=True):
     """The entries of one request. Its coordinator answers when it applies `id` from the log."""
 
     id: Identifier
-    entries: list[Entry]
+    entries: list[EntryT]
     idempotency_key: Identifier | None = None  # later proposals with this key are not applied
 
 
-class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True):
-    """The data of one log record. `ProposalT` is `Proposal`, or `Raw` for an encoded one."""
+class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
+    """The data of one log record. `ProposalT` is `Proposal[Entry]`, or `Raw` for an encoded one."""
 
+    format_version: Literal[2] = 2
+    protocol_version: int  # of the writer's rules
     time_ms: int
     writer: str
-    proposals: list[ProposalT]
     origin: str | None  # in the first record of a restored pool: the digest of the restored state
-    format_version: Literal[1] = 1
+    final_round_number: int  # the writer's latest, before this record
+    header_digest: Digest  # of that round
+    proposals: list[ProposalT]
+
+
+class Version1Batch(msgspec.Struct, frozen=True):
+    """A log record that release 0.1.0 wrote."""
+
+    format_version: Literal[1]
+    time_ms: int
+    writer: str
+    origin: str | None
+    proposals: list[Proposal[msgspec.Raw]]
 
 
 class StoredOutcome(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -46,7 +62,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     final_round_number: int
     machine_state: bytes
     stored_outcomes: dict[str, list[StoredOutcome]]  # by idempotency key, oldest first
-    format_version: Literal[1] = 1
+    may_lack_settlements: bool = False  # from a restore until the next settlement
+    format_version: Literal[1, 2] = 2
 
 
 class AddressChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,10 +75,40 @@ class AddressChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
     after_round: int
 
 
+class WriteOff(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What settlements up to `settlement_number` paid for rounds that a restore lost."""
+
+    settlement_number: int
+    key: PublicKey
+    amount: int
+
+
 class Snapshot(msgspec.Struct, frozen=True):
-    """A coordinator's database without the final rounds, which are transferred one by one."""
+    """A coordinator's database without rounds and settlements, which are transferred one by one."""
 
     checkpoint: Checkpoint | None
     records: list[LogRecord]  # after the checkpoint
     address_changes: list[AddressChange]
-    format_version: Literal[1] = 1
+    settlement_count: int = 0
+    write_offs: list[WriteOff] = []
+    format_version: Literal[1, 2] = 2
+
+
+_BATCH_DECODER = msgspec.json.Decoder(LogBatch[Proposal[Entry]])
+
+
+def decode_batch(record: LogRecord) -> LogBatch[Proposal[Entry]] | Version1Batch:
+    """Decode `record`, or raise if this release cannot apply it."""
+    try:
+        batch = _BATCH_DECODER.decode(record.data)
+        if batch.protocol_version == PROTOCOL_VERSION:
+            return batch
+        problem = f"its protocol_version is {batch.protocol_version}, expected {PROTOCOL_VERSION}"
+    except msgspec.DecodeError as error:
+        with suppress(msgspec.DecodeError):
+            return msgspec.json.decode(record.data, type=Version1Batch)
+        problem = str(error)
+    raise HearthlineError(
+        f"cannot apply log record {record.position.index} ({problem}); "
+        "upgrade this coordinator to the release of its peers"
+    )

@@ -1,27 +1,34 @@
 """Endpoints for the operator, storage nodes and peer coordinators."""
 
+from collections.abc import AsyncIterator
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
-from hearthline.client.coordinator import MAX_ENTRIES_PER_REQUEST, Accepted, Outcome
-from hearthline.coordinator import queries
+from hearthline.client.coordinator import Outcome
+from hearthline.client.wire import MAX_ENTRIES_PER_REQUEST, Accepted, WorkerResult
+from hearthline.coordinator import round_tables
+from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.formats import Identifier, Proposal
 from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
+from hearthline.coordinator.round_api import RoundQuery, get_final_outline
+from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
-from hearthline.protocol.crypto import Count, Digest, Signed
-from hearthline.protocol.entries import OperatorEntry, StorageEntry
+from hearthline.protocol.committees.messages import SumClaim
+from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
+from hearthline.protocol.entries import Entry, HeartbeatEntry, OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.messages import Reveal, SumClaim
-from hearthline.protocol.records import RoundHeader, RoundRecord
+from hearthline.protocol.messages import Reveal
+from hearthline.protocol.records import RoundRecord, StorageKeys
 
 Entries = Annotated[
     list[StorageEntry | OperatorEntry], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)
 ]
 Reveals = Annotated[list[Signed[Reveal]], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)]
+Keys = Annotated[list[PublicKey], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)]
 
 ENDPOINTS = EndpointTable()
 
@@ -38,26 +45,66 @@ class _NextRecordQuery(msgspec.Struct):
     after_round: Count
 
 
-@ENDPOINTS.add_endpoint("POST", "/internal/v1/entries", list[Outcome], max_size=MAX_PROPOSAL_SIZE)
+@ENDPOINTS.add_endpoint(
+    "POST", "/internal/v1/entries", list[Outcome], max_size=MAX_PROPOSAL_SIZE, caller="storage"
+)
 async def append_entries(
-    coordinator: Coordinator, parameters: _EntriesQuery, message: Entries
+    coordinator: Coordinator, parameters: _EntriesQuery, message: Entries, principal: str
 ) -> list[Outcome]:
     """Log entries. A request that repeats an `idempotency_key` only returns the first outcomes."""
-    return await coordinator.intake.append_entries(message, parameters.idempotency_key)
+    if principal == OPERATOR:
+        return await coordinator.submissions.append_entries(message, parameters.idempotency_key)
+    for entry in message:
+        is_foreign = isinstance(entry, HeartbeatEntry) and entry.node != principal
+        if is_foreign or not isinstance(entry, StorageEntry):
+            raise RefusedError(
+                ErrorCode.UNAUTHORIZED,
+                f"the token of {principal} does not allow this {type(entry).__name__}",
+            )
+    return await coordinator.submissions.append_entries(message, None)
+
+
+@ENDPOINTS.add_endpoint("GET", "/internal/v1/storage-keys", StorageKeys, caller="storage")
+async def get_storage_keys(coordinator: Coordinator, request: web.Request) -> StorageKeys:
+    """Get the secrets that storage nodes need in the latest round."""
+    await coordinator.wait_for_storage_nodes()
+    if coordinator.tokens.find_principal(request) is None:
+        raise RefusedError(ErrorCode.UNAUTHORIZED, "the token has just been revoked")
+    return coordinator.replica.machine.get_storage_keys()
 
 
 @ENDPOINTS.add_endpoint(
-    "POST", "/internal/v1/reveal-checks", list[Outcome], max_size=MAX_PROPOSAL_SIZE
+    "POST",
+    "/internal/v1/rounds/{round_number}/worker-results",
+    list[WorkerResult],
+    max_size=MAX_PROPOSAL_SIZE,
+    caller="storage",
+)
+async def list_worker_results(
+    coordinator: Coordinator, parameters: RoundQuery, message: Keys
+) -> list[dict[str, object]]:
+    """Get the results and transfers of several keys in a final round."""
+    number, archive = parameters.round_number, coordinator.replica.archive
+    await get_final_outline(coordinator, number)
+    return [await archive.get_worker_result(number, key) for key in message]
+
+
+@ENDPOINTS.add_endpoint(
+    "POST",
+    "/internal/v1/reveal-checks",
+    list[Outcome],
+    max_size=MAX_PROPOSAL_SIZE,
+    caller="storage",
 )
 async def check_reveals(coordinator: Coordinator, message: Reveals) -> list[Outcome]:
     """Check reveals without logging them."""
-    return await coordinator.intake.check_uploads(message)
+    return await coordinator.submissions.check_uploads(message)
 
 
-@ENDPOINTS.add_endpoint("POST", "/internal/v1/sum-checks", Outcome)
+@ENDPOINTS.add_endpoint("POST", "/internal/v1/sum-checks", Outcome, caller="storage")
 async def check_sum(coordinator: Coordinator, message: Signed[SumClaim]) -> Outcome:
     """Check a sum claim without logging it."""
-    (outcome,) = await coordinator.intake.check_uploads([message])
+    (outcome,) = await coordinator.submissions.check_uploads([message])
     return outcome
 
 
@@ -80,7 +127,7 @@ async def download_held_out(coordinator: Coordinator, parameters: _FileQuery) ->
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/proposals", Accepted, max_size=MAX_RECORD_SIZE)
-async def forward_proposals(coordinator: Coordinator, message: list[Proposal]) -> Accepted:
+async def forward_proposals(coordinator: Coordinator, message: list[Proposal[Entry]]) -> Accepted:
     """Queue a peer's proposals. The peer reads their outcomes from the log."""
     for proposal in message:
         coordinator.writer.enqueue_proposal(proposal)
@@ -96,16 +143,17 @@ async def get_durable_index(coordinator: Coordinator) -> int:
 @ENDPOINTS.add_endpoint("GET", "/internal/v1/snapshot", bytes)
 async def get_snapshot(coordinator: Coordinator) -> web.Response:
     """Get this coordinator's checkpoint, later log records and payout addresses as MessagePack."""
-    snapshot = await coordinator.replica.database.run_query(queries.read_snapshot, is_bulk=True)
+    snapshot = await coordinator.replica.database.run_query(read_snapshot, is_bulk=True)
     return web.Response(body=msgspec.msgpack.encode(snapshot))
 
 
-@ENDPOINTS.add_endpoint("GET", "/internal/v1/next-record", RoundRecord, is_bulk=True)
-async def get_next_record(coordinator: Coordinator, parameters: _NextRecordQuery) -> bytes:
+@ENDPOINTS.add_endpoint("GET", "/internal/v1/next-record", RoundRecord)
+async def get_next_record(
+    coordinator: Coordinator, parameters: _NextRecordQuery
+) -> AsyncIterator[bytes]:
     """Get the first record in this coordinator's database after round `after_round`."""
     database = coordinator.replica.database
-    headers = await database.run_query(queries.read_headers, parameters.after_round + 1, 1)
-    if not headers:
+    number = await database.run_query(round_tables.read_next_round_number, parameters.after_round)
+    if not number:
         raise RefusedError(ErrorCode.NOT_FOUND, f"no round follows {parameters.after_round} here")
-    number = msgspec.json.decode(headers[0], type=RoundHeader).round_number
-    return await database.run_query(queries.read_record, number, is_bulk=True)
+    return database.stream_chunks(await database.run_query(round_tables.list_record_chunks, number))

@@ -1,15 +1,31 @@
 """Public reads of the ledger."""
 
+from collections.abc import AsyncIterator
+from functools import partial
+from sqlite3 import Connection
+
 import msgspec
 
-from hearthline.client.coordinator import MAX_PAGE_SIZE
-from hearthline.coordinator import queries
+from hearthline.client.wire import MAX_PAGE_SIZE
+from hearthline.compat.v1.views import get_protocol_version
+from hearthline.coordinator import ledger_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.round_api import PageSize
+from hearthline.coordinator.round_tables import (
+    CHUNK_SIZE,
+    list_document_chunks,
+    read_next_round_number,
+)
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.ledger.accounts import Account, Balance, Settlement
+from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
+from hearthline.protocol.ledger.settlements import (
+    RecordedSettlement,
+    Settlement,
+    SettlementHistory,
+    build_settlement,
+)
 from hearthline.protocol.records import Stake
 
 ENDPOINTS = EndpointTable()
@@ -17,6 +33,15 @@ ENDPOINTS = EndpointTable()
 
 class _AccountQuery(msgspec.Struct):
     key: PublicKey
+
+
+class _EntriesQuery(_AccountQuery):
+    before: Count = 2**53
+    limit: PageSize = MAX_PAGE_SIZE
+
+
+class _NumberQuery(msgspec.Struct):
+    number: Count
 
 
 class _BalancesQuery(msgspec.Struct):
@@ -36,50 +61,113 @@ class _SettlementQuery(msgspec.Struct):
             )
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}", Account)
+@ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}", Account, is_version_1=True)
 async def get_account(coordinator: Coordinator, parameters: _AccountQuery) -> Account:
-    """Get a key's balance, stake, payout address and latest ledger entries."""
-    return await coordinator.intake.read_account(parameters.key)
+    """Get a key's amounts, stake, payout address and latest ledger entries."""
+    return await coordinator.submissions.read_account(parameters.key)
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/balances", list[Balance])
+@ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}/entries", list[LedgerEntry])
+async def list_ledger_entries(
+    coordinator: Coordinator, parameters: _EntriesQuery
+) -> list[LedgerEntry]:
+    """List a key's ledger entries of the rounds before `before`, newest first."""
+    await coordinator.reader.wait_for_barrier()
+    return await coordinator.replica.database.run_query(
+        ledger_tables.read_entries, parameters.key, parameters.before, parameters.limit
+    )
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/balances", list[Balance], is_version_1=True)
 async def list_balances(coordinator: Coordinator, parameters: _BalancesQuery) -> list[Balance]:
-    """List the positive balances of the keys that sort after `after`."""
-    await coordinator.follower.wait_for_barrier()
+    """List the amounts of the rewarded keys that sort after `after`."""
+    await coordinator.reader.wait_for_barrier()
     database = coordinator.replica.database
-    return await database.run_query(queries.read_balances, parameters.after or "", parameters.limit)
+    return await database.run_query(
+        ledger_tables.read_balances, parameters.after or "", parameters.limit
+    )
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/stakes", dict[PublicKey, Stake])
+@ENDPOINTS.add_endpoint("GET", "/v1/stakes", dict[PublicKey, Stake], is_version_1=True)
 async def get_stakes(coordinator: Coordinator) -> dict[PublicKey, Stake]:
     """Get every validator's stake."""
-    await coordinator.follower.wait_for_barrier()
+    await coordinator.reader.wait_for_barrier()
     return coordinator.replica.machine.pool.stakes
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/settlement", Settlement, is_bulk=True)
-async def get_settlement(coordinator: Coordinator, parameters: _SettlementQuery) -> bytes:
-    """Get the payments for an inclusive range of rounds that ends with a final round."""
-    replica, first_round, last_round = (
-        coordinator.replica,
-        parameters.first_round,
-        parameters.last_round,
+@ENDPOINTS.add_endpoint("GET", "/v1/settlements", SettlementHistory)
+async def get_settlement_history(coordinator: Coordinator) -> SettlementHistory:
+    """List the recorded settlements, and get the totals that are not yet paid."""
+    await coordinator.reader.wait_for_barrier()
+    replica = coordinator.replica
+    return await replica.database.run_query(
+        ledger_tables.read_settlement_history, not replica.may_lack_settlements, is_bulk=True
     )
-    await coordinator.follower.wait_for_barrier()
-    if last_round > replica.machine.pool.final_round_number:
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/settlements/{number}", RecordedSettlement)
+async def get_recorded_settlement(
+    coordinator: Coordinator, parameters: _NumberQuery
+) -> AsyncIterator[bytes]:
+    """Get the payments of a recorded settlement."""
+    database, name = coordinator.replica.database, f"settlements/{parameters.number}"
+    if not await database.run_query(list_document_chunks, name):
+        await coordinator.reader.wait_for_barrier()
+    if not (chunks := await database.run_query(list_document_chunks, name)):
+        raise RefusedError(ErrorCode.NOT_FOUND, f"settlement {parameters.number} is not recorded")
+    return database.stream_chunks(chunks)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/settlement", Settlement, is_version_1=True)
+async def get_settlement(
+    coordinator: Coordinator, parameters: _SettlementQuery
+) -> AsyncIterator[bytes]:
+    """Get what vested in an inclusive range of rounds. This records no payment."""
+    rounds = (parameters.first_round, parameters.last_round)
+    await _check_range(coordinator, parameters)
+
+    def encode_settlement(connection: Connection) -> bytes:
+        rows = ledger_tables.read_range_payments(connection, *rounds)
+        return msgspec.json.encode(build_settlement(coordinator.pool.pool_id, *rounds, rows))
+
+    async def read_chunk(start: int) -> bytes:  # a slow reader keeps no evicted value alive
+        compute = partial(coordinator.replica.database.run_query, encode_settlement, is_bulk=True)
+        content = await coordinator.settlement_cache.get_value(rounds, compute)
+        return content[start : start + CHUNK_SIZE]
+
+    async def stream_chunks(chunk: bytes, start: int = 0) -> AsyncIterator[bytes]:
+        while chunk:
+            yield chunk
+            chunk = await read_chunk(start := start + CHUNK_SIZE)
+
+    return stream_chunks(await read_chunk(0))
+
+
+async def _check_range(coordinator: Coordinator, query: _SettlementQuery) -> None:
+    """Refuse an export that could differ from an earlier one, or repeat a recorded payment."""
+    await coordinator.reader.wait_for_barrier()
+    last_round = query.last_round
+    run_query = coordinator.replica.database.run_query
+    if not coordinator.replica.is_round_over(last_round):
         raise RefusedError(ErrorCode.NOT_FOUND, f"round {last_round} is not final")
-    if not parameters.allow_revoked_addresses:
-        revocation_round = await replica.database.run_query(
-            queries.read_revocation_round, is_bulk=True
+    if await run_query(read_next_round_number, last_round - 1) != last_round:
+        raise RefusedError(
+            ErrorCode.ROUND_LOST,
+            f"round {last_round} was lost in a restore, so this export cannot be repeated",
         )
-        if last_round <= revocation_round:
-            raise RefusedError(
-                ErrorCode.WRONG_ROUND,
-                f"a restore revoked the payout addresses of rounds up to {revocation_round}; end "
-                "the range at a later round, or set allow_revoked_addresses to repeat an export",
-            )
-    arguments = (coordinator.pool.pool_id, first_round, last_round)
-    return await coordinator.bulk_cache.get_value(
-        arguments,
-        lambda: replica.database.run_query(queries.read_settlement, *arguments, is_bulk=True),
-    )
+    summaries = await run_query(ledger_tables.read_summaries)
+    outline = await coordinator.replica.archive.get_outline(last_round)
+    was_exported = any(item.is_paid and last_round <= item.last_round for item in summaries)
+    if summaries and not was_exported and get_protocol_version(outline.header) > 1:
+        raise RefusedError(
+            ErrorCode.WRONG_ROUND,
+            "this pool's ledger records its settlements, so an export of a range would pay twice; "
+            "run `hearthline settle POOL`, or export a settlement by its --number",
+        )
+    revocation_round = await run_query(ledger_tables.read_revocation_round, is_bulk=True)
+    if last_round <= revocation_round and not query.allow_revoked_addresses:
+        raise RefusedError(
+            ErrorCode.WRONG_ROUND,
+            f"a restore revoked the payout addresses of rounds up to {revocation_round}; end "
+            "the range at a later round, or set allow_revoked_addresses to repeat an export",
+        )

@@ -1,18 +1,21 @@
 """A coordinator's health report and Prometheus metrics."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import Phase
+from hearthline.protocol.records import Phase, RoundHeader
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 
 def get_health(coordinator: Coordinator) -> dict[str, object]:
     """Return the fields of `/healthz`; refuse while the coordinator is cut off or catching up."""
-    coordinator.follower.require_available()
+    coordinator.reader.require_available()
     replica = coordinator.replica
     if replica.position.index == 0:
         raise RefusedError(ErrorCode.UNAVAILABLE, "this coordinator has applied no log record yet")
@@ -24,10 +27,24 @@ class CoordinatorCollector(Collector):
 
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
+        self._header: RoundHeader | None = None
+        self._evaluation_loss: int | None = None
+
+    async def follow_rounds(self) -> None:
+        """Keep the latest final round's header, until cancelled."""
+        replica = self._coordinator.replica
+        while True:
+            if not replica.has_unconfirmed_round:
+                with suppress(RefusedError):
+                    number = replica.machine.pool.final_round_number
+                    self._header, _ = await read_signed_header(self._coordinator, number)
+            if self._header is not None and self._header.evaluation_loss is not None:
+                self._evaluation_loss = self._header.evaluation_loss
+            await replica.waiters.wait_for_topic("final")
 
     def collect(self) -> Iterator[Metric]:
         coordinator, replica = self._coordinator, self._coordinator.replica
-        for name, description, value in self._read_gauges():
+        for name, description, value in (*self._read_gauges(), *self._read_round_gauges()):
             yield GaugeMetricFamily(f"hearthline_{name}", description, value)
         phases = GaugeMetricFamily("hearthline_phase", "1 for the current phase.", labels=["phase"])
         for phase in Phase:
@@ -44,16 +61,16 @@ class CoordinatorCollector(Collector):
 
     def _read_gauges(self) -> list[tuple[str, str, float]]:
         coordinator, replica = self._coordinator, self._coordinator.replica
-        status = replica.get_status()
+        status, pool = replica.get_status(), replica.machine.pool
         delay_ms = 0 if status.phase is Phase.FINAL else status.now_ms - status.reveal_deadline_ms
         waiter_count = replica.public_waiters.waiter_count
         return [
-            ("available", "1 if the last barrier succeeded.", coordinator.follower.failure is None),
+            ("available", "1 if the last barrier succeeded.", coordinator.reader.failure is None),
             ("writer", "1 if this coordinator appends.", replica.writer == coordinator.name),
             ("log_index", "Index of the last applied record.", replica.position.index),
             ("durable_index", "Last index in the database.", replica.database.durable_index),
             ("pending_proposals", "Requests not yet logged.", coordinator.writer.pending_count),
-            ("public_long_polls", "Waiting long polls of workers.", waiter_count),
+            ("public_long_polls", "Waiting long polls without a token.", waiter_count),
             ("trimmed_index", "Last index that this process trimmed.", replica.trimmed_index),
             ("round_number", "Number of the latest round.", status.round_number),
             ("round_commits", "Commitments in the open round.", status.commit_count),
@@ -61,4 +78,36 @@ class CoordinatorCollector(Collector):
             ("round_delay_seconds", "Time since the reveal deadline.", max(delay_ms, 0) / 1000),
             ("remaining_rounds", "Rounds of held-out data left.", status.remaining_round_count),
             ("down_storage_nodes", "Nodes without a heartbeat.", len(status.down_storage_nodes)),
+            ("paused", "1 if the operator has paused the pool.", status.is_paused),
+            ("stopped", "1 if a stop rule has ended training.", status.stop_reason is not None),
+            ("round_overdue", "1 if the open round can be abandoned.", status.is_overdue),
+            (
+                "active_validators",
+                "Validators of the next round.",
+                len(pool.get_active_validators()),
+            ),
+            ("budget_amount", "total_budget; 0 is unlimited.", pool.parameters.total_budget),
+            ("spent_amount", "All rewards that were not forfeited.", status.spent_amount),
+            ("pending_amount", "Rewards that await an audit.", status.pending_amount),
         ]
+
+    def _read_round_gauges(self) -> Iterator[tuple[str, str, float]]:
+        if self._evaluation_loss is not None:
+            loss = self._evaluation_loss / LOSS_SCALE
+            yield "evaluation_loss_nats", "Latest loss on the evaluation set.", loss
+        if (header := self._header) is not None:
+            for name, description, value in (
+                ("number", "Number", header.round_number),
+                ("commits", "Commitments", header.commit_count),
+                ("reveals", "Reveals", header.reveal_count),
+                ("accepted_updates", "Accepted updates", header.accepted_count),
+                ("disputes", "Disputes", header.jury_count),
+                ("passed_audits", "Passed audits", header.passed_audit_count),
+                ("failed_audits", "Failed audits", header.failed_audit_count),
+                ("worker_reward", "Workers' rewards", header.worker_reward),
+                ("validator_reward", "Validators' rewards", header.validator_reward),
+                ("vested_amount", "Vested rewards", header.vested_amount),
+                ("forfeited_amount", "Forfeited rewards", header.forfeited_amount),
+                ("extension_seconds", "Deadline extensions", header.extension_ms / 1000),
+            ):
+                yield f"final_round_{name}", f"{description} of the latest final round.", value

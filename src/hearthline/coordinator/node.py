@@ -1,6 +1,7 @@
 """Runs one coordinator."""
 
 import asyncio
+import gc
 import logging
 from contextlib import AsyncExitStack, closing, suppress
 from functools import cache, partial
@@ -10,16 +11,17 @@ import msgspec
 from aiohttp import web
 
 from hearthline.client.sessions import create_session
-from hearthline.coordinator import internal_api, ledger_api, queries, round_api, submission_api
+from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
+from hearthline.coordinator import internal_api, ledger_api, pool_api, round_api, submission_api
+from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
-from hearthline.coordinator.follower import RETRY_DELAY_S
-from hearthline.coordinator.garbage_collection import run_garbage_collections
+from hearthline.coordinator.log_reader import RETRY_DELAY_S
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
@@ -27,16 +29,17 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service import (
     METRICS_REGISTRY,
     Priority,
     create_application,
-    is_operator,
     serve_application,
 )
 
 ENDPOINTS = [
     *submission_api.ENDPOINTS,
+    *pool_api.ENDPOINTS,
     *round_api.ENDPOINTS,
     *ledger_api.ENDPOINTS,
     *internal_api.ENDPOINTS,
@@ -56,22 +59,33 @@ async def run_coordinator(
         )
     directory = data_directory or pool.get_node_directory(name)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    peer_urls = {config.name: config.url for config in configs.values() if config.name != name}
+    peer_urls = {
+        config.name: config.internal_url or config.url
+        for config in configs.values()
+        if config.name != name
+    }
+    gc.freeze()  # full collections then skip the imported modules
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         database = stack.enter_context(
             closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id))
         )
+        replica = Replica(pool.genesis_json, pool.secret, database)
+        try:
+            replica.apply_snapshot(await database.run_query(read_snapshot))
+        except OpenVersion1RoundError:
+            if not peer_urls:  # otherwise a peer may have a later checkpoint
+                raise
         log = await stack.enter_async_context(open_log(pool, name, directory))
         session = await stack.enter_async_context(create_session(pool.config.ca_file))
         peers = Peers(peer_urls, pool.operator_token, session)
-        replica = Replica(pool.genesis, pool.secret, database)
-        replica.apply_snapshot(await database.run_query(queries.read_snapshot))
-        coordinator = Coordinator(pool, name, log, replica, peers)
+        coordinator, config = Coordinator(pool, name, log, replica, peers), configs[name]
+        collector = CoordinatorCollector(coordinator)
         application = build_application(coordinator)
-        async with serve_application(application, configs[name].listen, tls, pool.operator_token):
-            _logger.info("%s listens on %s", name, configs[name].listen)
-            await run_background_tasks(coordinator, log, peers)
+        application[METRICS_REGISTRY].register(collector)
+        async with serve_application(application, config.listen, tls, config.internal_listen):
+            _logger.info("%s listens on %s", name, config.listen)
+            await run_background_tasks(coordinator, log, peers, collector)
 
 
 def build_application(coordinator: Coordinator) -> web.Application:
@@ -79,13 +93,19 @@ def build_application(coordinator: Coordinator) -> web.Application:
     validator_paths = {endpoint.path for endpoint in ENDPOINTS if endpoint.caller == "validator"}
 
     def get_priority(request: web.Request) -> Priority:
-        if is_operator(request, coordinator.pool.operator_token):
+        if coordinator.tokens.find_principal(request) is not None:
             return Priority.OPERATOR
         route = request.match_info.route.resource
         return Priority.ROUND if route and route.canonical in validator_paths else Priority.PUBLIC
 
+    async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
+        response.headers[PROTOCOL_HEADER] = str(PROTOCOL_VERSION)
+        response.headers[POOL_HEADER] = coordinator.pool.pool_id
+        if coordinator.replica.writer == coordinator.name:
+            response.headers[WRITER_HEADER] = "1"
+
     application = create_application("coordinator", partial(get_health, coordinator), get_priority)
-    application[METRICS_REGISTRY].register(CoordinatorCollector(coordinator))
+    application.on_response_prepare.append(add_headers)
     for endpoint in ENDPOINTS:
         handler = partial(endpoint.handle_request, coordinator)
         application.router.add_route(endpoint.method, endpoint.path, handler)
@@ -103,19 +123,20 @@ async def _send_openapi(request: web.Request) -> web.Response:
     return web.Response(body=_encode_openapi(), content_type="application/json")
 
 
-async def run_background_tasks(coordinator: Coordinator, log: Log, peers: Peers) -> None:
+async def run_background_tasks(
+    coordinator: Coordinator, log: Log, peers: Peers, collector: CoordinatorCollector
+) -> None:
     """Run until cancelled. The first task that fails halts the coordinator."""
     replica = coordinator.replica
     try:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(coordinator.follower.follow_log())
-            tasks.create_task(coordinator.follower.run_barriers())
+            tasks.create_task(coordinator.reader.follow_log())
+            tasks.create_task(coordinator.reader.run_barriers())
             tasks.create_task(coordinator.writer.run_appends())
-            tasks.create_task(coordinator.heartbeats.run_heartbeats())
             tasks.create_task(replica.database.run_flushes())
             tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
             tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
-            tasks.create_task(run_garbage_collections(replica))
+            tasks.create_task(collector.follow_rounds())
             tasks.create_task(_register_storage_nodes(coordinator))
     except ExceptionGroup as group:
         error: Exception = group

@@ -7,15 +7,17 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from hearthline.client.coordinator import MAX_WAIT_MS
+from hearthline.client.storage import ItemsRequest
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
+from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.coordinator.endpoints import Endpoint
+from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import Refusal
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.messages import Receipt, Reveal, SumClaim
+from hearthline.protocol.messages import Receipt, Reveal
 
 Json = dict[str, Any]
 
@@ -46,7 +48,12 @@ _STORAGE_OPERATIONS = (
         "upload_reveal",
         "Upload an update from byte `offset` on. Content-Length is required.",
         Signed[Receipt],
-        {"offset": Count},
+        {
+            "offset": Count,
+            "may_redirect": Annotated[
+                bool, Meta(description="Lets a busy node answer `overloaded`.")
+            ],
+        },
         bytes,
         Signed[Reveal],
     ),
@@ -86,7 +93,7 @@ _STORAGE_OPERATIONS = (
         bytes,
         {
             "digest": Digest,
-            "size": Annotated[Count, Meta(description="Lets any node relay a model or mean.")],
+            "size": Annotated[Count, Meta(description="Lets any node relay a current blob.")],
             "holders": Annotated[str, Meta(description="`BlobRef.holders`, joined by commas.")],
         },
     ),
@@ -98,6 +105,15 @@ _STORAGE_OPERATIONS = (
         BlobRef,
         {"digest": Digest, "round_number": Count, "worker": PublicKey},
         bytes,
+    ),
+    _Operation(
+        "POST",
+        "/v1/blobs/{digest}/items",
+        "download_items",
+        "Download equally sized parts of a blob, such as training rows.",
+        bytes,
+        {"digest": Digest},
+        ItemsRequest,
     ),
     _Operation(
         "POST",
@@ -120,7 +136,7 @@ def build_openapi(endpoints: Iterable[Endpoint]) -> Json:
         methods[operation.method.lower()] = builder.describe_operation(operation)
     return {
         "openapi": "3.1.0",
-        "info": {"title": "Hearthline", "version": "1", "description": _DESCRIPTION},
+        "info": {"title": "Hearthline", "version": "2", "description": _DESCRIPTION},
         "paths": paths,
         "components": {"schemas": dict(sorted(builder.components.items()))},
     }

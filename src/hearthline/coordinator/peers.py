@@ -7,7 +7,9 @@ from contextlib import asynccontextmanager
 import aiohttp
 
 from hearthline.client.sessions import build_authorization_headers, read_response
+from hearthline.client.wire import PROTOCOL_HEADER
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 class Peers:
@@ -15,7 +17,9 @@ class Peers:
 
     def __init__(self, urls: dict[str, str], token: str, session: aiohttp.ClientSession) -> None:
         self.urls = urls
-        self._headers = build_authorization_headers(token)
+        self._headers = build_authorization_headers(token) | {
+            PROTOCOL_HEADER: str(PROTOCOL_VERSION)
+        }
         self._session = session
 
     @asynccontextmanager

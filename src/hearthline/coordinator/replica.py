@@ -3,9 +3,13 @@
 import logging
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import msgspec
+from msgspec import Raw
 
+from hearthline.compat.v1 import state as version_1
 from hearthline.coordinator.archive import Archive
 from hearthline.coordinator.clock import PoolClock
 from hearthline.coordinator.concurrency import Waiters
@@ -17,57 +21,84 @@ from hearthline.coordinator.formats import (
     Proposal,
     Snapshot,
     StoredOutcome,
+    Version1Batch,
+    decode_batch,
 )
+from hearthline.coordinator.ledger_tables import close_settlement
 from hearthline.coordinator.replication.log import (
     LOG_START,
     LogDivergedError,
     LogRecord,
     LogTrimmedError,
 )
-from hearthline.protocol.crypto import compute_digest
-from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry
-from hearthline.protocol.errors import HearthlineError, Refusal
-from hearthline.protocol.genesis import Genesis
+from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
+from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
+from hearthline.protocol.errors import Refusal
+from hearthline.protocol.ledger.settlements import SettlementSummary
 from hearthline.protocol.machine import Outcome, StateMachine
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundRecord, Status
+
+EntryT = TypeVar("EntryT")
 
 CHECKPOINT_INTERVAL = 1000  # log records between checkpoints while no round is open
 MAX_IDEMPOTENCY_KEYS = 4096
 PUBLIC_WAKEUPS_PER_ITERATION = 16
 
-_BATCH_DECODER = msgspec.json.Decoder(LogBatch[Proposal])
-
 _logger = logging.getLogger(__name__)
+
+
+class OpenVersion1RoundError(LogTrimmedError):
+    """The log opens a round under rules that this release lacks; only a checkpoint gets past it."""
+
+
+class AppliedProposal(NamedTuple):
+    """The outcomes of a proposal's entries, and the timestamp of their batch."""
+
+    outcomes: list[Outcome]
+    time_ms: int
 
 
 class Replica:
     """Applies log records to the state machine and the database, and notifies long polls.
 
+    A round is published only when the next record confirms its header digest, so coordinators
+    that compute different results never serve both.
+
     The topics are "applied" and "writer" (every record), "status", "final" and each validator's
-    key. `waiters` serves the round's critical path; `public_waiters` serves workers, who are many
-    and resume gradually.
+    key. `waiters` serves the round's critical path; `public_waiters` resume gradually.
     """
 
-    def __init__(self, genesis: Genesis, secret: bytes, database: Database) -> None:
-        self.machine = StateMachine(genesis, secret)
+    def __init__(self, genesis_json: bytes, secret: bytes, database: Database) -> None:
+        self.machine = StateMachine(
+            genesis_json, secret, version_1.load_initial_state(genesis_json)
+        )
         self.database = database
         self.archive = Archive(database)
         self.clock = PoolClock()
         self.position = LOG_START
         self.writer: str | None = None  # the coordinator that appended the last record
         self.origin: str | None = None  # the digest of a restored state, until the first record
+        self.may_lack_settlements = False
+        self.has_open_version_1_round = False
+        self.ignores_version_1_rounds = False  # set by a restore, which skips the open round
         self.applied_time = time.monotonic()
         self.entry_count = 0
         self.trimmed_index = 0
         self.waiters = Waiters()
         self.public_waiters = Waiters(PUBLIC_WAKEUPS_PER_ITERATION)
-        self.on_outcomes: Callable[[str, list[Outcome]], None] = lambda proposal_id, outcomes: None
-        self._genesis = genesis
+        self.on_applied: Callable[[str, AppliedProposal], None] = lambda proposal_id, result: None
+        self._genesis_json = genesis_json
         self._secret = secret
         self._checkpoint_index = 0
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
         self._status: Status | None = None
+        self._unconfirmed: tuple[RoundRecord, Checkpoint | None] | None = None
+
+    @property
+    def has_unconfirmed_round(self) -> bool:
+        """Whether the last record made a round final. Its result must not be served yet."""
+        return self._unconfirmed is not None
 
     def get_status(self) -> Status:
         """Return the status with the current pool time."""
@@ -75,37 +106,39 @@ class Replica:
             self._status = self.machine.get_status()
         return msgspec.structs.replace(self._status, now_ms=self.clock.get_time_ms())
 
-    def is_time_confirmed(self, status: Status) -> bool:
-        """Return whether the log has passed every deadline that `status.now_ms` has passed.
+    def is_status_confirmed(self, status: Status) -> bool:
+        """Return whether the log has confirmed the model and the passed deadlines of `status`.
 
         Until then, a writer with a slower clock could still accept a message as timely.
         """
-        deadlines_ms = (status.commit_deadline_ms, status.reveal_deadline_ms)
-        return self.clock.is_synchronized and not any(
-            self.machine.time_ms <= deadline_ms < status.now_ms for deadline_ms in deadlines_ms
+        if self.has_unconfirmed_round or not self.clock.is_synchronized:
+            return False
+        return not any(
+            self.machine.time_ms <= deadline_ms < status.now_ms
+            for deadline_ms in list_deadlines(status)
         )
 
     def is_round_over(self, round_number: int) -> bool:
-        """Return whether the round is final or was skipped."""
-        opening = self.machine.get_opening()
-        return round_number < (
-            opening.round_number if opening else self.machine.pool.next_round_number
-        )
+        """Return whether the round is final and confirmed, or was skipped."""
+        is_open = self.has_unconfirmed_round or self.machine.get_opening() is not None
+        return round_number < self.machine.pool.next_round_number - is_open
 
     def apply_snapshot(self, snapshot: Snapshot) -> None:
-        """Advance to the end of `snapshot`. The database must hold the rounds that precede it."""
+        """Advance to the end of `snapshot`. The database must hold its rounds and settlements."""
         checkpoint = snapshot.checkpoint
         if checkpoint is not None and (
             checkpoint.position.index > self.position.index or self.position == LOG_START
         ):
             is_restored = checkpoint.position == LOG_START
             self.origin = compute_digest(checkpoint.machine_state) if is_restored else None
-            self.machine = StateMachine(self._genesis, self._secret, checkpoint.machine_state)
-            self.position, self._checkpoint_index = checkpoint.position, checkpoint.position.index
+            state = version_1.load_state(checkpoint.machine_state)
+            self.machine = StateMachine(self._genesis_json, self._secret, state)
+            self.position = checkpoint.position
+            self.may_lack_settlements = checkpoint.may_lack_settlements
             self._stored_outcomes = dict(checkpoint.stored_outcomes)
-            self._status = None
+            self._status, self._unconfirmed, self.has_open_version_1_round = None, None, False
             self.clock.observe_timestamp(self.machine.time_ms)
-            self.database.set_checkpoint(checkpoint)
+            self._save_checkpoint(checkpoint)
             self.notify_all()
         self.apply_records(snapshot.records)
 
@@ -116,32 +149,40 @@ class Replica:
                 assert record.position.index == self.position.index + 1
                 self._apply_record(record)
 
+    def confirm_round(self) -> None:
+        """Publish and store the round that the last record made final, if any."""
+        if self._unconfirmed is not None:
+            (record, checkpoint), self._unconfirmed = self._unconfirmed, None
+            self.archive.add_round(record)
+            self._save_checkpoint(checkpoint)
+            _logger.info("round %d is final", record.header.round_number)
+            self.notify_all()
+
     def notify_all(self) -> None:
         """Make every long poll check its condition again."""
         self.waiters.notify_all()
-        self.public_waiters.notify_topic("status")  # ahead of the workers that wait for "final"
         self.public_waiters.notify_all()
 
     def _apply_record(self, record: LogRecord) -> None:
-        try:
-            batch = _BATCH_DECODER.decode(record.data)
-        except msgspec.DecodeError as error:
-            raise HearthlineError(
-                f"cannot decode log record {record.position.index} ({error}); "
-                "upgrade this coordinator to the version of its peers"
-            ) from error
+        batch, previous_version = decode_batch(record), self.machine.status_version
         self._check_origin(batch.origin)
-        previous_version = self.machine.status_version
-        round_record = self._apply_batch(batch)
-        self.position, self.writer, self._status = record.position, batch.writer, None
-        self.applied_time = time.monotonic()
-        self.database.add_record(record)
+        round_record = None
+        if isinstance(batch, Version1Batch):
+            self._apply_version_1_batch(batch)
+        else:
+            self._check_header_digest(batch)
+            self.confirm_round()
+            round_record = self._apply_batch(batch)
+        self.position, self.writer, self.origin = record.position, batch.writer, None
+        self.applied_time, self._status = time.monotonic(), None
+        while len(self._stored_outcomes) > MAX_IDEMPOTENCY_KEYS:
+            del self._stored_outcomes[next(iter(self._stored_outcomes))]
+        self.database.add_record(record, batch.format_version)
+        is_checkpoint_due = self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL
         if round_record is not None:
-            self.archive.add_round(round_record)
-            _logger.info("round %d is final", round_record.header.round_number)
-            self.notify_all()
-        if round_record or self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL:
-            self._save_checkpoint()
+            self._unconfirmed = (round_record, self._build_checkpoint())
+        elif is_checkpoint_due and not isinstance(batch, Version1Batch):
+            self._save_checkpoint(self._build_checkpoint())
         self.waiters.notify_topic("writer")
         self.waiters.notify_topic("applied")
         for key in self.machine.pop_notified_validators():
@@ -157,13 +198,52 @@ class Replica:
             raise LogDivergedError(
                 f"the log continues state {origin}, but the restored database holds {self.origin}"
             )
-        self.origin = None
 
-    def _apply_batch(self, batch: LogBatch[Proposal]) -> RoundRecord | None:
+    def _check_header_digest(self, batch: LogBatch[Proposal[Entry]]) -> None:
+        pool = self.machine.pool
+        if batch.header_digest != pool.previous_digest:
+            raise LogDivergedError(
+                f"{batch.writer} computed header {batch.header_digest} for round "
+                f"{batch.final_round_number}, but this coordinator computed {pool.previous_digest} "
+                f"for round {pool.final_round_number}; install the release that {batch.writer} runs"
+            )
+
+    def _apply_version_1_batch(self, batch: Version1Batch) -> None:
+        if self.ignores_version_1_rounds or not self.has_open_version_1_round:
+            entries: list[Raw] = self._collect_entries(batch.proposals)[0]
+            result = version_1.apply_v1_batch(self.machine.pool, batch.time_ms, entries)
+            self.has_open_version_1_round |= result.opens_round
+            self.clock.observe_timestamp(batch.time_ms)
+            for entry in result.addresses:
+                self._store_address(entry, self.machine.pool.final_round_number)
+        if self.has_open_version_1_round and not self.ignores_version_1_rounds:
+            raise OpenVersion1RoundError(version_1.describe_open_round(self.machine.pool))
+
+    def _apply_batch(self, batch: LogBatch[Proposal[Entry]]) -> RoundRecord | None:
         self.clock.observe_timestamp(batch.time_ms)
-        entries: list[Entry] = []
-        offsets: list[int | None] = []  # of each proposal in `entries`; None for a duplicate
-        for proposal in batch.proposals:
+        entries, offsets = self._collect_entries(batch.proposals)
+        self.entry_count += len(entries)
+        pool = self.machine.pool
+        after_round, settlement_count = pool.final_round_number, len(pool.settled_rounds)
+        result = self.machine.apply_batch(Batch(batch.time_ms, entries))
+        for entry, outcome in zip(entries, result.outcomes, strict=True):
+            if outcome is None and isinstance(entry, PayoutAddressEntry):
+                self._store_address(entry, after_round)
+            elif outcome is None and isinstance(entry, RecordSettlement):
+                self._store_settlement(entry)
+        self.may_lack_settlements &= len(pool.settled_rounds) == settlement_count
+        for proposal, offset in zip(batch.proposals, offsets, strict=True):
+            outcomes = self._select_outcomes(proposal, offset, result.outcomes)
+            self.on_applied(proposal.id, AppliedProposal(outcomes, self.machine.time_ms))
+        return result.record
+
+    def _collect_entries(
+        self, proposals: list[Proposal[EntryT]]
+    ) -> tuple[list[EntryT], list[int | None]]:
+        """Return the entries, and each proposal's offset among them; None for a duplicate."""
+        entries: list[EntryT] = []
+        offsets: list[int | None] = []
+        for proposal in proposals:
             if proposal.idempotency_key in self._stored_outcomes:
                 offsets.append(None)
                 continue
@@ -171,17 +251,10 @@ class Replica:
                 self._stored_outcomes[proposal.idempotency_key] = []
             offsets.append(len(entries))
             entries += proposal.entries
-        self._store_addresses(entries)
-        self.entry_count += len(entries)
-        result = self.machine.apply_batch(Batch(batch.time_ms, entries))
-        for proposal, offset in zip(batch.proposals, offsets, strict=True):
-            self.on_outcomes(proposal.id, self._select_outcomes(proposal, offset, result.outcomes))
-        while len(self._stored_outcomes) > MAX_IDEMPOTENCY_KEYS:
-            del self._stored_outcomes[next(iter(self._stored_outcomes))]
-        return result.record
+        return entries, offsets
 
     def _select_outcomes(
-        self, proposal: Proposal, offset: int | None, batch_outcomes: list[Outcome]
+        self, proposal: Proposal[Entry], offset: int | None, batch_outcomes: list[Outcome]
     ) -> list[Outcome]:
         key = proposal.idempotency_key
         if offset is None:
@@ -198,19 +271,33 @@ class Replica:
             ]
         return outcomes
 
-    def _store_addresses(self, entries: list[Entry]) -> None:
-        after_round = self.machine.pool.final_round_number
-        for entry in entries:
-            if isinstance(entry, PayoutAddressEntry):
-                key, body = entry.message.key, entry.message.body
-                self.database.add_address_change(
-                    AddressChange(key, body.sequence_number, body.address, after_round)
-                )
+    def _store_address(self, entry: PayoutAddressEntry, after_round: int) -> None:
+        key, body = entry.message.key, entry.message.body
+        change = AddressChange(key, body.sequence_number, body.address, after_round)
+        self.database.add_ledger_change(change)
 
-    def _save_checkpoint(self) -> None:
-        if (state := self.machine.get_checkpoint()) is not None:
-            round_number = self.machine.pool.final_round_number
-            self._checkpoint_index = self.position.index
-            self.database.set_checkpoint(
-                Checkpoint(self.position, round_number, state, dict(self._stored_outcomes))
-            )
+    def _store_settlement(self, entry: RecordSettlement) -> None:
+        pool_id, signing_key = self.machine.pool_id, derive_signing_key(self._secret)
+
+        def sign_summary(summary: SettlementSummary) -> Signature:
+            return sign_message(signing_key, pool_id, summary).signature
+
+        self.database.add_ledger_change(
+            partial(close_settlement, entry=entry, pool_id=pool_id, sign_summary=sign_summary)
+        )
+
+    def _build_checkpoint(self) -> Checkpoint | None:
+        if (state := self.machine.get_checkpoint()) is None:
+            return None
+        round_number, outcomes = self.machine.pool.final_round_number, dict(self._stored_outcomes)
+        return Checkpoint(self.position, round_number, state, outcomes, self.may_lack_settlements)
+
+    def _save_checkpoint(self, checkpoint: Checkpoint | None) -> None:
+        if checkpoint is not None:
+            self._checkpoint_index = checkpoint.position.index
+            self.database.set_checkpoint(checkpoint)
+
+
+def list_deadlines(status: Status) -> tuple[int, int, int]:
+    """Return the pool times after which the log refuses a kind of message."""
+    return status.draw_deadline_ms, status.commit_deadline_ms, status.reveal_deadline_ms

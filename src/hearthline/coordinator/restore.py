@@ -1,17 +1,21 @@
-"""Turns a backup of a coordinator's database into the start of a new, empty log."""
+"""Copies a coordinator's database for a backup, and turns that into the start of an empty log."""
 
 import sqlite3
 from contextlib import closing
 from pathlib import Path
 
-from hearthline.coordinator import queries
+from hearthline.coordinator.changes import Changes, read_snapshot, write_changes
 from hearthline.coordinator.database import Database
-from hearthline.coordinator.formats import Checkpoint
+from hearthline.coordinator.formats import Checkpoint, Snapshot
+from hearthline.coordinator.ledger_tables import insert_lost_settlement
+from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
-from hearthline.coordinator.schema import Changes, write_changes
+from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapshot
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.settlement_files import read_settlement_files
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds
+from hearthline.protocol.pool_state import PoolState
 
 # A key may have replaced its address after the backup, for example because it was compromised.
 _REVOKE_ADDRESSES = """
@@ -20,33 +24,64 @@ SELECT key, max(sequence_number) + 1, NULL, ? FROM address_changes GROUP BY key
 """
 
 
+async def copy_database(pool: PoolDirectory, peers: Peers, name: str, path: Path) -> PoolState:
+    """Copy the database of coordinator `name` to the new file `path`; return its latest state."""
+    snapshot = await fetch_snapshot(peers, name)
+    path.touch(0o600)
+    with closing(Database(path, pool.pool_id)) as database:
+        async for change in fetch_ledger_changes(peers, name, snapshot, 0, 0):
+            database.add_ledger_change(change)
+            database.flush_changes()
+        database.add_snapshot_rows(snapshot)
+        return _replay_snapshot(pool, snapshot, database).machine.pool
+
+
 def rebase_database(
     pool: PoolDirectory, path: Path, next_round_number: int, keep_addresses: bool
 ) -> int:
     """Rewrite the database at `path` for an empty log, and return the next round's number.
 
     A round that was open is abandoned, and so is every later one below `next_round_number`.
-    Payout addresses are revoked unless `keep_addresses`. Every coordinator of the restored pool
-    starts from a copy of the result.
+    Payout addresses are revoked unless `keep_addresses`. Settlements that were recorded after the
+    backup are read from the pool directory, so that they are not paid again. Every coordinator of
+    the restored pool starts from a copy of the result.
     """
     with (
         closing(Database(path, pool.pool_id)) as database,
         closing(sqlite3.connect(path)) as connection,
     ):
-        replica = Replica(pool.genesis, pool.secret, database)
-        replica.apply_snapshot(queries.read_snapshot(connection))
+        replica = _replay_snapshot(pool, read_snapshot(connection), database)
         machine, state = replica.machine, replica.machine.pool
+        settlements = read_settlement_files(pool, len(state.settled_rounds) + 1)
+        state.settled_rounds += [
+            min(item.last_round, state.final_round_number) for item in settlements
+        ]
         was_paused = state.is_paused
-        skip = SkipRounds(max(next_round_number, state.next_round_number))
+        first_unused = state.next_round_number + replica.has_open_version_1_round
+        skip = SkipRounds(max(next_round_number, first_unused))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         state.process_operator_entry(SetStorageNodes(pool.config.storage_nodes))
         state.is_paused = was_paused
         machine_state = machine.get_checkpoint()
         assert machine_state is not None
-        checkpoint = Checkpoint(LOG_START, state.final_round_number, machine_state, {})
+        may_lack_settlements = True
+        checkpoint = Checkpoint(
+            LOG_START, state.final_round_number, machine_state, {}, may_lack_settlements
+        )
         with connection:
             connection.execute("DELETE FROM records")
-            write_changes(connection, Changes(checkpoint=checkpoint))
+            write_changes(connection, Changes(checkpoint=checkpoint, is_version_1=False))
+            for settlement in settlements:
+                insert_lost_settlement(connection, settlement)
             if not keep_addresses:
                 connection.execute(_REVOKE_ADDRESSES, (state.final_round_number,))
         return state.next_round_number
+
+
+def _replay_snapshot(pool: PoolDirectory, snapshot: Snapshot, database: Database) -> Replica:
+    replica = Replica(pool.genesis_json, pool.secret, database)
+    replica.ignores_version_1_rounds = True
+    replica.apply_snapshot(snapshot)
+    replica.confirm_round()
+    database.flush_changes()
+    return replica

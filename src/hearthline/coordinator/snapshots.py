@@ -2,17 +2,20 @@
 
 import asyncio
 import logging
+from collections.abc import AsyncIterator
 from contextlib import suppress
 
 import msgspec
 
-from hearthline.coordinator import queries
+from hearthline.coordinator.changes import LedgerChange
 from hearthline.coordinator.formats import Snapshot
+from hearthline.coordinator.ledger_tables import count_settlements
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError, check_page
-from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import RoundRecord, compute_body_digest
+from hearthline.coordinator.round_tables import FinalRound, read_last_round_number
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.ledger.settlements import RecordedSettlement
 
 TRIM_INTERVAL_S = 5.0
 TRANSFER_IDLE_TIMEOUT_S = 15.0
@@ -52,7 +55,7 @@ async def restore_from_peers(replica: Replica, peers: Peers) -> None:
             break
         try:
             await _restore_from_peer(replica, peers, name)
-        except (RefusedError, msgspec.DecodeError) as error:
+        except (RefusedError, msgspec.DecodeError, OpenVersion1RoundError) as error:
             _logger.warning("cannot restore the snapshot of %s: %s", name, error)
             continue
         if replica.position != LOG_START or replica.origin is not None:
@@ -61,29 +64,38 @@ async def restore_from_peers(replica: Replica, peers: Peers) -> None:
 
 
 async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
-    data = await peers.send_request(name, "/internal/v1/snapshot", TRANSFER_IDLE_TIMEOUT_S)
-    snapshot = msgspec.msgpack.decode(data, type=Snapshot)
+    snapshot, database = await fetch_snapshot(peers, name), replica.database
     start = snapshot.checkpoint.position if snapshot.checkpoint else LOG_START
     if start.index <= replica.position.index:
         start = replica.position
     if records := [record for record in snapshot.records if record.position.index > start.index]:
         check_page(start, records, records[-1].position)
-    if snapshot.checkpoint is not None:
-        await _copy_rounds(replica, peers, name, snapshot.checkpoint.final_round_number)
-    for change in snapshot.address_changes:
-        replica.database.add_address_change(change)
+    # An interrupted copy resumes after what the database holds.
+    last_round = await database.run_query(read_last_round_number)
+    settlement_count = await database.run_query(count_settlements)
+    async for change in fetch_ledger_changes(peers, name, snapshot, last_round, settlement_count):
+        database.add_ledger_change(change)
+        await database.run_query(count_settlements)  # waits for the disk, which bounds the memory
+    database.add_snapshot_rows(snapshot)
     replica.apply_snapshot(snapshot)
 
 
-async def _copy_rounds(replica: Replica, peers: Peers, name: str, last_round: int) -> None:
-    """Store the missing rounds up to `last_round`. An interrupted copy resumes where it stopped."""
-    while (stored := await replica.database.run_query(queries.read_last_round_number)) < last_round:
-        path = f"/internal/v1/next-record?after_round={stored}"
+async def fetch_snapshot(peers: Peers, name: str) -> Snapshot:
+    """Return the snapshot of coordinator `name`."""
+    data = await peers.send_request(name, "/internal/v1/snapshot", TRANSFER_IDLE_TIMEOUT_S)
+    return msgspec.msgpack.decode(data, type=Snapshot)
+
+
+async def fetch_ledger_changes(
+    peers: Peers, name: str, snapshot: Snapshot, last_round: int, settlement_count: int
+) -> AsyncIterator[LedgerChange]:
+    """Yield the rounds of `snapshot` after `last_round`, then its further settlements."""
+    while snapshot.checkpoint is not None and last_round < snapshot.checkpoint.final_round_number:
+        path = f"/internal/v1/next-record?after_round={last_round}"
         data = await peers.send_request(name, path, TRANSFER_IDLE_TIMEOUT_S)
-        record = msgspec.json.decode(data, type=RoundRecord)
-        if compute_body_digest(record.body) != record.header.body_digest:
-            raise RefusedError(
-                ErrorCode.UNAVAILABLE,
-                f"the body of round {record.header.round_number} does not match its body_digest",
-            )
-        replica.archive.add_round(record)
+        yield (final_round := FinalRound.from_json(data))
+        last_round = final_round.round_number
+    for number in range(settlement_count + 1, snapshot.settlement_count + 1):
+        path = f"/v1/settlements/{number}"
+        data = await peers.send_request(name, path, TRANSFER_IDLE_TIMEOUT_S)
+        yield msgspec.json.decode(data, type=RecordedSettlement)

@@ -14,15 +14,16 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import Raw
 
-from hearthline.coordinator.follower import RETRY_DELAY_S, Follower
 from hearthline.coordinator.formats import LogBatch, Proposal
+from hearthline.coordinator.log_reader import RETRY_DELAY_S, LogReader
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replica import AppliedProposal, Replica, list_deadlines
 from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError
 from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.machine import Outcome, StateMachine
+from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.scheduler import Scheduler
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
@@ -31,6 +32,8 @@ FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's
 FORWARDER_COUNT = 2  # concurrent requests to the writer
 # Every append and forward has a fixed cost, so a busy coordinator collects proposals this long.
 MIN_BATCH_INTERVAL_S = 0.02
+MAX_BATCH_INTERVAL_S = 0.1
+BATCHES_UNTIL_DEADLINE = 100  # between those bounds, the interval shrinks as a deadline nears
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
 FINALIZING_BATCH_INTERVAL_S = 0.01
 
@@ -39,13 +42,13 @@ class Writer:
     """Gets proposals into the log, and appends the empty batches that advance the pool time."""
 
     def __init__(
-        self, name: str, log: Log, replica: Replica, follower: Follower, peers: Peers
+        self, name: str, log: Log, replica: Replica, reader: LogReader, peers: Peers
     ) -> None:
         self.conflict_count = 0
         self._name = name
         self._log = log
         self._replica = replica
-        self._follower = follower
+        self._reader = reader
         self._peers = peers
         self._id_prefix = secrets.token_urlsafe(9)
         self._id_counter = itertools.count()
@@ -56,8 +59,11 @@ class Writer:
         self._has_forward_failed = False
         self._append_time = 0.0
         self._forward_tasks: set[asyncio.Task[None]] = set()
-        self._futures: dict[str, asyncio.Future[list[Outcome]]] = {}
-        replica.on_outcomes = self._resolve_proposal
+        self._futures: dict[str, asyncio.Future[AppliedProposal]] = {}
+        self._scheduler = Scheduler()
+        self._scheduler_proposal_id = ""
+        self._planned_index = 0
+        replica.on_applied = self._resolve_proposal
 
     @property
     def pending_count(self) -> int:
@@ -66,16 +72,16 @@ class Writer:
 
     def propose_entries(
         self, entries: list[Entry], idempotency_key: str | None = None
-    ) -> asyncio.Future[list[Outcome]]:
+    ) -> asyncio.Future[AppliedProposal]:
         """Log `entries`. After `unavailable`, they may or may not be in the log."""
-        proposal_id = f"{self._id_prefix}{next(self._id_counter)}"
+        proposal_id = self._create_proposal_id()
         self.enqueue_proposal(Proposal(proposal_id, entries, idempotency_key))
         future = self._futures[proposal_id] = asyncio.get_running_loop().create_future()
         return future
 
-    def enqueue_proposal(self, proposal: Proposal) -> None:
+    def enqueue_proposal(self, proposal: Proposal[Entry]) -> None:
         """Queue a proposal of this coordinator or of a peer."""
-        self._follower.require_available()
+        self._reader.require_available()
         encoded = msgspec.json.encode(proposal)
         if len(encoded) > MAX_PROPOSAL_SIZE:
             raise RefusedError(
@@ -89,15 +95,30 @@ class Writer:
         """Append or forward proposals until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             while True:
-                if self._follower.failure is not None:
-                    self._fail_proposals(self._follower.failure)
+                if self._reader.failure is not None:
+                    self._fail_proposals(self._reader.failure)
                     await self._replica.waiters.wait_for_topic("writer", RETRY_DELAY_S)
                     continue
                 self._start_forwarding(tasks)
+                self._run_scheduler()
                 if (delay_s := self._compute_append_time() - time.monotonic()) > 0:
                     await self._replica.waiters.wait_for_topic("writer", delay_s)
                 elif self._forward_target is None or await self._confirm_takeover():
                     await self._append_batch()
+
+    def _create_proposal_id(self) -> str:
+        return f"{self._id_prefix}{next(self._id_counter)}"
+
+    def _run_scheduler(self) -> None:
+        """As the writer, plan once per applied record, unless the last plan is still queued."""
+        replica = self._replica
+        is_writer = replica.writer == self._name
+        is_planned = self._planned_index == replica.position.index
+        if is_writer and not is_planned and self._scheduler_proposal_id not in self._queued:
+            self._planned_index = replica.position.index
+            if entries := self._scheduler.plan_entries(replica.machine):
+                self._scheduler_proposal_id = self._create_proposal_id()
+                self.enqueue_proposal(Proposal(self._scheduler_proposal_id, [*entries]))
 
     def _wake_appender(self) -> None:
         self._replica.waiters.notify_topic("writer")
@@ -121,13 +142,11 @@ class Writer:
     def _compute_append_time(self) -> float:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
-        tick_time = replica.applied_time + replica.machine.get_tick_interval_ms() / 1000
+        tick_ms = 0 if replica.has_unconfirmed_round else replica.machine.get_tick_interval_ms()
+        tick_time = replica.applied_time + tick_ms / 1000
         if self._forward_target is None:
-            return (
-                self._append_time + get_batch_interval_s(replica.machine)
-                if self._queued
-                else tick_time
-            )
+            batch_time = self._append_time + get_batch_interval_s(replica)
+            return min(tick_time, batch_time) if self._queued else tick_time
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
@@ -137,7 +156,7 @@ class Writer:
     async def _confirm_takeover(self) -> bool:
         """Return whether the takeover is still due on a current replica; this one may only lag."""
         try:
-            await self._follower.wait_for_barrier()
+            await self._reader.wait_for_head()
         except RefusedError:
             return False
         is_same_writer = self._choose_forward_target() == self._forward_target
@@ -151,7 +170,15 @@ class Writer:
             previous = replica.position
         self._requeue_forwarded()
         proposals = list(_select_batch(self._queued.items()).values())
-        batch = LogBatch(replica.clock.create_timestamp(), self._name, proposals, replica.origin)
+        batch = LogBatch(
+            protocol_version=PROTOCOL_VERSION,
+            time_ms=replica.clock.create_timestamp(),
+            writer=self._name,
+            origin=replica.origin,
+            final_round_number=replica.machine.pool.final_round_number,
+            header_digest=replica.machine.pool.previous_digest,
+            proposals=proposals,
+        )
         try:
             record = await self._log.append(previous, msgspec.json.encode(batch))
         except LogUnavailableError as error:
@@ -167,7 +194,7 @@ class Writer:
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))
-        end_time = time.monotonic() + FORWARDER_COUNT * get_batch_interval_s(self._replica.machine)
+        end_time = time.monotonic() + FORWARDER_COUNT * get_batch_interval_s(self._replica)
         try:
             await self._peers.send_request(
                 target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body
@@ -186,12 +213,12 @@ class Writer:
             forwarded = {key: encoded for key, (encoded, _) in self._forwarded.items()}
             self._queued, self._forwarded = forwarded | self._queued, {}
 
-    def _resolve_proposal(self, proposal_id: str, outcomes: list[Outcome]) -> None:
+    def _resolve_proposal(self, proposal_id: str, result: AppliedProposal) -> None:
         self._queued.pop(proposal_id, None)
         self._forwarded.pop(proposal_id, None)
         future = self._futures.pop(proposal_id, None)
         if future is not None and not future.done():
-            future.set_result(outcomes)
+            future.set_result(result)
 
     def _fail_proposals(self, reason: str) -> None:
         futures, self._futures, self._queued, self._forwarded = self._futures, {}, {}, {}
@@ -200,9 +227,14 @@ class Writer:
                 future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
 
 
-def get_batch_interval_s(machine: StateMachine) -> float:
-    """Return the least time between two appends in the state of `machine`."""
-    return FINALIZING_BATCH_INTERVAL_S if machine.is_finalizing else MIN_BATCH_INTERVAL_S
+def get_batch_interval_s(replica: Replica) -> float:
+    """Return the least time between two appends in the state of `replica`."""
+    if replica.machine.is_finalizing:
+        return FINALIZING_BATCH_INTERVAL_S
+    status = replica.get_status()
+    deadline_ms = min((item for item in list_deadlines(status) if item >= status.now_ms), default=0)
+    interval_s = (deadline_ms - status.now_ms) / 1000 / BATCHES_UNTIL_DEADLINE
+    return min(max(interval_s, MIN_BATCH_INTERVAL_S), MAX_BATCH_INTERVAL_S)
 
 
 def _select_batch(proposals: Iterable[tuple[str, Raw]]) -> dict[str, Raw]:

@@ -1,16 +1,123 @@
-"""Settlement files: what to pay each key for a range of rounds, with Merkle proofs."""
+"""Settlement files: what to pay each key, with Merkle proofs."""
 
 import csv
 import io
 import re
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
 
 from hearthline.operations.connection import Connection
+from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.files import lock_file, write_atomically
+from hearthline.pool.settlement_files import find_last_settlement_file, get_settlement_path
+from hearthline.protocol.entries import RecordSettlement
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.ledger.accounts import Settlement, build_settlement
+from hearthline.protocol.ledger.settlements import (
+    RecordedSettlement,
+    Settlement,
+    SettlementHistory,
+    build_settlement,
+    is_settlement_authentic,
+)
 
 _SHARED_COLUMNS = ("first_round", "last_round", "pool_id", "payment_count", "root")
 # Text that a spreadsheet would evaluate, or convert to a number, a date or a truth value.
 _CONVERTIBLE_PATTERN = re.compile(r"(?is)[^a-z0-9].*|\d[\d\s.,:/%e+-]*|true|false")
+
+
+class SettleResult(NamedTuple):
+    """The settlement that `settle_vested_rewards` wrote to `csv_path`, if any, and what remains."""
+
+    settlement: RecordedSettlement | None
+    csv_path: Path | None
+    is_new: bool  # False: an earlier command recorded it, but this directory had no file of it
+    history: SettlementHistory
+
+
+async def settle_vested_rewards(
+    connection: Connection,
+    pool: PoolDirectory,
+    paid_through_round: int | None = None,
+    last_settlement: int | None = None,
+) -> SettleResult:
+    """Record a settlement of everything that has vested and is unpaid, and write its files.
+
+    The ledger cannot know what was paid before its first settlement (`paid_through_round`), or
+    whether a restore lost any (`last_settlement`), so the operator must state those once.
+    """
+    coordinator = connection.coordinator
+    async with lock_file(pool.path / "settlements.lock"):
+        history = await coordinator.get_settlement_history()
+        _check_history(pool, history, paid_through_round, last_settlement)
+        if not history.settlements and paid_through_round:
+            await connection.append_entry(RecordSettlement(1, paid_through_round, is_paid=True))
+            history = await coordinator.get_settlement_history()
+        number, is_new = len(history.settlements), False
+        if number and history.settlements[-1].is_paid:
+            await _write_settlement(connection, pool, number)
+        if not number or get_settlement_path(pool, number).exists():
+            if not history.payable_amount:
+                return SettleResult(None, None, is_new, history)
+            number, is_new = number + 1, True
+            await connection.append_entry(RecordSettlement(number, history.last_round))
+        settlement, csv_path = await _write_settlement(connection, pool, number)
+        return SettleResult(
+            settlement, csv_path, is_new, await coordinator.get_settlement_history()
+        )
+
+
+def _check_history(
+    pool: PoolDirectory,
+    history: SettlementHistory,
+    paid_through_round: int | None,
+    last_settlement: int | None,
+) -> None:
+    count = len(history.settlements)
+    directory = get_settlement_path(pool, count).parent
+    if (number := max(find_last_settlement_file(pool), last_settlement or 0)) > count:
+        raise HearthlineError(
+            f"the ledger has {count} settlements, so it would repeat the payments of settlement "
+            f"{number}; put the missing JSON files into {directory}, and restore a backup again"
+        )
+    if not history.is_complete and last_settlement != count:
+        raise HearthlineError(
+            f"the pool was restored, and its ledger has {count} settlements; if you have paid no "
+            f"later one, confirm that with --last-settlement {count}"
+        )
+    if not count and paid_through_round is None:
+        raise HearthlineError(
+            "this is the pool's first recorded settlement: pass --paid-through-round with the last "
+            "round that you have paid from an export of a range, or 0 if you have paid nothing"
+        )
+    if count and paid_through_round is not None:
+        first = history.settlements[0]
+        if paid_through_round != (recorded_round := first.last_round if first.is_paid else 0):
+            raise HearthlineError(
+                f"--paid-through-round is {paid_through_round}, but the ledger has already "
+                f"recorded {recorded_round}; omit the option"
+            )
+
+
+async def _write_settlement(
+    connection: Connection, pool: PoolDirectory, number: int
+) -> tuple[RecordedSettlement, Path]:
+    settlement = await fetch_recorded_settlement(connection, number)
+    path = get_settlement_path(pool, number)
+    if not settlement.is_paid:
+        write_atomically(path.with_suffix(".csv"), format_settlement_csv(settlement).encode())
+    write_atomically(path, msgspec.json.encode(settlement) + b"\n")
+    return settlement, path.with_suffix(".csv")
+
+
+async def fetch_recorded_settlement(connection: Connection, number: int) -> RecordedSettlement:
+    """Return settlement `number`, after checking its signature, totals and proofs."""
+    settlement, info = await connection.coordinator.get_recorded_settlement(number), connection.info
+    is_authentic = is_settlement_authentic(settlement, info.pool_id, info.genesis.pool_key)
+    if settlement.number != number or not is_authentic:
+        raise HearthlineError(f"the response is not settlement {number} as the pool signed it")
+    return settlement
 
 
 async def fetch_settlement(
@@ -20,7 +127,7 @@ async def fetch_settlement(
     settlement = await connection.coordinator.get_settlement(
         first_round, last_round, allow_revoked_addresses
     )
-    rows = [(payment.key, payment.address, payment.amount) for payment in settlement.payments]
+    rows = settlement.rows
     if settlement != build_settlement(connection.info.pool_id, first_round, last_round, rows):
         raise HearthlineError("the settlement's total, root or proofs do not match its payments")
     return settlement
@@ -38,8 +145,9 @@ def format_settlement_csv(settlement: Settlement) -> str:
     """Return one row per payment. Each row holds everything that its proof needs."""
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow(["key", "address", "amount", "index", "proof", *_SHARED_COLUMNS])
-    shared = [getattr(settlement, name) for name in _SHARED_COLUMNS]
+    columns = _SHARED_COLUMNS + (("number",) if isinstance(settlement, RecordedSettlement) else ())
+    writer.writerow(["key", "address", "amount", "index", "proof", *columns])
+    shared = [getattr(settlement, name) for name in columns]
     for payment in settlement.payments:
         proof = " ".join(payment.proof)
         row = [payment.key, payment.address or "", payment.amount, payment.index, proof, *shared]

@@ -2,7 +2,6 @@
 
 from hearthline.service.application import (
     METRICS_REGISTRY,
-    RetryAfterError,
     create_application,
     serve_application,
 )
@@ -20,7 +19,6 @@ from hearthline.service.requests import (
 __all__ = [
     "METRICS_REGISTRY",
     "Priority",
-    "RetryAfterError",
     "configure_logging",
     "create_application",
     "decode_message",

@@ -1,7 +1,6 @@
 """The aiohttp application and server that every role starts from."""
 
 import logging
-import resource
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
@@ -15,14 +14,13 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.service.connections import Priority, find_connection
+from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import encode_response
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
-_MAX_OPEN_FILES = 2**16
 _KEEPALIVE_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.25
 _READ_BUFFER_SIZE = 2**16  # aiohttp buffers twice this, and one read, of a body that waits
@@ -33,14 +31,6 @@ _logger = logging.getLogger(__name__)
 _logger.addFilter(
     lambda record: not (record.exc_info and isinstance(record.exc_info[1], _CLIENT_ERRORS))
 )
-
-
-class RetryAfterError(RefusedError):
-    """An `overloaded` refusal whose response has the header `Retry-After: <delay_s>`."""
-
-    def __init__(self, message: str, delay_s: int) -> None:
-        super().__init__(ErrorCode.OVERLOADED, f"{message}; retry after {delay_s} s")
-        self.delay_s = delay_s
 
 
 def create_application(
@@ -92,8 +82,6 @@ def _create_middleware(
             response = await handler(request)
         except RefusedError as error:
             response = encode_response(error.refusal, error.code.http_status)
-            if isinstance(error, RetryAfterError):
-                response.headers["Retry-After"] = str(error.delay_s)
         except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
             message = f"no endpoint matches {request.method} {request.path[:100]!a}"
             response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
@@ -113,16 +101,13 @@ async def serve_application(
     application: web.Application,
     listen: str,
     tls: TlsConfig | None = None,
-    priority_token: str | None = None,
+    internal_listen: str = "",
 ) -> AsyncIterator[int]:
     """Serve `application` on `listen` ("host:port") and yield the bound port.
 
-    `priority_token` is that of `Acceptor`. Omit it where the retry of a request could be late.
+    `internal_listen` is a second address. It has its own backlog, and its connections outlast the
+    public ones when descriptors run out.
     """
-    host, _, port = listen.rpartition(":")
-    if not port.isdecimal() or int(port) > 65535:
-        raise HearthlineError(f"listen address {listen!r} must have the form host:port")
-    host = host.strip("[]") or "127.0.0.1"
     raise_open_file_limit()
     runner = web.AppRunner(
         application,
@@ -138,17 +123,24 @@ async def serve_application(
     async with AsyncExitStack() as stack:
         stack.push_async_callback(runner.cleanup)
         context = _create_server_context(tls) if tls else None
-        try:
-            bound_port = await stack.enter_async_context(
-                listen_on_port(host, int(port), runner.server, context, priority_token)
-            )
-        except OSError as error:
-            raise HearthlineError(f"cannot listen on {listen}: {error}") from error
-        yield bound_port
+        bound_ports: list[int] = []
+        for address in (listen, internal_listen) if internal_listen else (listen,):
+            host, _, port = address.rpartition(":")
+            if not port.isdecimal() or int(port) > 65535:
+                raise HearthlineError(f"listen address {address!r} must have the form host:port")
+            priority = Priority.ROUND if bound_ports else Priority.IDLE
+            host = host.strip("[]") or "127.0.0.1"
+            listener = listen_on_port(host, int(port), runner.server, context, priority)
+            try:
+                bound_ports.append(await stack.enter_async_context(listener))
+            except OSError as error:
+                raise HearthlineError(f"cannot listen on {address}: {error}") from error
+        yield bound_ports[0]
 
 
 def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.num_tickets = 0  # no client resumes a session
     try:
         context.load_cert_chain(tls.certificate_file, tls.key_file)
     except OSError as error:
@@ -157,10 +149,3 @@ def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:
             f"{error}"
         ) from error
     return context
-
-
-def raise_open_file_limit() -> None:
-    """Every connection needs a descriptor, and the usual soft limit is 1,024."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))

@@ -2,27 +2,24 @@
 
 import asyncio
 import contextlib
-import hmac
-import math
 import os
-import resource
 import socket
 import sys
-import time
 from collections import OrderedDict
 from collections.abc import Iterator
 from enum import IntEnum
 
-from hearthline.service.socket_times import TimedSocket
+if sys.platform != "win32":
+    import resource
 
-HIGH_WATER_FRACTION = 0.6  # of RLIMIT_NOFILE
-ACCEPT_LIMIT_FRACTION = 0.9  # the remainder is reserved for files and outbound connections
+ACCEPT_LIMIT_FRACTION = 0.9  # of RLIMIT_NOFILE; the rest is for files and outbound connections
+INTERNAL_LIMIT_FRACTION = 0.95  # so that the internal port never waits for an eviction
 RESERVED_FRACTION = 0.15  # per priority; a new connection is idle until its request is parsed
 SEND_TIMEOUT_MS = 60_000  # aiohttp itself waits forever for a client that has stopped reading
 LISTEN_BACKLOG = 8192
-MAX_BACKLOG_DELAY_S = 0.25  # below the clients' hedge delay
 ACCEPTS_PER_ITERATION = 32  # of the event loop, so that a burst cannot stall open connections
 
+_MAX_OPEN_FILES = 2**16
 _DESCRIPTORS_PER_EVICTION = 128  # a low limit evicts fewer connections per iteration
 
 
@@ -32,24 +29,25 @@ class Priority(IntEnum):
     IDLE = 0  # without a request in progress
     PUBLIC = 1
     ROUND = 2  # the round's result or its latency depends on the request
-    OPERATOR = 3  # has shown the operator token; the only priority that outlasts its request
+    OPERATOR = 3  # has shown a token; the only priority that outlasts its request
 
 
-class Connection(TimedSocket):
+class Connection(socket.socket):
     """An accepted socket that can be evicted."""
 
     priority: Priority | None = None  # None once it is evicted or closed
+    min_priority = Priority.IDLE
 
     def set_priority(self, priority: Priority) -> None:
         """Make this the newest connection of `priority`, or of `OPERATOR` if it has that."""
         if (previous := self.priority) is not None:
             del _queues[previous][self]
-            self.priority = previous if previous is Priority.OPERATOR else priority
+            is_pinned = previous is Priority.OPERATOR
+            self.priority = previous if is_pinned else max(priority, self.min_priority)
             _queues[self.priority][self] = None
 
     def finish_request(self) -> None:
         """Note that no request is in progress."""
-        self.blocked_since_s = None
         self.set_priority(Priority.IDLE)
 
     def evict(self) -> None:
@@ -93,10 +91,12 @@ def get_open_file_limit() -> int:
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
-def is_above_high_water_mark() -> bool:
-    """Return whether connections that are not idle exceed `HIGH_WATER_FRACTION` of the limit."""
-    busy_count = len(_connections) - len(_queues[Priority.IDLE])
-    return busy_count > HIGH_WATER_FRACTION * get_open_file_limit()
+def raise_open_file_limit() -> None:
+    """Every connection needs a descriptor, and the usual soft limit is 1,024."""
+    if sys.platform != "win32":
+        soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
 
 
 def _evict_connections(limit: int) -> bool:
@@ -109,48 +109,19 @@ def _evict_connections(limit: int) -> bool:
     return True
 
 
-class Acceptor:
-    """Accepts the connections of the non-blocking `listener`.
-
-    With `priority_token`, it closes a backlog that has not been empty for `MAX_BACKLOG_DELAY_S` at
-    the accept limit, except for plain HTTP requests with that token. Long polls then back off, and
-    the operator's nodes do not wait behind them.
-    """
-
-    def __init__(self, listener: socket.socket, priority_token: str | None) -> None:
-        self._listener = listener
-        self._token = (priority_token or "").encode()
-        self._backlog_start_s = math.inf
-
-    def accept_connections(self) -> Iterator[socket.socket]:
-        """Yield the connections that may be accepted in this iteration."""
-        limit, now_s = get_open_file_limit(), time.monotonic()
-        self._backlog_start_s = min(self._backlog_start_s, now_s)
-        try:
-            for _ in range(ACCEPTS_PER_ITERATION):
-                if not _has_free_descriptor(self._listener, limit):
-                    break
-                yield _register_connection(self._listener.accept()[0])
+def accept_connections(listener: socket.socket, min_priority: Priority) -> Iterator[socket.socket]:
+    """Yield the connections that the non-blocking `listener` may accept in this iteration."""
+    limit = get_open_file_limit()
+    is_public = min_priority is Priority.IDLE
+    accept_limit = int(limit * (ACCEPT_LIMIT_FRACTION if is_public else INTERNAL_LIMIT_FRACTION))
+    with contextlib.suppress(OSError):  # the backlog is empty, or the next iteration tries again
+        for _ in range(ACCEPTS_PER_ITERATION):
+            if _has_free_descriptor(listener, accept_limit):
+                yield _register_connection(listener.accept()[0], min_priority)
+            elif _evict_connections(limit):
+                return  # the backlog waits until the transports have closed the descriptors
             else:
-                return
-            # After an eviction, the backlog waits until the transports have closed the descriptors.
-            is_overloaded = self._token and now_s - self._backlog_start_s >= MAX_BACKLOG_DELAY_S
-            if not _evict_connections(limit) or is_overloaded:
-                self._backlog_start_s = math.inf
-                for _ in range(LISTEN_BACKLOG):
-                    with self._listener.accept()[0] as accepted:
-                        if self._token and _has_token(accepted, self._token):
-                            yield _register_connection(accepted)
-        except OSError:  # the backlog is empty, or the next iteration tries again
-            self._backlog_start_s = math.inf
-
-
-def _has_token(accepted: socket.socket, token: bytes) -> bool:
-    try:
-        head = accepted.recv(1024, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    except OSError:
-        return False
-    return hmac.compare_digest(head.partition(b"Bearer ")[2][: len(token)], token)
+                listener.accept()[0].close()
 
 
 def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
@@ -159,14 +130,14 @@ def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
         os.close(descriptor := os.dup(listener.fileno()))
     except OSError:
         return False
-    return descriptor < ACCEPT_LIMIT_FRACTION * limit
+    return descriptor < limit
 
 
-def _register_connection(accepted: socket.socket) -> socket.socket:
+def _register_connection(accepted: socket.socket, priority: Priority) -> socket.socket:
     connection = Connection(accepted.family, accepted.type, accepted.proto, accepted.detach())
     if sys.platform == "linux":
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
-    connection.priority = Priority.IDLE
+    connection.priority = connection.min_priority = priority
     _connections[connection.fileno()] = connection
-    _queues[Priority.IDLE][connection] = None
+    _queues[priority][connection] = None
     return connection

@@ -6,10 +6,11 @@
 import asyncio
 import socket
 import ssl
+import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 
-from hearthline.service.connections import LISTEN_BACKLOG, Acceptor
+from hearthline.service.connections import LISTEN_BACKLOG, Priority, accept_connections
 
 
 @asynccontextmanager
@@ -18,7 +19,7 @@ async def listen_on_port(
     port: int,
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None,
-    priority_token: str | None,
+    min_priority: Priority,
 ) -> AsyncIterator[int]:
     """Accept connections on every address of `host`, and yield the first bound port."""
     loop = asyncio.get_running_loop()
@@ -28,11 +29,15 @@ async def listen_on_port(
         with suppress(OSError):  # from a TLS handshake; the transport closes `connection`
             await loop.connect_accepted_socket(create_protocol, connection, ssl=context)
 
-    def start_transports(acceptor: Acceptor) -> None:
-        for connection in acceptor.accept_connections():
+    def start_transports(listener: socket.socket) -> None:
+        for connection in accept_connections(listener, min_priority):
             handshakes.add(task := loop.create_task(start_transport(connection)))
             task.add_done_callback(handshakes.discard)
 
+    if sys.platform == "win32":  # has no RLIMIT_NOFILE, and its event loop has no `add_reader`
+        with closing(await loop.create_server(create_protocol, host, port, ssl=context)) as server:
+            yield server.sockets[0].getsockname()[1]
+        return
     with ExitStack() as stack:
         server = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
         with closing(server):
@@ -40,8 +45,7 @@ async def listen_on_port(
         for listener in listeners:
             listener.setblocking(False)
             listener.listen(LISTEN_BACKLOG)
-            acceptor = Acceptor(listener, priority_token)
-            loop.add_reader(listener.fileno(), start_transports, acceptor)
+            loop.add_reader(listener.fileno(), start_transports, listener)
             stack.callback(loop.remove_reader, listener.fileno())
         try:
             yield listeners[0].getsockname()[1]

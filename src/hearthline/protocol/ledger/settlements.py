@@ -56,7 +56,13 @@ class RecordedSettlement(Settlement, frozen=True, kw_only=True):
     format_version: Literal[1, 2] = 2
     number: int
     carried_amount: int  # of keys without an address; a later settlement pays it
-    signature: Signature  # of `SettlementSummary`, by the pool key
+    is_paid: bool  # it only records what the operator had paid from exports of ranges
+    signature: Signature  # of `summary`, by the pool key
+
+    @property
+    def summary(self) -> "SettlementSummary":
+        """What the pool has signed."""
+        return summarize_settlement(self, self.number, self.carried_amount, self.is_paid)
 
 
 class SettlementSummary(Signable, frozen=True):
@@ -69,6 +75,7 @@ class SettlementSummary(Signable, frozen=True):
     total_amount: int
     payment_count: int
     carried_amount: int
+    is_paid: bool
     root: Digest
 
 
@@ -101,12 +108,12 @@ def build_settlement(
 
 
 def summarize_settlement(
-    settlement: Settlement, number: int, carried_amount: int
+    settlement: Settlement, number: int, carried_amount: int, is_paid: bool
 ) -> SettlementSummary:
     """Return what the pool signs when it records `settlement` as `number`."""
     rounds = (settlement.first_round, settlement.last_round)
     totals = (settlement.total_amount, settlement.payment_count)
-    return SettlementSummary(number, *rounds, *totals, carried_amount, settlement.root)
+    return SettlementSummary(number, *rounds, *totals, carried_amount, is_paid, settlement.root)
 
 
 def is_settlement_authentic(
@@ -116,8 +123,8 @@ def is_settlement_authentic(
     expected = build_settlement(
         pool_id, settlement.first_round, settlement.last_round, settlement.rows
     )
-    details = (settlement.number, settlement.carried_amount)
-    summary = summarize_settlement(settlement, *details)
+    details = (settlement.number, settlement.carried_amount, settlement.is_paid)
+    summary = settlement.summary
     return (
         (settlement.pool_id, settlement.payments) == (pool_id, expected.payments)
         and summary == summarize_settlement(expected, *details)

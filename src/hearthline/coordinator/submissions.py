@@ -4,17 +4,17 @@ import asyncio
 from collections.abc import Hashable, Sequence
 from typing import Any
 
-import msgspec
-from msgspec.structs import replace
-
 from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator import Outcome as SignedOutcome
-from hearthline.coordinator import queries
+from hearthline.compat.v1.views import decode_update_result
+from hearthline.coordinator import ledger_tables
 from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter, map_in_threads
-from hearthline.coordinator.follower import Follower
-from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.log_reader import LogReader
+from hearthline.coordinator.replica import AppliedProposal, Replica
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.committees.entries import ReportEntry, SumEntry
+from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
 from hearthline.protocol.entries import (
     CommitEntry,
@@ -22,7 +22,7 @@ from hearthline.protocol.entries import (
     LeaveEntry,
     OperatorEntry,
     PayoutAddressEntry,
-    ReportEntry,
+    ReservationEntry,
     RevealEntry,
     StorageEntry,
 )
@@ -34,57 +34,56 @@ from hearthline.protocol.messages import (
     LeaveRequest,
     PayoutAddress,
     Receipt,
-    Report,
     Reveal,
-    SumClaim,
+    Slot,
 )
-from hearthline.protocol.records import UpdateResult
+from hearthline.protocol.version import PROTOCOL_VERSION
 
-MAX_PENDING_COMMITS = 40_000
-COMMIT_BATCH_SIZE = 256  # at most one batch starts per event-loop iteration
-MAX_COMMIT_BATCHES = 16  # that wait for the log at once
+MAX_PENDING_MESSAGES = 40_000  # reservations and commits
+WORKER_BATCH_SIZE = 256  # at most one batch starts per event-loop iteration
+MAX_WORKER_BATCHES = 16  # that wait for the log at once
 
-_SubmittedEntry = CommitEntry | ReportEntry | LeaveEntry
+_WorkerEntry = ReservationEntry | CommitEntry
+_SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry
 
 
-class Intake:
+class SubmissionHandler:
     """The write path. Only a message that would change the state is appended to the log.
 
-    A storage node has already verified the signature of each reveal or sum claim that it relays.
+    A storage node has already verified the signature of each reveal that it relays.
     """
 
     def __init__(
-        self, pool: PoolDirectory, replica: Replica, follower: Follower, writer: Writer
+        self, pool: PoolDirectory, replica: Replica, reader: LogReader, writer: Writer
     ) -> None:
         self._pool = pool
         self._replica = replica
-        self._follower = follower
+        self._reader = reader
         self._writer = writer
-        self._in_flight: dict[Hashable, asyncio.Future[list[Outcome]]] = {}
-        self._commit_batcher = RequestBatcher(
-            self._submit_commit_batch, MAX_COMMIT_BATCHES, COMMIT_BATCH_SIZE
+        self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
+        self._worker_batcher = RequestBatcher(
+            self._submit_worker_batch, MAX_WORKER_BATCHES, WORKER_BATCH_SIZE
         )
-        self._commit_batch_queue = AdmissionQueue(requests_per_iteration=1)
-        self._pending_commit_count = 0
+        self._worker_batch_queue = AdmissionQueue(requests_per_iteration=1)
+        self._pending_count = 0
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
         self._new_key_limiter = RateLimiter("payout addresses of keys without a reward", 2, 200)
 
-    async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
-        """Log a commit and return its receipt."""
-        if self._pending_commit_count >= MAX_PENDING_COMMITS:
-            raise RefusedError(ErrorCode.OVERLOADED, f"{MAX_PENDING_COMMITS} commits are pending")
-        self._pending_commit_count += 1
+    async def submit_worker_entry(self, entry: _WorkerEntry) -> Signed[Any]:
+        """Return the `Slot` of a reservation or the `Receipt` of a commit, once the log has it."""
+        if self._pending_count >= MAX_PENDING_MESSAGES:
+            raise RefusedError(ErrorCode.OVERLOADED, f"{MAX_PENDING_MESSAGES} messages are pending")
+        self._pending_count += 1
         try:
-            outcome = await self._commit_batcher.submit_item(CommitEntry(message))
+            answer = await self._worker_batcher.submit_item(entry)
         finally:
-            self._pending_commit_count -= 1
-        if outcome.refusal is not None:
-            outcome = self._sign_outcome(await self._consult_archive(message, outcome.refusal))
-        if outcome.refusal is not None:
-            raise RefusedError.from_refusal(outcome.refusal)
-        assert outcome.receipt is not None
-        return outcome.receipt
+            self._pending_count -= 1
+        if isinstance(answer, Refusal) and answer.code is ErrorCode.COMMIT_LATE:
+            answer = self._sign_answer(await self._find_archived_receipt(entry.message, answer))
+        if isinstance(answer, Refusal):
+            raise RefusedError.from_refusal(answer)
+        return answer
 
     async def submit_reports(self, messages: Sequence[Signed[Report]]) -> list[Refusal]:
         """Log the valid reports among `messages`, and return the refusals of the others."""
@@ -94,12 +93,11 @@ class Intake:
     async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
         """Log a leave request, unless the validator has already retired."""
         self._require_signature(message)
-        await self._follower.wait_for_barrier()
+        await self._reader.wait_for_barrier()
         stake = self._replica.machine.pool.stakes.get(message.key)
         if stake is None or stake.release_round is None:
             (outcome,) = await self._submit_entries([LeaveEntry(message)])
-            if isinstance(outcome, Refusal):
-                raise RefusedError.from_refusal(outcome)
+            _raise_refusal(outcome)
 
     async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
         """Log a payout address, unless it already applies."""
@@ -107,9 +105,11 @@ class Intake:
         account = await self.read_account(message.key)
         last_number = account.address_sequence_number
         if last_number is None or last_number < message.body.sequence_number:
+            _raise_refusal(self._replica.machine.check_message(message))
             is_known = account.balance > 0 or account.stake is not None
             (self._known_key_limiter if is_known else self._new_key_limiter).take_token()
-            await self._writer.propose_entries([PayoutAddressEntry(message)])
+            applied = await self._writer.propose_entries([PayoutAddressEntry(message)])
+            _raise_refusal(applied.outcomes[0])
             account = await self.read_account(message.key)
         if account.payout_address != message.body:
             raise RefusedError(
@@ -120,76 +120,83 @@ class Intake:
 
     async def read_account(self, key: str) -> Account:
         """Return the current account of `key`."""
-        await self._follower.wait_for_barrier()
+        await self._reader.wait_for_barrier()
         stake = self._replica.machine.pool.stakes.get(key)
-        return await self._replica.database.run_query(queries.read_account, key, stake)
+        return await self._replica.database.run_query(ledger_tables.read_account, key, stake)
 
     async def check_uploads(
         self, messages: Sequence[Signed[Reveal] | Signed[SumClaim]]
     ) -> list[SignedOutcome]:
         """Tell a storage node whether to read the body that accompanies each of `messages`."""
-        self._follower.require_available()
+        self._reader.require_available()
         outcomes = await self._precheck_messages(messages)
-        for index, outcome in enumerate(outcomes):
-            if isinstance(outcome, Refusal):
-                outcomes[index] = await self._consult_archive(messages[index], outcome)
+        for index, (message, outcome) in enumerate(zip(messages, outcomes, strict=True)):
+            if isinstance(message.body, SumClaim) and (refusal := self._check_signature(message)):
+                outcomes[index] = refusal  # any other answer would disclose an assignment
+            elif isinstance(outcome, Refusal):
+                outcomes[index] = await self._find_archived_receipt(message, outcome)
         return [self._sign_outcome(outcome) for outcome in outcomes]
 
     async def append_entries(
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
     ) -> list[SignedOutcome]:
         """Log the entries of the operator or of a storage node."""
-        outcomes = await self._writer.propose_entries(list(entries), idempotency_key)
+        for entry in entries:
+            if isinstance(entry, SumEntry):
+                self._require_signature(entry.message)
+        outcomes, time_ms = await self._writer.propose_entries(list(entries), idempotency_key)
         if len(outcomes) != len(entries):
             raise RefusedError(ErrorCode.MALFORMED, "idempotency_key was used for other entries")
         for index, (entry, outcome) in enumerate(zip(entries, outcomes, strict=True)):
             if isinstance(entry, RevealEntry) and isinstance(outcome, Refusal):
-                outcomes[index] = await self._consult_archive(entry.message, outcome)
-        return [self._sign_outcome(outcome) for outcome in outcomes]
+                outcomes[index] = await self._find_archived_receipt(entry.message, outcome)
+        return [self._sign_outcome(outcome, time_ms) for outcome in outcomes]
 
-    async def _submit_commit_batch(self, entries: list[CommitEntry]) -> list[SignedOutcome]:
-        await self._commit_batch_queue.wait_for_admission()
-        return [self._sign_outcome(outcome) for outcome in await self._submit_entries(entries)]
+    async def _submit_worker_batch(
+        self, entries: list[_WorkerEntry]
+    ) -> list[Signed[Any] | Refusal]:
+        await self._worker_batch_queue.wait_for_admission()
+        return [self._sign_answer(outcome) for outcome in await self._submit_entries(entries)]
 
     async def _submit_entries(self, entries: Sequence[_SubmittedEntry]) -> list[Outcome]:
         """Log those of `entries` that are validly signed and would change the state.
 
-        Entries with an equal slot are serialized, so only one of them is logged.
+        Entries with an equal subject are serialized, so only one of them is logged.
         """
         messages: list[Signed[Any]] = [entry.message for entry in entries]
-        slots = [_get_slot(message) for message in messages]
+        subjects = [_get_subject(message) for message in messages]
         outcomes: list[Outcome] = map_in_threads(self._check_signature, messages)
         indexes = [index for index, outcome in enumerate(outcomes) if outcome is None]
         while indexes:
             prechecks = await self._precheck_messages([messages[index] for index in indexes])
-            index_by_slot: dict[Hashable, int] = {}
+            index_by_subject: dict[Hashable, int] = {}
             blocked_indexes = []
             for index, outcome in zip(indexes, prechecks, strict=True):
                 if outcome is not None:
                     outcomes[index] = outcome
-                elif slots[index] in self._in_flight or slots[index] in index_by_slot:
+                elif subjects[index] in self._in_flight or subjects[index] in index_by_subject:
                     blocked_indexes.append(index)
                 else:
-                    index_by_slot[slots[index]] = index
-            if index_by_slot:
+                    index_by_subject[subjects[index]] = index
+            if index_by_subject:
                 logged = await self._log_entries(
-                    {slot: entries[index] for slot, index in index_by_slot.items()}
+                    {subject: entries[index] for subject, index in index_by_subject.items()}
                 )
-                for index, outcome in zip(index_by_slot.values(), logged, strict=True):
+                for index, outcome in zip(index_by_subject.values(), logged, strict=True):
                     outcomes[index] = outcome
             elif blocked_indexes:
-                await asyncio.wait([self._in_flight[slots[blocked_indexes[0]]]])
+                await asyncio.wait([self._in_flight[subjects[blocked_indexes[0]]]])
             indexes = blocked_indexes
         return outcomes
 
-    async def _log_entries(self, entry_by_slot: dict[Hashable, Entry]) -> list[Outcome]:
-        future = self._writer.propose_entries(list(entry_by_slot.values()))
-        self._in_flight.update(dict.fromkeys(entry_by_slot, future))
+    async def _log_entries(self, entry_by_subject: dict[Hashable, Entry]) -> list[Outcome]:
+        future = self._writer.propose_entries(list(entry_by_subject.values()))
+        self._in_flight.update(dict.fromkeys(entry_by_subject, future))
         try:
-            return await future
+            return (await future).outcomes
         finally:
-            for slot in entry_by_slot:
-                del self._in_flight[slot]
+            for subject in entry_by_subject:
+                del self._in_flight[subject]
 
     async def _precheck_messages(self, messages: Sequence[Signed[Any]]) -> list[Outcome]:
         """Check `messages`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
@@ -199,24 +206,28 @@ class Intake:
             for outcome in outcomes
         ):
             return outcomes
-        await self._follower.wait_for_barrier()
+        await self._reader.wait_for_barrier()
         return list(map(self._replica.machine.check_message, messages))
 
-    async def _consult_archive(self, message: Signed[Any], refusal: Refusal) -> Receipt | Refusal:
+    async def _find_archived_receipt(
+        self, message: Signed[Any], refusal: Refusal
+    ) -> Receipt | Refusal:
         """Return the receipt of a commit or reveal that is part of a final round, or `refusal`."""
         body, key = message.body, message.key
-        if not (
-            isinstance(body, Commit | Reveal) and self._replica.is_round_over(body.round_number)
-        ):
+        if not isinstance(body, Commit | Reveal):
+            return refusal
+        if self._replica.has_unconfirmed_round:
+            await self._reader.wait_for_barrier()
+        if not self._replica.is_round_over(body.round_number):
             return refusal
         found = await self._replica.archive.find_result(body.round_number, "updates", key)
         if found is None:
             return refusal
-        result = msgspec.json.decode(found.result, type=UpdateResult)
+        result = decode_update_result(found.result)
         commit = result.commit.body
         if body == result.reveal:
             return Receipt("reveal", body.round_number, key, commit.commitment, found.result_index)
-        if isinstance(body, Commit) and commit == replace(body, ticket_nonce=commit.ticket_nonce):
+        if body == commit:
             return Receipt("commit", body.round_number, key, commit.commitment, found.result_index)
         return refusal
 
@@ -225,19 +236,31 @@ class Intake:
             return None
         return Refusal(
             ErrorCode.BAD_SIGNATURE,
-            f"the signature is not valid for key {message.key} in this pool",
+            f"the signature is not valid for key {message.key} in this pool, "
+            f"which uses protocol version {PROTOCOL_VERSION}",
         )
 
     def _require_signature(self, message: Signed[Any]) -> None:
-        if refusal := self._check_signature(message):
-            raise RefusedError.from_refusal(refusal)
+        _raise_refusal(self._check_signature(message))
 
-    def _sign_outcome(self, outcome: Outcome) -> SignedOutcome:
-        if isinstance(outcome, Receipt):
-            return SignedOutcome(sign_message(self._pool.signing_key, self._pool.pool_id, outcome))
-        return SignedOutcome(refusal=outcome)
+    def _sign_answer(self, outcome: Outcome) -> Signed[Any] | Refusal:
+        assert outcome is not None
+        if isinstance(outcome, Slot | Receipt):
+            return sign_message(self._pool.signing_key, self._pool.pool_id, outcome)
+        return outcome
+
+    def _sign_outcome(self, outcome: Outcome, time_ms: int | None = None) -> SignedOutcome:
+        answer = None if outcome is None else self._sign_answer(outcome)
+        if isinstance(answer, Refusal):
+            return SignedOutcome(None, answer, time_ms)
+        return SignedOutcome(answer, None, time_ms)
 
 
-def _get_slot(message: Signed[Any]) -> Hashable:
+def _raise_refusal(outcome: Outcome) -> None:
+    if isinstance(outcome, Refusal):
+        raise RefusedError.from_refusal(outcome)
+
+
+def _get_subject(message: Signed[Any]) -> Hashable:
     body = message.body
     return message.key, body.task_id if isinstance(body, Report) else body.domain

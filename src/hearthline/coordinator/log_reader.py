@@ -5,9 +5,10 @@ import logging
 import time
 from collections.abc import Callable, Hashable
 
+from hearthline.compat.v1.state import describe_open_round
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.log import (
     Log,
     LogTrimmedError,
@@ -20,7 +21,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 BARRIER_INTERVAL_S = 0.2  # idle barriers detect a lost quorum, and serve expiring long polls
 MIN_BARRIER_TIMEOUT_S = 2.0  # longer than an election
 MAX_BARRIER_TIMEOUT_S = 10.0
-PUBLIC_POLL_GRACE_S = 2.5  # an election must not make every waiting worker reconnect
+PUBLIC_POLL_GRACE_S = 2.5  # an election must not make every waiting client reconnect
 RETRY_DELAY_S = 0.05
 READ_TIMEOUT_S = 1.0
 MAX_LONG_POLLS = 40_000
@@ -28,7 +29,7 @@ MAX_LONG_POLLS = 40_000
 _logger = logging.getLogger(__name__)
 
 
-class Follower:
+class LogReader:
     """Keeps `replica` at the head of `log`. Without a recent barrier, it is unavailable."""
 
     def __init__(self, log: Log, replica: Replica, peers: Peers) -> None:
@@ -47,6 +48,13 @@ class Follower:
             raise RefusedError(ErrorCode.UNAVAILABLE, self.failure)
 
     async def wait_for_barrier(self, since: float | None = None) -> None:
+        """Wait until the replica is current as of `since` (or now), and may serve its state."""
+        await self.wait_for_head(since)
+        while self._replica.has_unconfirmed_round:
+            self.require_available()
+            await self._replica.waiters.wait_for_topic("applied")
+
+    async def wait_for_head(self, since: float | None = None) -> None:
         """Wait until the replica has applied every append acknowledged before `since` (or now)."""
         since = time.monotonic() if since is None else since
         # Until the first record, an empty replica cannot tell a new pool from a restored one.
@@ -81,6 +89,13 @@ class Follower:
                     records = await self._log.read_records(replica.position, READ_TIMEOUT_S)
                     replica.apply_records(records)
                     delay_s = 0
+            except OpenVersion1RoundError as error:
+                if not self._peers.urls:
+                    raise
+                await restore_from_peers(replica, self._peers)
+                if replica.has_open_version_1_round:
+                    _logger.error("no running peer has finished the round: %s", error)
+                    delay_s = MIN_BARRIER_TIMEOUT_S
             except LogTrimmedError:
                 await restore_from_peers(replica, self._peers)
             except LogUnavailableError as error:
@@ -107,6 +122,8 @@ class Follower:
         replica = self._replica
         if replica.database.is_backlogged:
             return "this coordinator's database is behind: its disk is slow or full"
+        if replica.has_open_version_1_round:
+            return describe_open_round(replica.machine.pool)
         failure = "this coordinator cannot reach a quorum of the log"
         start_time = time.monotonic()
 

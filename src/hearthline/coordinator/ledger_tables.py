@@ -1,0 +1,239 @@
+"""The ledger in a coordinator's database: entries, accounts and settlements."""
+
+from collections.abc import Callable
+from sqlite3 import Connection
+
+import msgspec
+
+from hearthline.coordinator.formats import WriteOff
+from hearthline.coordinator.round_tables import (
+    FinalRound,
+    insert_document,
+    read_last_round_number,
+    read_transfers,
+)
+from hearthline.protocol.crypto import Digest, PublicKey, Signature
+from hearthline.protocol.entries import RecordSettlement
+from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
+from hearthline.protocol.ledger.settlements import (
+    PaymentRow,
+    RecordedSettlement,
+    SettlementHistory,
+    SettlementSummary,
+    build_settlement,
+    summarize_settlement,
+)
+from hearthline.protocol.ledger.transfers import Transfer
+from hearthline.protocol.messages import PayoutAddress
+from hearthline.protocol.records import Stake
+
+ACCOUNT_ENTRY_COUNT = 50
+
+# Validator pay vests at once, and so did all pay before there were transfers.
+_INSERT_ENTRIES = """
+INSERT INTO ledger_entries
+SELECT :round_number, key, sum(worker_reward), sum(validator_reward), sum(slashed), sum(vested),
+    sum(forfeited), (SELECT last_round FROM accounts WHERE accounts.key = parts.key)
+FROM (
+    SELECT key, reward * (kind = 'updates') AS worker_reward,
+        reward * (kind = 'validators') AS validator_reward, slashed,
+        reward * (kind = 'validators' OR NOT :has_transfers) AS vested, 0 AS forfeited
+    FROM results WHERE round_number = :round_number
+    UNION ALL
+    SELECT key, 0, 0, 0, vested, forfeited FROM transfers WHERE round_number = :round_number
+) AS parts GROUP BY key
+"""
+_UPDATE_ACCOUNTS = """
+INSERT INTO accounts
+SELECT key, worker_reward + validator_reward, vested, forfeited, 0, round_number
+FROM ledger_entries WHERE round_number = :round_number
+ON CONFLICT (key) DO UPDATE SET awarded = awarded + excluded.awarded,
+    vested = vested + excluded.vested, forfeited = forfeited + excluded.forfeited,
+    last_round = excluded.last_round
+"""
+_ADD_PAID_AMOUNT = """
+INSERT INTO accounts VALUES (?, 0, 0, 0, ?, 0)
+ON CONFLICT (key) DO UPDATE SET paid = paid + excluded.paid
+"""
+_SELECT_BALANCES = """
+SELECT key, awarded - forfeited, awarded - forfeited - vested, vested, forfeited, paid FROM accounts
+"""
+# The walk starts at the entry that `before` names, or else at the key's latest one.
+_SELECT_ENTRIES = """
+WITH RECURSIVE chain AS (
+    SELECT * FROM ledger_entries WHERE key = :key AND round_number = coalesce(
+        (SELECT round_number FROM ledger_entries WHERE round_number = :before AND key = :key),
+        (SELECT last_round FROM accounts WHERE key = :key)
+    )
+    UNION ALL
+    SELECT entry.* FROM chain
+    JOIN ledger_entries AS entry ON entry.round_number = chain.previous_round AND entry.key = :key
+)
+SELECT round_number, worker_reward, validator_reward, slashed, vested, forfeited
+FROM chain WHERE round_number < :before LIMIT :limit
+"""
+_ADDRESS = """(
+    SELECT address FROM address_changes WHERE key = payee.key AND after_round < :address_round
+    ORDER BY sequence_number DESC LIMIT 1
+)"""
+_SELECT_RANGE = f"""
+SELECT key, {_ADDRESS}, sum(vested) AS amount
+FROM ledger_entries AS payee WHERE round_number BETWEEN :first_round AND :last_round
+GROUP BY key HAVING amount > 0 ORDER BY key
+"""
+_SELECT_UNPAID = f"""
+SELECT key, {_ADDRESS}, payee.vested - coalesce(later.vested, 0) - paid AS amount
+FROM accounts AS payee LEFT JOIN (
+    SELECT key, sum(vested) AS vested FROM ledger_entries WHERE round_number > :last_round
+    GROUP BY key
+) AS later USING (key)
+WHERE amount > 0 ORDER BY key
+"""
+_END_OF_ROUNDS = 2**62
+
+
+def insert_entries(connection: Connection, final_round: FinalRound) -> None:
+    """Derive the entries of a round that has just been stored, and add them to the accounts."""
+    has_transfers = "transfers" in final_round.body
+    values = {"round_number": final_round.round_number, "has_transfers": has_transfers}
+    connection.execute(_INSERT_ENTRIES, values)
+    connection.execute(_UPDATE_ACCOUNTS, values)
+
+
+def close_settlement(
+    connection: Connection,
+    entry: RecordSettlement,
+    pool_id: Digest,
+    sign_summary: Callable[[SettlementSummary], Signature],
+) -> None:
+    """Compute and store the settlement of `entry` from the ledger as it is now."""
+    summaries = read_summaries(connection)
+    if entry.number <= len(summaries):
+        return
+    first_round = summaries[-1].last_round + 1 if summaries else 1
+    if is_paid := entry.is_paid and not summaries:
+        rows = read_range_payments(connection, 1, entry.last_round)
+    else:
+        rows = _read_unpaid_amounts(connection, entry.last_round)
+    payable_rows = [row for row in rows if row[1] is not None]
+    settlement = build_settlement(pool_id, first_round, entry.last_round, payable_rows)
+    carried_amount = sum(amount for _, _, amount in rows) - settlement.total_amount
+    fields = msgspec.structs.asdict(settlement)
+    del fields["format_version"]
+    signature = sign_summary(
+        summarize_settlement(settlement, entry.number, carried_amount, is_paid)
+    )
+    recorded = RecordedSettlement(
+        **fields,
+        number=entry.number,
+        carried_amount=carried_amount,
+        is_paid=is_paid,
+        signature=signature,
+    )
+    insert_settlement(connection, recorded)
+
+
+def insert_settlement(connection: Connection, settlement: RecordedSettlement) -> None:
+    """Store `settlement`, unless it is stored, and mark its payments as paid."""
+    values = (settlement.number, msgspec.json.encode(settlement.summary).decode())
+    if connection.execute("INSERT OR IGNORE INTO settlements VALUES (?, ?)", values).rowcount:
+        name = f"settlements/{settlement.number}"
+        insert_document(connection, name, msgspec.json.encode(settlement))
+        payments = ((payment.key, payment.amount) for payment in settlement.payments)
+        connection.executemany(_ADD_PAID_AMOUNT, payments)
+
+
+def insert_lost_settlement(connection: Connection, settlement: RecordedSettlement) -> None:
+    """Store a settlement from after the backup. What it paid for lost rounds is no debt."""
+    insert_settlement(connection, settlement)
+    query = "SELECT key, paid - awarded + forfeited AS excess FROM accounts WHERE excess > 0"
+    for key, excess in connection.execute(query).fetchall():
+        insert_write_off(connection, WriteOff(settlement.number, key, excess))
+
+
+def insert_write_off(connection: Connection, write_off: WriteOff) -> None:
+    """Store `write_off`, unless it is stored, and subtract it from what its key was paid."""
+    values = msgspec.structs.astuple(write_off)
+    if connection.execute("INSERT OR IGNORE INTO write_offs VALUES (?, ?, ?)", values).rowcount:
+        connection.execute(_ADD_PAID_AMOUNT, (write_off.key, -write_off.amount))
+
+
+def read_summaries(connection: Connection) -> list[SettlementSummary]:
+    """Return the totals of the stored settlements, in order."""
+    rows = connection.execute("SELECT summary FROM settlements ORDER BY number")
+    return [msgspec.json.decode(summary, type=SettlementSummary) for (summary,) in rows]
+
+
+def _read_unpaid_amounts(connection: Connection, last_round: int) -> list[PaymentRow]:
+    values = {"last_round": last_round, "address_round": _END_OF_ROUNDS}
+    return connection.execute(_SELECT_UNPAID, values).fetchall()
+
+
+def count_settlements(connection: Connection) -> int:
+    """Return the number of stored settlements."""
+    return int(connection.execute("SELECT count(*) FROM settlements").fetchone()[0])
+
+
+def read_settlement_history(connection: Connection, is_complete: bool) -> SettlementHistory:
+    """Return the stored settlements' summaries, and what is left to pay."""
+    rows = _read_unpaid_amounts(connection, _END_OF_ROUNDS)
+    pending_amount, forfeited_amount = connection.execute(
+        "SELECT sum(awarded - forfeited - vested), sum(forfeited) FROM accounts"
+    ).fetchone()
+    return SettlementHistory(
+        settlements=read_summaries(connection),
+        is_complete=is_complete,
+        last_round=read_last_round_number(connection),
+        payable_amount=sum(amount for _, address, amount in rows if address is not None),
+        carried_amount=sum(amount for _, address, amount in rows if address is None),
+        pending_amount=pending_amount or 0,
+        forfeited_amount=forfeited_amount or 0,
+    )
+
+
+def read_range_payments(
+    connection: Connection, first_round: int, last_round: int
+) -> list[PaymentRow]:
+    """Return what vested in a range, with the addresses from when `last_round` became final."""
+    values = {"first_round": first_round, "last_round": last_round, "address_round": last_round}
+    return connection.execute(_SELECT_RANGE, values).fetchall()
+
+
+def read_revocation_round(connection: Connection) -> int:
+    """Return the last final round before a restore revoked the payout addresses, or 0."""
+    query = "SELECT max(after_round) FROM address_changes WHERE address IS NULL"
+    return connection.execute(query).fetchone()[0] or 0
+
+
+def read_account(connection: Connection, key: PublicKey, stake: Stake | None) -> Account:
+    """Return the account of `key`. The state machine, not the database, holds `stake`."""
+    row = connection.execute(f"{_SELECT_BALANCES} WHERE key = ?", (key,)).fetchone()
+    address, sequence_number = connection.execute(
+        "SELECT address, max(sequence_number) FROM address_changes WHERE key = ?", (key,)
+    ).fetchone()
+    return Account(
+        **msgspec.structs.asdict(Balance(*row) if row else Balance(key, 0, 0, 0, 0, 0)),
+        last_round=read_last_round_number(connection),
+        payout_address=PayoutAddress(address, sequence_number) if address else None,
+        address_sequence_number=sequence_number,
+        stake=stake,
+        entries=read_entries(connection, key, _END_OF_ROUNDS, ACCOUNT_ENTRY_COUNT),
+    )
+
+
+def read_entries(
+    connection: Connection, key: PublicKey, before: int, limit: int
+) -> list[LedgerEntry]:
+    """Return the latest `limit` entries of `key` in rounds before `before`, newest first."""
+    entries = []
+    for row in connection.execute(_SELECT_ENTRIES, {"key": key, "before": before, "limit": limit}):
+        transfers = read_transfers(connection, row[0], key)
+        decoded = tuple(msgspec.json.decode(item, type=Transfer) for item in transfers)
+        entries.append(msgspec.structs.replace(LedgerEntry(*row), transfers=decoded))
+    return entries
+
+
+def read_balances(connection: Connection, after: str, limit: int) -> list[Balance]:
+    """Return the totals of up to `limit` rewarded keys that sort after `after`."""
+    query = f"{_SELECT_BALANCES} WHERE key > ? AND awarded > 0 ORDER BY key LIMIT ?"
+    return [Balance(*row) for row in connection.execute(query, (after, limit))]

@@ -1,0 +1,255 @@
+"""Public reads of the pool's current state, and the long polls that wait for it to change.
+
+Each of them follows a read barrier.
+"""
+
+import time
+from functools import lru_cache, partial
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Raw
+from msgspec.structs import replace
+
+from hearthline.client.wire import (
+    SIGNATURE_HEADER,
+    CurrentUrls,
+    Publication,
+    PublicationResponse,
+    WorkerResult,
+)
+from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.protocol.committees.messages import FeedRequest
+from hearthline.protocol.committees.records import TreeView
+from hearthline.protocol.committees.tasks import Feed
+from hearthline.protocol.crypto import (
+    Count,
+    Digest,
+    PublicKey,
+    Signature,
+    Signed,
+    is_signature_valid,
+    sign_message,
+)
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import DataSegment
+from hearthline.protocol.messages import CoordinatorUrls
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Phase, PoolInfo, RoundHeader, Status, WorkerStatement
+from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
+
+REVEAL_FEEDS_PER_S = 2000  # responses to all validators together that only announce reveals
+
+ENDPOINTS = EndpointTable()
+
+
+class _PoolQuery(msgspec.Struct):
+    nonce: Annotated[
+        str, Meta(max_length=64, description="Makes `urls_signature` that of `CurrentUrls`.")
+    ] = ""
+
+
+class _StatusQuery(LongPollQuery):
+    after_version: Count = 0
+
+
+class _HeaderQuery(LongPollQuery):
+    round_number: Count
+
+
+class _StatementQuery(_HeaderQuery):
+    key: PublicKey
+
+
+class _FeedQuery(_StatementQuery):
+    cursor: Count = 0
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/pool", PoolInfo)
+async def get_pool(coordinator: Coordinator, parameters: _PoolQuery) -> dict[str, object]:
+    """Get the URLs of all nodes and the genesis record, as text and as the object `genesis`."""
+    await coordinator.wait_for_storage_nodes()
+    pool, state = coordinator.pool, coordinator.replica.machine.pool
+    urls = pool.config.coordinator_urls
+    statement = CurrentUrls(urls, parameters.nonce) if parameters.nonce else CoordinatorUrls(urls)
+    info = PoolInfo(
+        protocol_version=state.protocol_version,
+        pool_id=pool.pool_id,
+        genesis_json=pool.genesis_json.decode(),
+        coordinator_urls=urls,
+        internal_urls=tuple(filter(None, (node.internal_url for node in pool.config.coordinators))),
+        urls_signature=sign_message(pool.signing_key, pool.pool_id, statement).signature,
+        storage_nodes=state.storage_nodes,
+        self_test=state.self_test,
+        replay_test=state.replay_test,
+    )
+    return msgspec.structs.asdict(info) | {"genesis": Raw(pool.genesis_json)}
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/status", Status, is_version_1=True)
+async def get_status(
+    coordinator: Coordinator, parameters: _StatusQuery, principal: str | None
+) -> Status:
+    """Get the latest round's status, waiting up to `wait_ms` for a version over `after_version`."""
+    query = PublicationQuery(after_version=parameters.after_version, wait_ms=parameters.wait_ms)
+    return await _wait_for_status(coordinator, query, principal)
+
+
+@ENDPOINTS.add_endpoint(
+    "GET", PUBLICATION_PATH, PublicationResponse[Signed[Publication] | None, WorkerResult | None]
+)
+async def get_publication(
+    coordinator: Coordinator, parameters: PublicationQuery, principal: str | None
+) -> PublicationResponse[Raw | None, object]:
+    """Get the signed status, header and opening. Storage nodes serve this too: ask them first.
+
+    With `round_number` and `key`, wait for that round's end and get the key's result.
+    """
+    replica, status = (
+        coordinator.replica,
+        await _wait_for_status(coordinator, parameters, principal),
+    )
+    if parameters.round_number is not None and not parameters.is_satisfied(status):
+        return PublicationResponse(status.now_ms, None, None)
+    opening, number = replica.machine.get_opening(), replica.machine.pool.final_round_number
+
+    async def sign_publication() -> Raw:
+        header, signature = await read_signed_header(coordinator, number)
+        body = Publication(status, header, signature, opening and replace(opening, validators=()))
+        pool = coordinator.pool
+        return Raw(msgspec.json.encode(sign_message(pool.signing_key, pool.pool_id, body)))
+
+    cache_key, result = ("publication", replica.position.index), None
+    publication = await coordinator.response_cache.get_value(cache_key, sign_publication)
+    is_requested = parameters.round_number == number
+    if parameters.key and is_requested and (await read_signed_header(coordinator, number))[0]:
+        result = await replica.archive.get_worker_result(number, parameters.key)
+    return PublicationResponse(status.now_ms, publication, result)
+
+
+async def read_signed_header(
+    coordinator: Coordinator, round_number: int
+) -> tuple[RoundHeader, Signature] | tuple[None, None]:
+    """Return a final round's header and signature; none for round 0 or an unsigned, old round."""
+    outline = round_number and await coordinator.replica.archive.get_outline(round_number)
+    if not outline or "signature" not in outline.unhashed_fields:
+        return None, None
+    fields = msgspec.json.encode([outline.header, outline.unhashed_fields["signature"]])
+    return _SIGNED_HEADER_DECODER.decode(fields)
+
+
+_SIGNED_HEADER_DECODER = msgspec.json.Decoder(tuple[RoundHeader, Signature])
+
+
+async def _wait_for_status(
+    coordinator: Coordinator, query: PublicationQuery, principal: str | None
+) -> Status:
+    replica, reader, arrival_time = coordinator.replica, coordinator.reader, time.monotonic()
+    waiters = replica.public_waiters if principal is None else replica.waiters
+    await reader.wait_until(
+        lambda: query.is_satisfied(replica.get_status()), waiters, "status", query.wait_ms / 1000
+    )
+    await reader.wait_for_barrier(arrival_time)
+    while not replica.is_status_confirmed(status := replica.get_status()):
+        reader.require_available()
+        await replica.waiters.wait_for_topic("applied")
+    return status
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/segments", tuple[DataSegment, ...], is_version_1=True)
+async def get_segments(coordinator: Coordinator) -> tuple[DataSegment, ...]:
+    """Get the data segments with which the next round will open."""
+    await coordinator.reader.wait_for_barrier()
+    return coordinator.replica.machine.pool.data
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/parameters", Parameters)
+async def get_parameters(coordinator: Coordinator) -> Parameters:
+    """Get the parameters with which the next round will open."""
+    await coordinator.reader.wait_for_barrier()
+    return coordinator.replica.machine.pool.parameters
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/tree", TreeView)
+async def get_tree(coordinator: Coordinator) -> Raw:
+    """Get the progress of the latest task tree."""
+    await coordinator.reader.wait_for_barrier()
+
+    async def encode_view() -> Raw:
+        if (view := coordinator.replica.machine.get_tree_view()) is None:
+            raise RefusedError(ErrorCode.NOT_FOUND, "there is no task tree until commits close")
+        return Raw(msgspec.json.encode(view))
+
+    cache_key = ("tree", coordinator.replica.position.index)
+    return await coordinator.response_cache.get_value(cache_key, encode_view)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}", RoundHeader | None)
+async def get_header(coordinator: Coordinator, parameters: _HeaderQuery) -> Raw | None:
+    """Get a final round's header. A long poll that expires first returns null."""
+    replica, number, arrival_time = coordinator.replica, parameters.round_number, time.monotonic()
+    is_over, timeout_s = partial(replica.is_round_over, number), parameters.wait_ms / 1000
+    if not await coordinator.reader.wait_until(is_over, replica.public_waiters, "final", timeout_s):
+        await coordinator.reader.wait_for_barrier(arrival_time)
+    if timeout_s and not is_over():
+        return None
+    if not (number and is_over()):
+        raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} is not final")
+    return (await replica.archive.get_outline(number)).header
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/statements/{key}", WorkerStatement)
+async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -> dict[str, object]:
+    """Wait up to `wait_ms` for a round's end; get its header, a result and the next opening."""
+    replica, number = coordinator.replica, parameters.round_number
+    query = PublicationQuery(round_number=number, wait_ms=parameters.wait_ms)
+    status = await _wait_for_status(coordinator, query, None)
+    statement = msgspec.structs.asdict(WorkerStatement(status))
+    if replica.is_round_over(number):
+        opening = replica.machine.get_opening()
+        outline = await replica.archive.get_outline(number)
+        statement |= await replica.archive.get_worker_result(number, parameters.key)
+        statement["header"] = outline.header
+        statement["signature"] = outline.unhashed_fields.get("signature")
+        statement["next_opening"] = opening and replace(opening, validators=())
+    return statement
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed, caller="validator")
+async def get_feed(coordinator: Coordinator, parameters: _FeedQuery, request: web.Request) -> Feed:
+    """Get a validator's own events from index `cursor` on, waiting up to `wait_ms` for one.
+
+    The header `Hearthline-Signature` must have the key's signature of the round's `FeedRequest`.
+    """
+    replica, number, key = coordinator.replica, parameters.round_number, parameters.key
+    signature, arrival_time = request.headers.get(SIGNATURE_HEADER, ""), time.monotonic()
+    _check_feed_signature(coordinator.pool.pool_id, number, key, signature)
+
+    def has_changed() -> bool:
+        feed = replica.machine.get_feed(number, key, parameters.cursor)
+        return feed.is_finished or bool(feed.events)
+
+    # Only a staked key can have events, so polls for other keys never compete with the round.
+    waiters = replica.waiters if key in replica.machine.pool.stakes else replica.public_waiters
+    timeout_s = parameters.wait_ms / 1000
+    if not await coordinator.reader.wait_until(has_changed, waiters, key, timeout_s):
+        await coordinator.reader.wait_for_barrier(arrival_time)
+    elif replica.get_status().phase is Phase.REVEAL and (opening := replica.machine.get_opening()):
+        # Each reveal wakes a whole committee. Collect several per response, until the seal.
+        interval_s = min(timeout_s, len(opening.validators) / REVEAL_FEEDS_PER_S)
+        if (delay_s := arrival_time + interval_s - time.monotonic()) > 0:
+            await waiters.wait_for_topic("status", delay_s)
+    return replica.machine.get_feed(number, key, parameters.cursor)
+
+
+@lru_cache(maxsize=2**14)  # an exception is not cached
+def _check_feed_signature(pool_id: Digest, round_number: int, key: PublicKey, text: str) -> None:
+    is_hexadecimal = len(text) == 128 and not text.strip("0123456789abcdef")
+    message = Signed(FeedRequest(round_number), key, text)
+    if not (is_hexadecimal and is_signature_valid(pool_id, message)):
+        raise RefusedError(
+            ErrorCode.BAD_SIGNATURE,
+            f"{SIGNATURE_HEADER} must have the signature of key {key} for round {round_number}",
+        )

@@ -1,0 +1,41 @@
+"""The operator's copies of recorded settlements, which outlast a loss of the ledger."""
+
+from pathlib import Path
+
+import msgspec
+
+from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.ledger.settlements import RecordedSettlement, is_settlement_authentic
+
+SETTLEMENTS_DIRECTORY = "settlements"
+
+
+def get_settlement_path(pool: PoolDirectory, number: int) -> Path:
+    """Return the path of the signed JSON file of settlement `number`."""
+    return pool.path / SETTLEMENTS_DIRECTORY / f"settlement-{number:04}.json"
+
+
+def find_last_settlement_file(pool: PoolDirectory) -> int:
+    """Return the highest number among the settlement files, or 0."""
+    paths = (pool.path / SETTLEMENTS_DIRECTORY).glob("settlement-*.json")
+    suffixes = (path.stem.removeprefix("settlement-") for path in paths)
+    return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
+
+
+def read_settlement_files(pool: PoolDirectory, first_number: int) -> list[RecordedSettlement]:
+    """Return the settlements from `first_number` on. A gap or a modified file is an error."""
+    settlements = []
+    for number in range(first_number, find_last_settlement_file(pool) + 1):
+        path = get_settlement_path(pool, number)
+        try:
+            settlement = msgspec.json.decode(path.read_bytes(), type=RecordedSettlement)
+        except (OSError, msgspec.DecodeError) as error:
+            raise HearthlineError(
+                f"cannot read {path}, without which its payments would be repeated: {error}"
+            ) from error
+        is_authentic = is_settlement_authentic(settlement, pool.pool_id, pool.genesis.pool_key)
+        if settlement.number != number or not is_authentic:
+            raise HearthlineError(f"{path} is not settlement {number} as this pool signed it")
+        settlements.append(settlement)
+    return settlements
