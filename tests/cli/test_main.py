@@ -25,6 +25,24 @@ def test_standard_worker_does_not_import_peft():
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
 
 
+@pytest.mark.parametrize(
+    ("modules", "missing_modules"),
+    [
+        ("worker.node operations.export local.signals", "fcntl resource termios uvloop"),
+        (
+            "local.coordinator storage.node operations.verify operations.restore operations.plan",
+            "torch transformers peft datasets pyarrow safetensors huggingface_hub jinja2",
+        ),
+    ],
+)
+def test_role_imports_without_modules_that_its_machine_may_lack(modules, missing_modules):
+    imports = ", ".join(f"hearthline.{name}" for name in ["cli.main", *modules.split()])
+    removal = f"sys.modules.update(dict.fromkeys({missing_modules.split()}))"
+    code = f"import asyncio, subprocess, sys; {removal}; import {imports}"
+    result = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+
 def test_default_key_is_the_only_one_of_either_role(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path))
     key = load_or_create_key(get_default_directory("validator") / "key")

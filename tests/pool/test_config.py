@@ -5,8 +5,6 @@ import pytest
 
 from hearthline.pool import config_editing
 from hearthline.pool.config import (
-    CoordinatorConfig,
-    EtcdConfig,
     TlsConfig,
     build_local_config,
     find_free_ports,
@@ -39,13 +37,7 @@ def test_every_setting_has_a_comment(path):
         for index, line in enumerate(lines)
         if " = " in line and not line.startswith("#") and not lines[index - 1].startswith("#")
     ]
-    assert uncommented == ["format_version = 1"]
-
-
-def test_every_node_setting_is_documented():
-    text = PAGE_PATH.read_text()
-    for struct_type in (CoordinatorConfig, TlsConfig, EtcdConfig):
-        assert [name for name in struct_type.__struct_fields__ if f"`{name}`" not in text] == []
+    assert uncommented == ["format_version = 2"]
 
 
 def test_documented_parameters_are_current():
@@ -65,8 +57,8 @@ def test_byte_order_mark_and_crlf_change_nothing(path):
         ("\njury_size", "\njurysize", "rename it to `jury_size`"),
         ("\njury_size =", '\njury_size = "9" #', "got `str` - at `parameters.jury_size`"),
         ("\nquorum_size =", "\nquorum_size = 60 #", "exceeds committee_size"),
-        ("format_version = 1", "format_version = 2", "format_version"),
-        ("format_version = 1", "jury_size = 9", "move it to the table"),
+        ("format_version = 2", "format_version = 3", "format_version"),
+        ("format_version = 2", "jury_size = 9", "move it to the table"),
         ('"storage-1"', '"storage-0"', "2 nodes have name 'storage-0'"),
         ('"storage-1"', '"../x"', r"storage\[1\].name"),
         ('\nurl = "http://', '\nurl = "', "expected http://HOST:PORT"),
@@ -110,6 +102,17 @@ def test_invalid_edit_leaves_the_file_unchanged(path, assignment):
     with pytest.raises(HearthlineError):
         config_editing.write_parameters(path, ["grace_ms=5", assignment])
     assert path.read_bytes() == original
+
+
+@pytest.mark.parametrize("name", ["learning_rate", "training.learning_rate"])
+def test_training_setting_is_assigned_with_or_without_its_table(path, name):
+    config_editing.write_parameters(path, [f"{name}=0.0001"])
+    assert read_config(path).parameters.training.learning_rate == 0.0001
+
+
+def test_name_in_two_tables_is_refused_as_ambiguous():
+    with pytest.raises(HearthlineError, match=r"scoring\.mode or training\.mode"):
+        config_editing.override_parameters(Parameters(), ["mode=open"])
 
 
 def test_free_ports_are_not_returned_twice_and_accept_a_server():

@@ -1,9 +1,10 @@
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hearthline.pool.files import fill_empty_directory
-from hearthline.pool.keys import load_or_create_key
+from hearthline.pool.files import fill_empty_directory, lock_directory
+from hearthline.pool.keys import load_or_create_key, pin_pool_id
 from hearthline.protocol.errors import HearthlineError
 
 
@@ -21,6 +22,29 @@ def test_invalid_key_file_is_not_replaced(tmp_path):
     with pytest.raises(HearthlineError, match="64 hexadecimal digits"):
         load_or_create_key(tmp_path / "key")
     assert (tmp_path / "key").read_text() == "abc"
+
+
+def test_new_key_file_contains_nothing_like_a_public_key(tmp_path):
+    path = tmp_path / "key"
+    key = load_or_create_key(path)
+    assert "PRIVATE KEY" in path.read_text() and not re.search("[0-9a-f]{32}", path.read_text())
+    path.write_bytes(path.read_text().replace("\n", "\r\n").encode("utf-8-sig"))
+    assert load_or_create_key(path) == key
+    path.write_text(f"{bytes(key).hex()}\n")  # the format of release 0.1.0
+    assert load_or_create_key(path) == key
+
+
+def test_key_directory_refuses_a_second_pool(tmp_path):
+    for _ in range(2):
+        pin_pool_id(tmp_path, "a" * 64)
+    with pytest.raises(HearthlineError, match="belongs to pool a"):
+        pin_pool_id(tmp_path, "b" * 64)
+
+
+def test_directory_lock_is_exclusive_until_released(tmp_path):
+    for _ in range(2):
+        with lock_directory(tmp_path), pytest.raises(HearthlineError, match="another node"):
+            lock_directory(tmp_path).__enter__()
 
 
 def test_nonempty_directory_is_refused_and_kept(tmp_path):

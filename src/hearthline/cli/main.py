@@ -7,6 +7,7 @@ import typer
 from hearthline.cli import (
     accounts,
     bench,
+    data,
     demo,
     export,
     init,
@@ -66,6 +67,10 @@ app.command("coordinator")(nodes.start_coordinator)
 app.command("storage")(nodes.start_storage)
 app.command("balances")(payouts.show_balances)
 app.command("settlement")(payouts.export_settlement)
+app.command("settle")(payouts.settle_rewards)
+pool.app.command("add-data")(data.add_pool_data)
+pool.app.command("list-data")(data.list_pool_data)
+pool.app.command("withdraw-data")(data.withdraw_pool_data)
 app.add_typer(pool.app, name="pool")
 pool.app.add_typer(pool_nodes.app)
 app.command("plan")(plan.plan_deployment)
@@ -79,6 +84,13 @@ def main() -> None:
     except HearthlineError as error:
         typer.echo(f"error: {error}", err=True)
         sys.exit(get_exit_code(error))
+    except ModuleNotFoundError as error:
+        typer.echo(
+            f"error: this command needs the package {error.name}, which an installation for "
+            "coordinators and storage nodes lacks; install Hearthline with its dependencies",
+            err=True,
+        )
+        sys.exit(ExitCode.ERROR)
     except OSError as error:
         typer.echo(f"error: {error}", err=True)
         sys.exit(ExitCode.ERROR)

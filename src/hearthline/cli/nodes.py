@@ -25,6 +25,9 @@ DataDirectoryOption = Annotated[
 ListenOption = Annotated[
     str | None, typer.Option(metavar="HOST:PORT", help="Serve /healthz and /metrics here.")
 ]
+DeviceOption = Annotated[
+    str, typer.Option(help="A torch device, such as cuda:0; only cpu is tested.")
+]
 JsonLogsOption = Annotated[bool, typer.Option("--json", help="Log JSON lines instead of text.")]
 
 _logger = logging.getLogger(__name__)
@@ -71,6 +74,7 @@ def start_validator(
     url: UrlArgument,
     directory: DirectoryOption = None,
     cache_directory: CacheDirectoryOption = None,
+    device: DeviceOption = "cpu",
     threads: Annotated[int, typer.Option(min=1, help="CPU threads for model passes.")] = 1,
     pool_id: PoolIdOption = None,
     listen: ListenOption = None,
@@ -92,6 +96,7 @@ def start_validator(
             directory or get_default_directory("validator"),
             cache_directory=cache_directory,
             pool_id=pool_id,
+            device=device,
             thread_count=threads,
             listen=listen,
         )
@@ -102,7 +107,7 @@ def start_worker(
     url: UrlArgument,
     directory: DirectoryOption = None,
     cache_directory: CacheDirectoryOption = None,
-    device: Annotated[str, typer.Option(help="A torch device, such as cuda:0.")] = "cpu",
+    device: DeviceOption = "cpu",
     threads: Annotated[
         int | None, typer.Option(min=1, help="Most CPU threads to use.  [default: one per core]")
     ] = None,

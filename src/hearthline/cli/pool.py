@@ -24,8 +24,11 @@ app = typer.Typer(help="Administer a pool.", no_args_is_help=True, rich_markup_m
 
 def print_changes(changes: list["Change"], as_json: bool) -> None:
     """Print one line per changed setting."""
-    lines = [f"{change.name}: {change.old} -> {change.new}" for change in changes]
-    print_result(changes, "\n".join(lines) or "No changes.", as_json)
+    print_result(changes, "\n".join(map(_format_change, changes)) or "No changes.", as_json)
+
+
+def _format_change(change: "Change") -> str:
+    return f"{change.name}: {change.old} -> {change.new}"
 
 
 @app.command("forecast")
@@ -38,37 +41,27 @@ def show_forecast(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
     print_result(forecast, text, as_json)
 
 
-@app.command("add-data")
-def add_pool_data(
+@app.command("upgrade")
+def upgrade_protocol(
     pool_path: PoolArgument,
-    paths: Annotated[
-        list[Path] | None, typer.Argument(metavar="DATA...", help="Data files or directories.")
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="NAME=VALUE", help="A parameter, instead of a tuned value."),
     ] = None,
-    fields: data_options.FieldOption = None,
-    text_unit: data_options.TextUnitOption = None,
-    chat_template: data_options.ChatTemplateOption = None,
-    held_out_percent: data_options.HeldOutOption = 10,
     as_json: JsonOption = False,
 ) -> None:
-    """Add new documents, which become public.
+    """Move a pool of release 0.1.0 to the current protocol.
 
-    Without DATA, only finish an addition that was interrupted or lost in a restore.
+    First run `pool pause --wait` with 0.1.0, then install and start this release on every node.
     """
-    typer.echo(data_options.PUBLICITY_NOTICE, err=True)
+    from hearthline.operations.upgrade import upgrade_pool
 
-    from hearthline.operations.add_data import add_data
-
-    options = data_options.collect_overrides(fields, text_unit, held_out_percent)
-    arguments = (paths or [], options, data_options.read_chat_template(chat_template), print_note)
     result = run_as_operator(
-        pool_path, lambda connection, pool: add_data(connection, pool, *arguments)
+        pool_path,
+        lambda connection, pool: upgrade_pool(connection, pool, assignments or [], print_note),
     )
-    text = (
-        f"Published {len(result.segments)} segment(s); found {result.document_count:,} new "
-        f"documents and {result.duplicate_count:,} duplicates.\n"
-        f"Held-out data lasts {data_options.describe_forecast(result.forecast)}."
-    )
-    print_result(result, text, as_json)
+    lines = [*map(_format_change, result.changes), *result.notes]
+    print_result(result, "\n".join(lines), as_json)
 
 
 @app.command("pause")

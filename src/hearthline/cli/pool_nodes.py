@@ -28,16 +28,22 @@ def add_storage_node(
     pool_path: PoolArgument, name: NameArgument, url: NodeUrlArgument, as_json: JsonOption = False
 ) -> None:
     """Add a storage node to the pool and to pool.toml."""
+    from msgspec.structs import replace
+
     from hearthline.operations.administration import apply_storage_nodes
+    from hearthline.operations.storage_tokens import fetch_unused_token_version
     from hearthline.pool.config_editing import add_node, build_storage_config
     from hearthline.protocol.genesis import StorageNode
 
     config = build_storage_config(name, url)
 
     async def register_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
-        add_node(pool.config_path, config)
+        versions = {node.name: node.token_version for node in pool.config.storage}
+        version = versions.get(name, await fetch_unused_token_version(connection))
+        add_node(pool.config_path, replace(config, token_version=version))
         others = [node for node in connection.info.storage_nodes if node.name != name]
-        return await apply_storage_nodes(connection, [*others, StorageNode(name, config.url)])
+        node = StorageNode(name, config.url, version)
+        return await apply_storage_nodes(connection, [*others, node])
 
     print_changes(run_as_operator(pool_path, register_node), as_json)
 
@@ -60,13 +66,44 @@ def remove_storage_node(
     print_changes(run_as_operator(pool_path, unregister_node), as_json)
 
 
+@app.command("storage-files")
+def export_storage_files(
+    pool_path: PoolArgument,
+    name: NameArgument,
+    path: Annotated[Path, typer.Argument(metavar="DIRECTORY", file_okay=False)],
+    as_json: JsonOption = False,
+) -> None:
+    """Write a storage machine's pool directory, without the secret."""
+    from hearthline.operations.storage_tokens import write_storage_files
+    from hearthline.pool.directory import PoolDirectory
+
+    write_storage_files(PoolDirectory(pool_path), name, path)
+    text = f"Copy {path} to the machine of {name}, and add its TLS files."
+    print_result({"directory": path}, text, as_json)
+
+
+@app.command("rotate-token")
+def rotate_token(pool_path: PoolArgument, name: NameArgument, as_json: JsonOption = False) -> None:
+    """Revoke a storage node's token, and issue a new one."""
+    from hearthline.operations.storage_tokens import rotate_storage_token
+
+    version = run_as_operator(
+        pool_path, lambda connection, pool: rotate_storage_token(connection, pool, name)
+    )
+    text = (
+        f"Revoked the token of {name}. Restart the node, with new files from "
+        "`hearthline pool storage-files` if it runs on another machine."
+    )
+    print_result({"name": name, "token_version": version}, text, as_json)
+
+
 @app.command("add-coordinator")
 def add_coordinator(
     pool_path: PoolArgument, name: NameArgument, url: NodeUrlArgument, as_json: JsonOption = False
 ) -> None:
     """Add a coordinator to pool.toml.
 
-    Its etcd member uses the three ports after the port of URL.
+    It also uses the four ports after the port of URL: three for etcd, and one for validators.
     """
     from hearthline.pool.config_editing import add_node, build_coordinator_config
 

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from hearthline.cli.connections import query_pool
 from hearthline.cli.options import DEFAULT_TIMEOUT_S, JsonOption, TimeoutOption, UrlArgument
-from hearthline.cli.output import print_fields, print_json
+from hearthline.cli.output import print_fields, print_json, print_note
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
@@ -41,8 +41,7 @@ def _describe_remedy(status: "Status") -> str:
 
 
 def _describe_extension(extension: "Extension") -> str:
-    cause = " of ".join(filter(None, (extension.cause, extension.node)))
-    return f"{extension.phase} window +{extension.duration_ms / 1000:.1f} s ({cause})"
+    return f"{extension.phase} window +{extension.duration_ms / 1000:.1f} s ({extension.cause})"
 
 
 def _describe_header(header: "RoundHeader") -> str:
@@ -60,25 +59,36 @@ def _describe_header(header: "RoundHeader") -> str:
     return text
 
 
+def _describe_spending(status: "Status", total_budget: int) -> str:
+    budget = f" of {total_budget:,}" if total_budget else " (no total_budget)"
+    return f"{status.spent_amount:,}{budget}; {status.pending_amount:,} of it awaits audits"
+
+
 async def _fetch_state(
     client: "CoordinatorClient",
-) -> "tuple[PoolInfo, Status, RoundHeader | None, dict[str, str]]":
+) -> "tuple[PoolInfo, Status, RoundHeader | None, dict[str, str], int, list[str]]":
     from hearthline.client.sessions import create_session
     from hearthline.local.health import check_health
+    from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     pool = await client.get_pool()
     async with create_session() as session:
         health = await check_health(session, pool.coordinator_urls)
     status = await client.get_status()
     headers = await client.get_headers(status.round_number - 1, 2)
-    return pool, status, headers[-1] if headers else None, health
+    total_budget, warnings = (await client.get_parameters()).total_budget, []
+    if status.round_number:
+        opening = await client.get_worker_opening(status.round_number)
+        if opening.protocol_version > 1:
+            warnings = list_scoring_warnings(pool.genesis.model, opening)
+    return pool, status, headers[-1] if headers else None, health, total_budget, warnings
 
 
 def show_status(
     url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
     """Show the latest round and why it is delayed."""
-    pool, status, header, health = query_pool(url, timeout_s, _fetch_state)
+    pool, status, header, health, total_budget, warnings = query_pool(url, timeout_s, _fetch_state)
     if as_json:
         print_json(
             {
@@ -86,6 +96,8 @@ def show_status(
                 "status": status,
                 "last_final": header,
                 "coordinators": health,
+                "total_budget": total_budget,
+                "warnings": warnings,
             }
         )
         return
@@ -99,7 +111,10 @@ def show_status(
             "Overdue": _describe_remedy(status) if status.is_overdue else None,
             "Extension": "; ".join(map(_describe_extension, status.extensions)) or None,
             "Paused": status.is_paused or None,
+            "Training stopped": status.stop_reason,
             "Last final": header and _describe_header(header),
+            "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
+            "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,
             "Held-out data": f"{status.remaining_round_count:,} rounds left",
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",
             "Storage down": ", ".join(down_nodes) or None,
@@ -109,3 +124,5 @@ def show_status(
             },
         }
     )
+    for warning in warnings:
+        print_note(f"warning: {warning}")

@@ -104,7 +104,7 @@ async def apply_parameters(
 ) -> list[Change]:
     """Make `parameters` those of the next round, and return how they differed."""
     previous = await connection.coordinator.get_parameters()
-    changes = list(_list_changes("parameters", *msgspec.to_builtins([previous, parameters])))
+    changes = list(list_changes("parameters", *msgspec.to_builtins([previous, parameters])))
     if changes and not is_dry_run:
         await connection.append_entry(entries.SetParameters(parameters))
     return changes
@@ -113,11 +113,18 @@ async def apply_parameters(
 async def apply_storage_nodes(
     connection: Connection, nodes: Sequence[StorageNode], *, is_dry_run: bool = False
 ) -> list[Change]:
-    """Make `nodes` the pool's storage nodes, and return how they differed."""
+    """Make `nodes` the pool's storage nodes, and return how they differed.
+
+    A token version never falls, so an outdated pool.toml cannot restore a revoked token.
+    """
     coordinator, storage = connection.coordinator, connection.storage
     await storage.follow_status(await coordinator.get_status(), coordinator)
     urls = {node.name: node.url for node in nodes}
-    changes = list(_list_changes("storage", storage.urls, urls))
+    changes = list(list_changes("storage", storage.urls, urls))
+    old = {node.name: node.token_version for node in (await coordinator.get_pool()).storage_nodes}
+    versions = {node.name: max(node.token_version, old.get(node.name, 0)) for node in nodes}
+    nodes = [msgspec.structs.replace(node, token_version=versions[node.name]) for node in nodes]
+    changes += list_changes("token_version", versions | old, old | versions)
     if removed_names := storage.urls.keys() - urls.keys():
         await _check_removal(storage, await coordinator.get_parameters(), removed_names)
     if changes and not is_dry_run:
@@ -125,10 +132,11 @@ async def apply_storage_nodes(
     return changes
 
 
-def _list_changes(name: str, old: Any, new: Any) -> Iterator[Change]:
+def list_changes(name: str, old: Any, new: Any) -> Iterator[Change]:
+    """Yield the differences between the nested dictionaries `old` and `new`."""
     if isinstance(old, dict):
         for key in old | new:
-            yield from _list_changes(f"{name}.{key}", old.get(key), new.get(key))
+            yield from list_changes(f"{name}.{key}", old.get(key), new.get(key))
     elif old != new:
         yield Change(name, old, new)
 

@@ -65,7 +65,8 @@ async def connect_pool(
         )
         info = await coordinator.get_pool()
         check_pool_id(info, pool_id)
-        storage = StorageClient(info.storage_nodes, operator_token=operator_token, session=session)
+        peer_token = (await coordinator.get_storage_keys()).peer_token if operator_token else None
+        storage = StorageClient(info.storage_nodes, peer_token=peer_token, session=session)
         await storage.follow_status(await coordinator.get_status(), coordinator)
         yield Connection(info, coordinator, storage)
 

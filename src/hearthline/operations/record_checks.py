@@ -14,7 +14,6 @@ from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
-    RoundBody,
     RoundRecord,
     UpdateResult,
     compute_body_digest,

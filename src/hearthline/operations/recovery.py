@@ -37,7 +37,7 @@ async def abandon_round(connection: Connection, round_number: int) -> Abandonmen
     reason = f"waiting for {status.waiting_for or f'the {status.phase} deadline'}"
     await connection.append_entry(AbandonRound(round_number, reason[:MAX_REASON_LENGTH]))
     record = await coordinator.get_record(round_number)
-    results = record.body.validators if "step" in record.body.batches else []  # if it was scored
+    results = record.body.validators if record.body.step_batch else []  # if it was scored
     return Abandonment(
         record.header,
         [result.key for result in results if not (result.token_count or result.conviction)],

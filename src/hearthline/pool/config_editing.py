@@ -17,9 +17,10 @@ from hearthline.pool.config import (
     convert_config,
     is_loopback_url,
     read_config,
+    write_config,
 )
 from hearthline.pool.files import write_atomically
-from hearthline.pool.toml_file import build_table, convert_table
+from hearthline.pool.toml_file import build_table, convert_table, read_table
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 
@@ -119,18 +120,16 @@ def write_parameters(path: Path, assignments: Iterable[str]) -> None:
         _assign_values(document["parameters"], assignments)
 
 
-def upgrade_config(path: Path, assignments: Iterable[str]) -> dict[str, Any]:
-    """Rewrite the pool.toml of release 0.1.0 at `path`, and apply `assignments` to it.
+def upgrade_config(path: Path, parameters: Parameters) -> dict[str, Any]:
+    """Rewrite pool.toml at `path` with `parameters`, and keep the file of release 0.1.0 beside it.
 
     Return the operator's values of the settings that no longer exist.
     """
-    with _edit_document(path) as document:
-        document.setdefault("parameters", {})
-        is_current = document.get("format_version") == 2
-        dropped_values = {} if is_current else remove_obsolete_settings(document["parameters"])
-        document["format_version"] = 2
-        _assign_values(document["parameters"], assignments)
-    return {name: value.unwrap() for name, value in dropped_values.items()}
+    config, old_path = convert_config(read_table(path), str(path)), path.with_suffix(".0.1.0.toml")
+    if not old_path.exists():
+        write_atomically(old_path, path.read_bytes())
+    write_config(path, msgspec.structs.replace(config, parameters=parameters))
+    return remove_obsolete_settings(read_table(old_path).get("parameters", {}))
 
 
 def write_token_version(path: Path, name: str, token_version: int) -> None:

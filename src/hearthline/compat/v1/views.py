@@ -98,7 +98,7 @@ def decode_opening(data: Json) -> RoundOpening:
     """Decode a stored opening."""
     if get_protocol_version(data) != 1:
         return msgspec.json.decode(data, type=RoundOpening)
-    return _convert_opening(msgspec.json.decode(data, type=v1.RoundOpening), 0)
+    return _convert_opening(msgspec.json.decode(data, type=v1.RoundOpening))
 
 
 def decode_update_result(data: Json) -> UpdateResult:
@@ -146,7 +146,7 @@ def _convert_extension(extension: v1.Extension) -> Extension:
     return Extension(Phase(extension.phase), cause, extension.duration_ms)
 
 
-def _convert_opening(opening: v1.RoundOpening, shard_sequence_count: int) -> RoundOpening:
+def _convert_opening(opening: v1.RoundOpening) -> RoundOpening:
     fields = _select_shared_fields(opening, RoundOpening)
     fields["parameters"] = parameters = convert_parameters(opening.parameters)
     fields["reference"] = convert_reference(opening.reference)
@@ -161,7 +161,6 @@ def _convert_opening(opening: v1.RoundOpening, shard_sequence_count: int) -> Rou
         procedure=msgspec.structs.replace(
             compute_procedure(parameters, ScheduleState()),
             mode="open",
-            shard_sequence_count=shard_sequence_count,
             step_candidates=tuple(opening.parameters["step_candidates"]),
             momentum=opening.parameters["momentum"],
         ),
@@ -174,7 +173,7 @@ def _convert_body(body: v1.RoundBody) -> RoundBody:
     rules |= _select_shared_fields(body.challenge.rules, ScoringRules)
     rules |= {"tolerance": Measurement(0), "row_tolerance": RowCheck()}
     return RoundBody(
-        opening=_convert_opening(body.opening, body.challenge.rules.shard_sequence_count),
+        opening=_convert_opening(body.opening),
         seed=body.challenge.seed,
         challenge=RoundChallenge(body.challenge.seed, ScoringRules(**rules)),
         score_batches=(body.batches["score"],) if "score" in body.batches else (),
@@ -184,7 +183,7 @@ def _convert_body(body: v1.RoundBody) -> RoundBody:
         juries=msgspec.convert(body.juries, list[DisputeRecord]),
         audits=[],
         transfers=[],
-        evidence=Evidence([]),
+        evidence=Evidence(),
     )
 
 
