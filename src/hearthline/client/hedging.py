@@ -98,7 +98,10 @@ class Attempt:
 
 
 class HedgedOperation(Generic[ResultT]):
-    """Runs `run_attempt` on `names` in order. A stalled attempt keeps running beside its hedge."""
+    """Runs `run_attempt` on `names` in order. A stalled attempt keeps running beside its hedge.
+
+    `fallback_names` are unlikely to help, so they are tried only after all of `names` have failed.
+    """
 
     def __init__(
         self,
@@ -106,8 +109,11 @@ class HedgedOperation(Generic[ResultT]):
         run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
         policy: HedgePolicy,
         health: NodeHealth,
+        fallback_names: Iterable[str] = (),
     ) -> None:
         self._queue = deque(names)
+        self._untried_count = len(self._queue)
+        self._fallback_names = [name for name in fallback_names if name not in self._queue]
         self._run_attempt = run_attempt
         self._policy = policy
         self._health = health
@@ -195,6 +201,9 @@ class HedgedOperation(Generic[ResultT]):
     def _start_attempts(self) -> float:
         """Start the attempts that are due, and return the time of the next check."""
         now_s, wake_s, policy = time.monotonic(), math.inf, self._policy
+        if self._fallback_names and not self._untried_count and not self._running:
+            self._queue.extendleft(reversed(self._health.sort_nodes(self._fallback_names)))
+            self._fallback_names.clear()
         missing_count = policy.required_count - len(self._results) - self._count_active_attempts()
         for _ in range(min(missing_count, len(self._queue))):
             if self._queue[0] in self._failures:
@@ -202,6 +211,7 @@ class HedgedOperation(Generic[ResultT]):
                     return min(wake_s, self._backoff_until_s)
                 self._retry_count += 1
             attempt = Attempt(self._queue.popleft())
+            self._untried_count = max(0, self._untried_count - 1)
             self._running[asyncio.create_task(self._run_attempt(attempt))] = attempt
             wake_s = now_s + min(self._stall_timeout_s, policy.abandon_timeout_s)
         return wake_s

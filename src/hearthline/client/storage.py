@@ -53,6 +53,7 @@ _SUM_STALL_TIMEOUT_S = 1.5  # includes the time to log the sum
 # A node answers a file's upload when its copies exist, and shows no progress until then.
 _FILE_STALL_S_PER_BYTE = 2e-7
 _RELAY_ATTEMPT_COUNT = 2
+_USUAL_HOLDER_COUNT = 3
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 
@@ -60,7 +61,7 @@ class ItemsRequest(msgspec.Struct, frozen=True):
     """Selects the `item_size` bytes at `offset + index * item_size`, for each of `indexes`."""
 
     offset: Count
-    item_size: Annotated[int, msgspec.Meta(ge=1, le=MAX_ITEMS_SIZE)]
+    item_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)]
     indexes: Annotated[list[Count], msgspec.Meta(max_length=MAX_ITEM_COUNT)]
 
 
@@ -135,7 +136,7 @@ class StorageClient(StorageTransport):
             async with self._open_response(attempt.name, "POST", path, data=body) as response:
                 return await self._read_body(attempt, response, item_size * len(indexes))
 
-        return await self._run_hedged(self._list_sources(blob), run_attempt, f"blob {blob.digest}")
+        return await self._search_blob(blob, run_attempt)
 
     async def download_blob(self, blob: BlobRef, path: Path, *, is_popular: bool = True) -> None:
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
@@ -197,8 +198,20 @@ class StorageClient(StorageTransport):
             async with contextlib.aclosing(self._stream_blob(attempt, blob, part, query)) as chunks:
                 return await consume_chunks(chunks)
 
-        names = [*relay_names, *self._list_sources(blob)]
-        return await self._run_hedged(names, run_attempt, f"blob {blob.digest}")
+        return await self._search_blob(blob, run_attempt, relay_names)
+
+    async def _search_blob(
+        self,
+        blob: BlobRef,
+        run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
+        relay_names: Sequence[str] = (),
+    ) -> ResultT:
+        """Ask `relay_names`, the named holders, the usual holders, and finally all other nodes."""
+        ranking = self.placement.rank_nodes(blob.digest)
+        names = [*relay_names, *_shuffle(blob.holders), *_shuffle(ranking[:_USUAL_HOLDER_COUNT])]
+        return await self._run_hedged(
+            names, run_attempt, f"blob {blob.digest}", fallback_names=ranking
+        )
 
     async def _run_hedged(
         self,
@@ -206,6 +219,7 @@ class StorageClient(StorageTransport):
         run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
         description: str,
         stall_timeout_s: float = _STALL_TIMEOUT_S,
+        fallback_names: Iterable[str] = (),
     ) -> ResultT:
         policy = HedgePolicy(
             stall_timeout_s,
@@ -213,13 +227,9 @@ class StorageClient(StorageTransport):
             self._retry_timeout_s,
             skips_not_found=True,
         )
-        operation = HedgedOperation(self.health.sort_nodes(names), run_attempt, policy, self.health)
+        names = self.health.sort_nodes(names)
+        operation = HedgedOperation(names, run_attempt, policy, self.health, fallback_names)
         return (await operation.collect_results(description))[0]
-
-    def _list_sources(self, blob: BlobRef) -> list[str]:
-        """Return the named holders, the usual holders and the other nodes, with repetitions."""
-        ranking = self.placement.rank_nodes(blob.digest)
-        return [*_shuffle(blob.holders), *_shuffle(ranking[:3]), *ranking]
 
     def _choose_relays(self, blob: BlobRef) -> list[str]:
         live_names = self.rank_live_nodes(blob.digest)

@@ -1,8 +1,9 @@
 """Bounded streaming of request bodies, and of the vectors in them."""
 
 import asyncio
+import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 IDLE_TIMEOUT_S = 10.0
 MIN_BYTES_PER_S = 8192
 
-_SOCKET_READ_SIZE = 2**20  # 14% less CPU per reveal than asyncio's 256 KiB
+_RATE_TIME_CONSTANT_S = 0.05
 
 
 def check_body_size(request: web.Request, expected_size: int) -> None:
@@ -33,8 +34,6 @@ async def read_chunks(request: web.Request, size: int) -> AsyncIterator[bytes]:
     A sender is refused once it is `IDLE_TIMEOUT_S` behind the rate `MIN_BYTES_PER_S`.
     """
     reader, timeout_s = request.content, IDLE_TIMEOUT_S
-    if request.transport is not None:
-        request.transport.max_size = _SOCKET_READ_SIZE  # type: ignore[attr-defined]
     while size > 0:
         start_s = time.monotonic()
         if reader.is_eof() and reader.exception():
@@ -56,6 +55,37 @@ async def read_chunks(request: web.Request, size: int) -> AsyncIterator[bytes]:
         yield chunk
 
 
+class IngressMeter:
+    """Reads request bodies, and tells how busy they keep the node's link."""
+
+    def __init__(self) -> None:
+        self.body_count = 0
+        self._bytes_per_s = self._updated_s = 0.0
+
+    @property
+    def bytes_per_s(self) -> int:
+        """An exponential moving average over the last few hundredths of a second."""
+        age_s = time.monotonic() - self._updated_s
+        return int(self._bytes_per_s * math.exp(-age_s / _RATE_TIME_CONSTANT_S))
+
+    async def read_chunks(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
+        """Yield the `size` bytes of the body of `request`."""
+        self.body_count += 1
+        try:
+            async for chunk in read_chunks(request, size):
+                self._bytes_per_s = self.bytes_per_s + len(chunk) / _RATE_TIME_CONSTANT_S
+                self._updated_s = time.monotonic()
+                yield chunk
+        finally:
+            self.body_count -= 1
+
+
+def check_header(header: bytes, chunk: bytes) -> None:
+    """Refuse `chunk` unless it equals `header` where they overlap."""
+    if chunk[: len(header)] != header[: len(chunk)]:
+        raise RefusedError(ErrorCode.MALFORMED, "the file lacks the canonical safetensors header")
+
+
 class VectorParser:
     """Checks a file's `header`, and passes the vector after it to `add_block` in blocks."""
 
@@ -75,9 +105,7 @@ class VectorParser:
     def parse_chunk(self, chunk: bytes) -> None:
         """Consume the next `chunk` of the file. Bytes after the vector are ignored."""
         header_size = min(len(chunk), len(self._remaining_header))
-        if chunk[:header_size] != self._remaining_header[:header_size]:
-            message = "the file lacks the canonical safetensors header"
-            raise RefusedError(ErrorCode.MALFORMED, message)
+        check_header(self._remaining_header, chunk)
         self._remaining_header = self._remaining_header[header_size:]
         data = memoryview(chunk)[header_size:]
         while data and self._remaining_size:

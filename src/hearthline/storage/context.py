@@ -2,48 +2,67 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
-from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.batching import RequestBatcher
+from hearthline.client.coordinator import CoordinatorClient, Outcome
 from hearthline.client.storage import StorageClient
+from hearthline.client.wire import MAX_ENTRIES_PER_REQUEST
 from hearthline.pool.directory import PoolDirectory
-from hearthline.protocol.arithmetic.sketch import SketchKey
-from hearthline.protocol.crypto import Signed, is_signature_valid
+from hearthline.protocol.crypto import Seed, Signed, is_signature_valid
+from hearthline.protocol.entries import StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import compute_write_quorum
-from hearthline.protocol.records import Phase, Status
-from hearthline.storage.store import BlobStore
+from hearthline.protocol.records import Phase, Status, StorageKeys
+from hearthline.storage.store import BlobKind, BlobStore, Location
 
 ResultT = TypeVar("ResultT")
 
+_MAX_CONCURRENT_APPENDS = 4
+
+_logger = logging.getLogger(__name__)
+
+
+class RoundSeeds(NamedTuple):
+    """The seeds of the linear functions of one round's uploads."""
+
+    checksum: Seed  # secret
+    challenge: Seed
+
 
 class NodeContext:
-    """The identity, store, clients and latest status of the storage `node`."""
+    """The store, clients and latest status of the storage node `name`."""
 
     def __init__(
         self,
         pool: PoolDirectory,
-        node: StorageNode,
+        name: str,
         store: BlobStore,
         coordinator: CoordinatorClient,
         peers: StorageClient,
     ) -> None:
-        self.node = node
-        self.name = node.name
+        self.name = name
+        self.pool_id = pool.pool_id
+        self.genesis = pool.genesis
         self.store = store
         self.coordinator = coordinator
         self.peers = peers
-        self.genesis = pool.genesis
-        self.operator_token = pool.operator_token
-        self.parameters = pool.genesis.parameters
-        self.velocity: BlobRef | None = None  # of the latest opening
-        self.sketch_key = SketchKey(pool.secret)
-        self._pool_id = pool.pool_id
+        self.parameters = pool.config.parameters
+        self.velocity: BlobRef | None = None  # with which the latest round opened
+        self.build_lock = asyncio.Lock()  # held while the node builds a model
+        self._keys: StorageKeys | None = None
+        self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
         self._status: Status | None = None
         self._status_changed = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._appender = RequestBatcher[StorageEntry, Outcome](
+            lambda entries: self.start_task(coordinator.append_entries(entries)),
+            _MAX_CONCURRENT_APPENDS,
+            MAX_ENTRIES_PER_REQUEST,
+        )
 
     @property
     def status(self) -> Status:
@@ -53,38 +72,59 @@ class NodeContext:
         return self._status
 
     @property
-    def final_round_number(self) -> int:
-        """The number of the latest round that is over."""
-        return self.status.final_round_number
+    def is_member(self) -> bool:
+        """Whether the pool lists this node."""
+        return self.name in self.peers.urls
 
     @property
     def write_quorum(self) -> int:
-        """The number of fsynced copies that an acknowledgement needs."""
+        """The least number of fsynced copies that an acknowledgement needs."""
         return compute_write_quorum(self.parameters.replica_count, len(self.peers.urls))
+
+    def is_expired(self, location: Location) -> bool:
+        """Return whether the blobs of `location` are due for deletion."""
+        age = self.status.final_round_number - location.round_number
+        if location.kind is BlobKind.UPDATE:
+            return 0 < self.parameters.retention_rounds <= age
+        return location.kind is not BlobKind.PERMANENT and age >= (location.kind > BlobKind.SUM)
+
+    def compute_transfer_s(self, size: int) -> float:
+        """Return the time for which `size` bytes occupy the node's link."""
+        return size / self.parameters.storage_bytes_per_s
 
     def check_signature(self, message: Signed[Any]) -> None:
         """Refuse `message` unless its key signed it for this pool."""
-        if not is_signature_valid(self._pool_id, message):
+        if not is_signature_valid(self.pool_id, message):
             raise RefusedError(
                 ErrorCode.BAD_SIGNATURE, f"key {message.key} did not sign this message for the pool"
             )
 
+    async def append_entry(self, entry: StorageEntry) -> Outcome:
+        """Return the outcome of `entry`, however long the coordinators are unavailable."""
+        return await self._appender.submit_item(entry)
+
+    async def wait_for_seeds(self, round_number: int) -> RoundSeeds:
+        """Return the seeds of a round whose commits a coordinator has already closed."""
+        await self.wait_for_status(
+            lambda status: (
+                (status.round_number, status.phase != Phase.COMMIT) > (round_number, False)
+            )
+        )
+        if round_number not in self._seeds:
+            message = f"the node has no seeds of round {round_number}, which may be over"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        return self._seeds[round_number]
+
     async def follow_status(self) -> None:
-        """Keep `status`, `parameters` and the list of peers current, until cancelled."""
+        """Keep `status`, `parameters`, the secrets and the peers current, until cancelled."""
         while True:
             previous = self._status
             status = await self.coordinator.get_status(previous.version if previous else None)
-            if previous is not None and status.version == previous.version:
-                continue
-            await self.peers.follow_status(status, self.coordinator)
-            if status.phase is Phase.FINAL:
-                self.parameters = await self.coordinator.get_parameters()
-            elif previous is None or previous.round_number != status.round_number:
-                opening = await self.coordinator.get_opening(status.round_number)
-                self.parameters, self.velocity = opening.parameters, opening.velocity
-            self._status = status
-            self._status_changed.set()
-            self._status_changed = asyncio.Event()
+            if previous is None or status.version != previous.version:
+                await self._prepare_for_status(status, previous)
+                self._status = status
+                self._status_changed.set()
+                self._status_changed = asyncio.Event()
 
     async def wait_for_status(
         self, predicate: Callable[[Status], object] = bool, timeout_s: float | None = None
@@ -111,6 +151,34 @@ class NodeContext:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _prepare_for_status(self, status: Status, previous: Status | None) -> None:
+        number = status.round_number
+        is_new_round = previous is None or previous.round_number != number
+        await self.peers.follow_status(status, self.coordinator)
+        if is_new_round or not self._keys or self._keys.storage_version < status.storage_version:
+            await self._fetch_keys()
+        if status.phase is Phase.FINAL:
+            self.parameters = await self.coordinator.get_parameters()
+            return
+        if is_new_round:
+            opening = await self.coordinator.get_worker_opening(number)
+            self.parameters, self.velocity = opening.parameters, opening.velocity
+        needs_seeds = status.phase is not Phase.COMMIT and number not in self._seeds
+        if needs_seeds and self._keys and self._keys.round_number == number:
+            challenge = await self.coordinator.get_challenge(number)
+            self._seeds = {number: RoundSeeds(self._keys.checksum_seed, challenge.seed)}
+
+    async def _fetch_keys(self) -> None:
+        try:
+            self._keys = await self.coordinator.get_storage_keys()
+        except RefusedError as error:
+            if error.code is not ErrorCode.UNAUTHORIZED:
+                raise
+            self._keys = None
+            if self.is_member:
+                _logger.error("the token of %s is revoked; restart with the new one", self.name)
+        self.peers.peer_token = self._keys.peer_token if self._keys else None
 
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)

@@ -31,6 +31,7 @@ _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to w
 _WRITE_SLOT_COUNT = 8
 _WRITE_THREAD_COUNT = 4
 _SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
+_COMPUTE_THREAD_COUNT = 2
 _PROBE_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
@@ -44,7 +45,6 @@ class Disk:
         partial_directory.mkdir(parents=True, exist_ok=True)
         self.error: OSError | None = None  # why the disk refuses writes
         self.free_size = shutil.disk_usage(partial_directory).free
-        self.appended_size = 0  # bytes of all files since the start
         self.partial_files: set[PartialFile] = set()
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
         self._partial_directory = partial_directory
@@ -52,11 +52,13 @@ class Disk:
         self._file_numbers = itertools.count()
         self._write_executor = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "write")
         self._sync_executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
+        self._compute_executor = ThreadPoolExecutor(_COMPUTE_THREAD_COUNT, "compute")
 
     def close(self) -> None:
         """Let the threads exit once their operations have finished."""
         self._write_executor.shutdown(wait=False)
         self._sync_executor.shutdown(wait=False)
+        self._compute_executor.shutdown(wait=False)
 
     def check_writable(self, size: int = 0) -> None:
         """Refuse unless the disk accepts writes and has `size` free bytes."""
@@ -76,10 +78,11 @@ class Disk:
     ) -> ResultT:
         """Run `operation` in a thread. Set `is_slow` if it waits for the device."""
         executor = self._sync_executor if is_slow else self._write_executor
-        try:
-            return await asyncio.get_running_loop().run_in_executor(executor, operation)
-        except OSError as error:
-            raise _convert_error(error) from error
+        return await _run_in_executor(executor, operation)
+
+    async def run_computation(self, operation: Callable[[], ResultT]) -> ResultT:
+        """Run `operation`, which reads files and then needs the processor, in a thread."""
+        return await _run_in_executor(self._compute_executor, operation)
 
     def start_operation(self, operation: Callable[[], None]) -> None:
         """Run `operation` in the background, unless the disk is closed."""
@@ -152,7 +155,6 @@ class PartialFile:
         self._chunks.append(chunk)
         self._buffered_size += len(chunk)
         self.size += len(chunk)
-        self._disk.appended_size += len(chunk)
 
     async def drain(self) -> None:
         """Start writing the buffer if it is full."""
@@ -214,6 +216,15 @@ class PartialFile:
             operation = functools.partial(self._write_chunks, chunks, self.size)
             self._write = asyncio.create_task(self._disk.run_operation(operation))
             self._write.add_done_callback(lambda _: self._disk.write_slots.release())
+
+
+async def _run_in_executor(
+    executor: ThreadPoolExecutor, operation: Callable[[], ResultT]
+) -> ResultT:
+    try:
+        return await asyncio.get_running_loop().run_in_executor(executor, operation)
+    except OSError as error:
+        raise _convert_error(error) from error
 
 
 def _convert_error(error: OSError) -> RefusedError:

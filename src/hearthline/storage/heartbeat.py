@@ -1,92 +1,90 @@
-"""Heartbeats, which tell the log that a node is up and which of its reveals are drained."""
+"""Heartbeats, which tell the log that a node is up and which of its reveals are logged."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
-from collections import deque
+from collections.abc import Hashable
 
 from hearthline.protocol.entries import HeartbeatEntry
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.storage.arrivals import UnloggedArrivals
 from hearthline.storage.context import NodeContext
 
 HEARTBEAT_INTERVAL_S = 0.5
 
-_HEARTBEAT_TIMEOUT_S = 3.0
 _TICK_S = 0.1
-_DRAIN_POLL_S = 0.002
-_MIN_STALL_S = 0.5
-_MAX_STALL_COUNT = 8  # per heartbeat
+_DRAIN_POLL_S = 0.005
+_CLOCK_MARGIN_MS = 15  # the log's clock, which is behind the node's, must pass the deadline too
 
 _logger = logging.getLogger(__name__)
 
 
-class HeartbeatSender:
-    """Logs a heartbeat periodically, and at once when the reveal window has drained."""
+class HeartbeatLogger:
+    """Logs a heartbeat periodically, and at once when all timely reveals are logged."""
 
-    def __init__(self, context: NodeContext, arrivals: UnloggedArrivals) -> None:
+    def __init__(self, context: NodeContext) -> None:
+        self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal
         self._context = context
-        self._arrivals = arrivals
         self._sent_s = self._logged_s = -math.inf
-        self._sent_drained_ms = 0
-        self._unlogged_stalls: deque[tuple[int, int]] = deque(maxlen=_MAX_STALL_COUNT)
-        self._loss_count, self._logged_loss_count = 1, 0  # a restart loses all uploads
+        self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives
+        self._loss_count, self._logged_loss_count = 1, 0  # a restart may lose uploads
         self._stored_round_number = max(
             item.round_number for item in context.store.list_locations()
         )
 
     @property
     def is_connected(self) -> bool:
-        """False from shortly before the log marks this node as down."""
-        silence_ms = 1000 * (time.monotonic() - self._logged_s)
-        return silence_ms < 0.8 * self._context.parameters.storage_timeout_ms
+        """False from well before the log marks this node as down."""
+        heartbeat_age_ms = 1000 * (time.monotonic() - self._logged_s)
+        return heartbeat_age_ms < 2 / 3 * self._context.parameters.storage_timeout_ms
 
-    def report_lost_uploads(self) -> None:
-        """Tell the log that senders must repeat uploads because of a fault of this node."""
-        self._loss_count += 1
+    def read_clock_ms(self) -> int:
+        """Return an upper bound of the pool time, which logged heartbeats establish."""
+        time_ms = self._context.coordinator.get_max_pool_time_ms()
+        if time_ms is None:
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the node has not logged a heartbeat yet")
+        return time_ms
 
     async def send_heartbeats(self) -> None:
         """Run until cancelled."""
         while True:
-            start_s = time.monotonic()
-            await asyncio.sleep(await self._send_due_heartbeat())
-            if (elapsed_s := time.monotonic() - start_s) > _MIN_STALL_S:
-                end_ms = self._context.coordinator.get_pool_time_ms()
-                self._unlogged_stalls.append((max(0, end_ms - int(1000 * elapsed_s)), end_ms))
+            await asyncio.sleep(self._send_due_heartbeat())
 
-    async def _send_due_heartbeat(self) -> float:
+    def _send_due_heartbeat(self) -> float:
         """Start a heartbeat if one is due, and return the seconds until the next check."""
         context, status = self._context, self._context.status
-        if context.store.disk.error is not None:
-            self.report_lost_uploads()
+        if context.store.disk.error is not None or not context.is_member:
+            self._loss_count += 1
             return _TICK_S
-        now_ms, deadline_ms = context.coordinator.get_pool_time_ms(), status.reveal_deadline_ms
-        is_awaited = status.phase is Phase.REVEAL and self._sent_drained_ms <= deadline_ms
-        interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 3000)
-        is_periodic = time.monotonic() - self._sent_s >= interval_s
-        is_closed = is_awaited and now_ms > deadline_ms
-        if is_periodic or (is_closed and not self._arrivals.has_timely_reveal(deadline_ms)):
-            drained_ms = await self._arrivals.compute_drained_ms(deadline_ms)
-            self._sent_s, self._sent_drained_ms = time.monotonic(), drained_ms
+        now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - _CLOCK_MARGIN_MS
+        drained_ms = min([max(0, now_ms), *self.unlogged_arrivals_ms.values()])
+        deadline_ms = status.reveal_deadline_ms
+        is_awaited = status.phase is Phase.REVEAL and self._drained_ms <= deadline_ms
+        interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 4000)
+        if time.monotonic() - self._sent_s >= interval_s or (
+            is_awaited and drained_ms > deadline_ms
+        ):
+            self._sent_s, self._drained_ms = time.monotonic(), drained_ms
             has_lost_uploads = self._loss_count > self._logged_loss_count
-            stalls = tuple(self._unlogged_stalls)
             round_number = max(status.round_number, self._stored_round_number)
-            entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, stalls, round_number)
+            entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, round_number)
             context.start_task(self._send_heartbeat(entry, self._loss_count))
-        elif is_awaited:
+        if is_awaited:
             return min(_TICK_S, max(_DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
-        return _DRAIN_POLL_S if is_awaited else _TICK_S
+        return _TICK_S
 
     async def _send_heartbeat(self, entry: HeartbeatEntry, loss_count: int) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_HEARTBEAT_TIMEOUT_S):
+        try:
+            async with asyncio.timeout(self._context.parameters.storage_timeout_ms / 1000):
                 (outcome,) = await self._context.coordinator.append_entries([entry])
-            if outcome.refusal is not None:
-                _logger.error("a heartbeat was refused: %s", outcome.refusal.message)
-                return
-            self._logged_s = time.monotonic()
-            self._logged_loss_count = max(self._logged_loss_count, loss_count)
-            while self._unlogged_stalls and self._unlogged_stalls[0] in entry.stalls:
-                self._unlogged_stalls.popleft()
+            outcome.raise_refusal()
+        except TimeoutError:
+            return
+        except RefusedError as error:
+            _logger.error("a heartbeat was refused: %s", error.refusal.message)
+            return
+        if outcome.time_ms is not None and outcome.time_ms < entry.drained_ms:
+            self._drained_ms = outcome.time_ms
+        self._logged_s = time.monotonic()
+        self._logged_loss_count = max(self._logged_loss_count, loss_count)

@@ -1,17 +1,18 @@
-"""Limits on the number of concurrent requests, and on their wait for a coordinator."""
+"""Limits on the number of concurrent operations, and on their wait for a coordinator."""
 
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator
 from typing import TypeVar
 
+from hearthline.client.hedging import cancel_task
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
+ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
 COORDINATOR_TIMEOUT_S = 10.0
-MIN_LINK_BYTES_PER_S = 30_000_000  # assumed of all transfers of a node together
 
 
 class ConcurrencyLimit:
@@ -20,14 +21,14 @@ class ConcurrencyLimit:
     def __init__(self, limit: int, description: str) -> None:
         self._limit = limit
         self._description = description
-        self._counts: Counter[str] = Counter()
+        self._counts: Counter[Hashable] = Counter()
 
-    def get_count(self, key: str) -> int:
+    def get_count(self, key: Hashable) -> int:
         """Return the number of running operations of `key`."""
         return self._counts[key]
 
     @contextlib.contextmanager
-    def acquire_slot(self, key: str = "") -> Iterator[None]:
+    def acquire_slot(self, key: Hashable = "") -> Iterator[None]:
         """Count one operation of `key` for the duration of the block."""
         if self._counts[key] >= self._limit:
             message = f"the node is at its limit of {self._limit} concurrent {self._description}"
@@ -39,6 +40,23 @@ class ConcurrencyLimit:
             self._counts[key] -= 1
             if not self._counts[key]:
                 del self._counts[key]
+
+
+async def run_concurrently(
+    operation: Callable[[ItemT], Awaitable[bool]], items: Iterable[ItemT], concurrency: int
+) -> bool:
+    """Return whether `operation` is true for all `items`. An exception cancels the others."""
+    remaining_items = iter(items)
+
+    async def process_items() -> bool:
+        return all([await operation(item) for item in remaining_items])
+
+    tasks = [asyncio.create_task(process_items()) for _ in range(concurrency)]
+    try:
+        return all(await asyncio.gather(*tasks))
+    finally:
+        for task in tasks:
+            cancel_task(task)
 
 
 async def wait_for_coordinator(request: Awaitable[ResultT]) -> ResultT:

@@ -1,4 +1,7 @@
-"""Builds each round's model and velocity from its recipe."""
+"""Builds each round's model and velocity from its recipe.
+
+The result is deterministic and every node has the inputs, so all build it and none transfers it.
+"""
 
 import asyncio
 import logging
@@ -10,8 +13,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from hearthline.client.hedging import compute_backoff_s
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
-from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, SketchBuilder
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.arithmetic.tensors import (
     build_mean_header,
     build_model_header,
@@ -21,40 +25,33 @@ from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import ModelRecipe, Status
-from hearthline.storage.appender import EntryAppender
 from hearthline.storage.context import NodeContext
+from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
-from hearthline.storage.store import PERMANENT
+from hearthline.storage.store import PERMANENT, BlobKind, Location
 
-BUILDER_COUNT = 3
+PUBLISHER_COUNT = 3  # nodes that make the model durable and log it at once
 
-_SUBSTITUTE_DELAY_S = 1.0  # between the starts of further builders
-_MIN_BUILD_BYTES_PER_S = 20_000_000
-_RETRY_DELAY_S = 0.2
+_SUBSTITUTE_DELAY_S = 1.0  # between the starts of further publishers
 _VALUES_PER_READ = 4 * BLOCK_LENGTH
 
 _logger = logging.getLogger(__name__)
 
 
 class ModelBuilder:
-    """Builds, replicates and logs the model when this node is among a recipe's builders."""
+    """Builds the model of every recipe, and logs it unless another node is faster."""
 
-    def __init__(
-        self, context: NodeContext, replicator: Replicator, appender: EntryAppender
-    ) -> None:
+    def __init__(self, context: NodeContext, relay: BlobRelay, replicator: Replicator) -> None:
         self._context = context
+        self._relay = relay
         self._replicator = replicator
-        self._appender = appender
 
     async def follow_recipes(self) -> None:
         """Run until cancelled."""
         context, recipe = self._context, None
         while True:
             status = context.status
-            # Any node may become a builder, and every node relays these blobs to clients.
-            for blob in filter(None, (status.mean, status.model, context.velocity)):
-                context.start_task(self._replicator.cache_popular_blob(blob))
-            if status.recipe is not None and status.recipe != recipe:
+            if status.recipe is not None and status.recipe != recipe and context.is_member:
                 context.start_task(self._serve_recipe(status.round_number, status.recipe))
             recipe = status.recipe
             await context.wait_for_change(status.version)
@@ -63,16 +60,20 @@ class ModelBuilder:
         def is_obsolete(status: Status) -> bool:
             return (status.round_number, status.recipe) != (round_number, recipe)
 
-        context = self._context
-        if delay_s := self._compute_delay_s(recipe):
-            await context.wait_for_status(is_obsolete, delay_s)
+        context, retry_count = self._context, 0
         while not is_obsolete(context.status):
             try:
-                await self._appender.append_entry(await self._store_outputs(round_number, recipe))
-                await context.wait_for_status(is_obsolete, _SUBSTITUTE_DELAY_S)
+                for blob in filter(None, (recipe.mean, recipe.model, recipe.velocity)):
+                    await self._relay.cache_blob(blob)
+                async with context.build_lock:
+                    blobs = await self._build_outputs(round_number, recipe)
+                await context.wait_for_status(is_obsolete, self._compute_delay_s(recipe))
+                if not is_obsolete(context.status):
+                    await self._publish_outputs(round_number, recipe, blobs)
+                    await context.wait_for_status(is_obsolete, _SUBSTITUTE_DELAY_S)
             except RefusedError as error:
                 _logger.warning("cannot build the model of round %d: %s", round_number, error)
-                await context.wait_for_status(is_obsolete, _RETRY_DELAY_S + delay_s)
+                await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
     def _compute_delay_s(self, recipe: ModelRecipe) -> float:
         """Return 0 for the mean's holder and the next nodes, and growing delays for the others."""
@@ -82,32 +83,25 @@ class ModelBuilder:
         )
         live_names = [other for other in names if other not in peers.health.down_names]
         rank = [*live_names, name].index(name)
-        interval_s = _SUBSTITUTE_DELAY_S + recipe.model.size / _MIN_BUILD_BYTES_PER_S
-        return max(0, rank + 1 - BUILDER_COUNT) * interval_s
+        return max(0, rank + 1 - PUBLISHER_COUNT) * _SUBSTITUTE_DELAY_S
 
-    async def _store_outputs(self, round_number: int, recipe: ModelRecipe) -> ModelEntry:
-        """Build the outputs of `recipe`, and fsync them on write quorums concurrently."""
-        for blob in filter(None, (recipe.mean, recipe.model, recipe.velocity)):
-            await self._replicator.cache_popular_blob(blob, searches_all_nodes=True)
-        blobs, sketches = await self._build_outputs(recipe)
+    async def _publish_outputs(
+        self, round_number: int, recipe: ModelRecipe, blobs: list[BlobRef]
+    ) -> None:
         model, *velocities = await asyncio.gather(
-            *(self._replicator.store_on_quorum(blob, PERMANENT) for blob in blobs)
+            *(self._replicator.store_copies(blob, PERMANENT, is_cached=True) for blob in blobs)
         )
-        return ModelEntry(round_number, recipe, model, next(iter(velocities), None), sketches)
+        await self._context.append_entry(ModelEntry(round_number, recipe, model, *velocities))
 
-    async def _build_outputs(self, recipe: ModelRecipe) -> tuple[list[BlobRef], tuple[bytes, ...]]:
-        """Return the local model and, with momentum, the velocity and `ModelEntry.sketches`."""
+    async def _build_outputs(self, round_number: int, recipe: ModelRecipe) -> list[BlobRef]:
+        """Cache and return the model and, with momentum, the velocity."""
         store, spec = self._context.store, self._context.genesis.model
-        model_header, model_size = build_model_header(spec)
-        velocity_header, velocity_size = build_velocity_header(spec)
-        direction_sketch = SketchBuilder(self._context.sketch_key)
-        velocity_sketch = SketchBuilder(self._context.sketch_key)
         with (
-            store.disk.create_partial_file(model_size) as model_file,
-            store.disk.create_partial_file(velocity_size) as velocity_file,
+            store.disk.create_partial_file(0) as model_file,
+            store.disk.create_partial_file(0) as velocity_file,
         ):
-            model_file.append(model_header)
-            velocity_file.append(velocity_header)
+            model_file.append(build_model_header(spec)[0])
+            velocity_file.append(build_velocity_header(spec)[0])
             async for adapter, mean, previous_velocity in self._read_inputs(recipe):
                 direction, velocity = apply_momentum(mean, previous_velocity, recipe.momentum)
                 model_file.append(apply_step(spec, adapter, direction, recipe.step).tobytes())
@@ -115,13 +109,9 @@ class ModelBuilder:
                 if recipe.momentum:
                     velocity_file.append(velocity.tobytes())
                     await velocity_file.drain()
-                    direction_sketch.add_blocks(direction)
-                    velocity_sketch.add_blocks(velocity)
-            model = await store.add_file(model_file, PERMANENT)
-            if not recipe.momentum:
-                return [model], ()
-            sketches = (direction_sketch.compute_sketch(), velocity_sketch.compute_sketch())
-            return [model, await store.add_file(velocity_file, PERMANENT)], sketches
+            location = Location(BlobKind.RELAYED, round_number)
+            files = [model_file, velocity_file] if recipe.momentum else [model_file]
+            return [await store.add_file(file, location) for file in files]
 
     async def _read_inputs(
         self, recipe: ModelRecipe

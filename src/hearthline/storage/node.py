@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -12,41 +12,42 @@ from aiohttp import web
 from prometheus_client import Gauge
 
 from hearthline import service
-from hearthline.client.coordinator import MAX_WAIT_MS, CoordinatorClient
+from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
-from hearthline.client.storage import StorageClient
+from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.uplink import PROBE_PATH
+from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
+from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
-from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.genesis import BlobRef, StorageNode
-from hearthline.protocol.messages import Reveal, SumClaim
-from hearthline.storage.appender import EntryAppender
-from hearthline.storage.arrivals import UnloggedArrivals
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.messages import Reveal
+from hearthline.service.relay import PublicationRelay
+from hearthline.storage.bodies import IngressMeter
 from hearthline.storage.context import NodeContext
-from hearthline.storage.heartbeat import HeartbeatSender
-from hearthline.storage.limits import ConcurrencyLimit
+from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reads import BlobSender
+from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
-from hearthline.storage.replication import ReplicaRequest, Replicator
-from hearthline.storage.restore import FileReceiver
+from hearthline.storage.replication import Replicator
+from hearthline.storage.restore import find_recorded_blob
 from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
-from hearthline.storage.store import PERMANENT, BlobStore
+from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
 from hearthline.storage.sums import SumReceiver
-from hearthline.storage.upload_queue import UploadQueue
 
 MessageT = TypeVar("MessageT")
 
 RESERVED_MODEL_COUNT = 4  # a disk with less free space than this many models is full
-MAX_RELAY_WAITERS = 16_384
+MAX_RESTORES = 32
 
-_MAX_HOLDER_COUNT = 9
 _LOOP_RETRY_S = 0.5
 
 _logger = logging.getLogger(__name__)
@@ -54,9 +55,8 @@ _logger = logging.getLogger(__name__)
 
 class _BlobQuery(msgspec.Struct, frozen=True):
     digest: Digest
-    size: Count | None = None  # if set, a node without the blob pulls it from `holders`
-    holders: Annotated[str, msgspec.Meta(max_length=1000)] = ""
-    for_relay: bool = False
+    size: Count | None = None  # if set, a node that lacks the blob may relay it
+    kind: BlobKind = BlobKind.PERMANENT
     round_number: Count = 0
     worker: PublicKey | None = None
 
@@ -71,31 +71,28 @@ class _MeanQuery(msgspec.Struct, frozen=True):
     wait_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_WAIT_MS)] = 0
 
 
-class _OffsetQuery(msgspec.Struct, frozen=True):
+class _RevealQuery(msgspec.Struct, frozen=True):
     offset: Count = 0
+    may_redirect: bool = False
 
 
 class StorageServer:
     """Connects the parts of one node."""
 
     def __init__(self, context: NodeContext) -> None:
-        appender = EntryAppender(context)
+        ingress = IngressMeter()
         self._context = context
-        self._replicator = replicator = Replicator(context)
-        arrivals = UnloggedArrivals(context.coordinator.get_pool_time_ms)
-        self._heartbeats = HeartbeatSender(context, arrivals)
-        self._queue = UploadQueue(context.store.disk)
-        self._reveals = RevealReceiver(
-            context, replicator, appender, self._heartbeats, arrivals, self._queue
-        )
-        self._sender = BlobSender(context, arrivals)
-        self._means = MeanSender(context, replicator, self._sender)
-        self._sums = SumReceiver(context, appender)
-        self._models = ModelBuilder(context, replicator, appender)
+        self._replicator = replicator = Replicator(context, ingress)
+        self._relay = relay = BlobRelay(context)
+        self._heartbeats = HeartbeatLogger(context)
+        self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
+        self._sender = BlobSender(context, relay)
+        self._means = MeanSender(context, relay)
+        self._sums = SumReceiver(context, ingress)
+        self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)
         self._scrubber = Scrubber(context.store, self._repairer)
-        self._files = FileReceiver(context, replicator, self._repairer)
-        self._relay_limit = ConcurrencyLimit(MAX_RELAY_WAITERS, "requests for uncached blobs")
+        self._restore_limit = ConcurrencyLimit(MAX_RESTORES, "restores")
 
     def create_application(self) -> web.Application:
         """Return the node's HTTP application."""
@@ -109,19 +106,21 @@ class StorageServer:
                 web.get("/v1/means/{round_number}", self._get_mean),
                 web.get("/v1/blobs/{digest}", self._get_blob),
                 web.put("/v1/blobs/{digest}", self._restore_blob),
+                web.post("/v1/blobs/{digest}/items", self._get_items),
                 web.post("/v1/blobs/{digest}/scrub", self._scrub_blob),
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
-                web.post("/internal/v1/replicas", self._store_replica),
+                web.put("/internal/v1/replicas/{digest}", self._put_replica),
+                web.post("/internal/v1/replicas/{digest}", self._retain_replica),
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
+        PublicationRelay(self._context.coordinator).add_routes(application)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
             ("blobs", "Stored blobs.", lambda: store.blob_count),
             ("free_bytes", "Free disk space.", lambda: store.disk.free_size),
             ("uploads", "Reveals started and not logged.", lambda: self._reveals.upload_count),
-            ("queued", "Reveals that wait for their turn.", lambda: self._queue.waiting_count),
             ("pulled_bytes", "Bytes pulled from peers.", lambda: self._context.peers.byte_count),
             ("corrupt_blobs", "Corrupt files found.", lambda: self._scrubber.corrupt_count),
             ("repairs", "Directories to compare.", self._repairer.count_pending_repairs),
@@ -140,7 +139,7 @@ class StorageServer:
             for run_loop in (
                 self._heartbeats.send_heartbeats,
                 self._reveals.drop_sealed_uploads,
-                self._queue.admit_while_idle,
+                self._relay.cache_round_blobs,
                 self._models.follow_recipes,
                 self._repairer.follow_pool,
                 self._repairer.run_repairs,
@@ -150,8 +149,18 @@ class StorageServer:
             ):
                 tasks.create_task(_restart_after_refusals(run_loop))
 
+    def _is_peer(self, request: web.Request) -> bool:
+        token = self._context.peers.peer_token
+        return token is not None and service.is_operator(request, token)
+
+    def _require_peer(self, request: web.Request) -> None:
+        if not self._is_peer(request):
+            raise RefusedError(
+                ErrorCode.UNAUTHORIZED, "this endpoint requires the current peer token"
+            )
+
     def _get_priority(self, request: web.Request) -> service.Priority:
-        if service.is_operator(request, self._context.operator_token):
+        if self._is_peer(request):
             return service.Priority.OPERATOR
         is_upload = request.path in ("/v1/reveals", "/v1/sums")
         return service.Priority.ROUND if is_upload else service.Priority.PUBLIC
@@ -171,8 +180,12 @@ class StorageServer:
 
     async def _put_reveal(self, request: web.Request) -> web.Response:
         message = _read_header_message(request, Signed[Reveal])
-        offset = service.read_parameters(request, _OffsetQuery).offset
-        return service.encode_response(await self._reveals.receive_reveal(request, message, offset))
+        query = service.read_parameters(request, _RevealQuery)
+        with _convert_token_refusal():
+            receipt = await self._reveals.receive_reveal(
+                request, message, query.offset, query.may_redirect
+            )
+        return service.encode_response(receipt)
 
     async def _get_upload_state(self, request: web.Request) -> web.Response:
         query = service.read_parameters(request, _UploadQuery)
@@ -181,73 +194,83 @@ class StorageServer:
 
     async def _put_sum(self, request: web.Request) -> web.Response:
         message = _read_header_message(request, Signed[SumClaim])
-        return service.encode_response(await self._sums.receive_sum(request, message))
+        with _convert_token_refusal():
+            return service.encode_response(await self._sums.receive_sum(request, message))
 
     async def _get_mean(self, request: web.Request) -> web.StreamResponse:
         query = service.read_parameters(request, _MeanQuery)
         return await self._means.send_mean(request, query.round_number, query.wait_ms / 1000)
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
-        query, store = service.read_parameters(request, _BlobQuery), self._context.store
-        if query.size is not None:
-            holders = tuple(query.holders.split(",")[:_MAX_HOLDER_COUNT]) if query.holders else ()
-            blob = BlobRef(query.digest, query.size, holders)
-            with self._relay_limit.acquire_slot():
-                await self._replicator.cache_popular_blob(blob)
-        path = store.get_path(query.digest)
-        is_peer = service.is_operator(request, self._context.operator_token)
+        query = service.read_parameters(request, _BlobQuery)
+        with self._means.prioritize_read(query.digest):
+            return await self._sender.send_blob(request, query.digest, query.size is not None)
 
-        def record_progress() -> None:
-            if is_peer:
-                self._replicator.record_pull(query.digest)
-
-        if path is not None and (not query.for_relay or store.is_popular(query.digest)):
-            try:
-                with self._means.prioritize_read(query.digest, is_peer):
-                    return await self._sender.send_file(request, path, record_progress)
-            except FileNotFoundError:
-                self._scrubber.add_suspect(query.digest)
-        raise RefusedError(ErrorCode.NOT_FOUND, f"the node does not have blob {query.digest}")
+    async def _get_items(self, request: web.Request) -> web.StreamResponse:
+        digest = service.read_parameters(request, _BlobQuery).digest
+        items = await service.read_message(request, ItemsRequest, 20 * MAX_ITEM_COUNT)
+        return await self._sender.send_items(request, digest, items)
 
     async def _restore_blob(self, request: web.Request) -> web.Response:
         query = service.read_parameters(request, _BlobQuery)
-        return service.encode_response(
-            await self._files.restore_blob(request, query.digest, query.round_number, query.worker)
-        )
+        location = Location(BlobKind.UPDATE, query.round_number) if query.worker else PERMANENT
+        if self._context.is_expired(location):
+            message = f"the updates of round {query.round_number} are past retention_rounds"
+            raise RefusedError(ErrorCode.WRONG_ROUND, message)
+        with self._restore_limit.acquire_slot():
+            search = find_recorded_blob(
+                self._context, query.digest, query.round_number, query.worker
+            )
+            return await self._receive_file(request, await wait_for_coordinator(search), location)
 
     async def _scrub_blob(self, request: web.Request) -> web.Response:
-        self._scrubber.add_suspect(service.read_parameters(request, _BlobQuery).digest)
+        self._context.store.add_suspect(service.read_parameters(request, _BlobQuery).digest)
         return service.encode_response(None)
 
     async def _put_public_file(self, request: web.Request) -> web.Response:
-        service.require_operator(request, self._context.operator_token)
+        self._require_peer(request)
         digest = service.read_parameters(request, _BlobQuery).digest
         blob = BlobRef(digest, request.content_length or 0)
-        return service.encode_response(await self._files.receive_file(request, blob, PERMANENT))
+        return await self._receive_file(request, blob, PERMANENT)
 
-    async def _store_replica(self, request: web.Request) -> web.Response:
-        service.require_operator(request, self._context.operator_token)
-        await self._replicator.store_replica(await service.read_message(request, ReplicaRequest))
+    async def _receive_file(
+        self, request: web.Request, blob: BlobRef, location: Location
+    ) -> web.Response:
+        await self._replicator.receive_blob(request, blob, location)
+        try:
+            return service.encode_response(await self._replicator.store_copies(blob, location))
+        finally:
+            self._repairer.pending_locations.add(location)
+
+    async def _put_replica(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        query = service.read_parameters(request, _BlobQuery)
+        blob = BlobRef(query.digest, request.content_length or 0)
+        await self._replicator.receive_blob(request, blob, Location(query.kind, query.round_number))
+        await self._context.store.sync_blob(blob.digest)
         return service.encode_response(None)
 
+    async def _retain_replica(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        query = service.read_parameters(request, _BlobQuery)
+        location = Location(query.kind, query.round_number)
+        return service.encode_response(await self._replicator.retain_blob(query.digest, location))
+
     async def _compare_inventory(self, request: web.Request) -> web.Response:
-        service.require_operator(request, self._context.operator_token)
+        self._require_peer(request)
         message = await service.read_message(request, InventoryRequest, 70 * MAX_INVENTORY_LENGTH)
         return service.encode_response(self._repairer.list_missing_digests(message))
 
     async def _receive_loss_notice(self, request: web.Request) -> web.Response:
-        service.require_operator(request, self._context.operator_token)
-        self._repairer.schedule_repair((await service.read_message(request, LossNotice)).location)
+        self._require_peer(request)
+        self._repairer.process_loss(await service.read_message(request, LossNotice))
         return service.encode_response(None)
 
 
 async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | None = None) -> None:
     """Run the storage node `name` of `pool` until cancelled."""
     config = pool.config
-    addresses = next((node for node in config.storage if node.name == name), None)
-    if addresses is None:
-        names = ", ".join(node.name for node in config.storage)
-        raise HearthlineError(f"the pool has no storage node {name!r}; its nodes are {names}")
+    addresses, token = config.get_storage_config(name), pool.get_storage_token(name)
     async with contextlib.AsyncExitStack() as stack:
         directory = data_directory or pool.get_node_directory(name)
         stack.enter_context(lock_directory(directory))
@@ -257,9 +280,9 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         session = create_session(config.ca_file)
         await stack.enter_async_context(session)
         urls, nodes = config.coordinator_urls, config.storage_nodes
-        coordinator = CoordinatorClient(urls, operator_token=pool.operator_token, session=session)
-        peers = StorageClient(nodes, operator_token=pool.operator_token, session=session)
-        context = NodeContext(pool, StorageNode(name, addresses.url), store, coordinator, peers)
+        coordinator = CoordinatorClient(urls, operator_token=token, session=session)
+        peers = StorageClient(nodes, session=session, timeout_s=0)
+        context = NodeContext(pool, name, store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)
         server = StorageServer(context)
         async with service.serve_application(
@@ -267,6 +290,17 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         ):
             _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()
+
+
+@contextlib.contextmanager
+def _convert_token_refusal() -> Iterator[None]:
+    """Send the client to another node if the coordinators refuse the token of this one."""
+    try:
+        yield
+    except RefusedError as error:
+        if error.code is not ErrorCode.UNAUTHORIZED:
+            raise
+        raise RefusedError(ErrorCode.UNAVAILABLE, "the node's token is revoked") from error
 
 
 def _read_header_message(request: web.Request, message_type: type[MessageT]) -> MessageT:

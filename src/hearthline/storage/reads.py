@@ -1,93 +1,111 @@
-"""Sends blobs to readers and peers. Near the reveal deadline, uploads have priority over these."""
+"""Answers requests for blobs, for their byte ranges and for their items."""
 
-import asyncio
+import contextlib
 import os
-from collections.abc import Callable
-from pathlib import Path
-from typing import BinaryIO
+from collections.abc import AsyncGenerator, Callable
+from functools import partial
+from http import HTTPStatus
 
 from aiohttp import web
 
-from hearthline.protocol.records import Phase
-from hearthline.storage.arrivals import UnloggedArrivals
+from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
+from hearthline.client.storage_transport import read_file
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.storage.context import NodeContext
+from hearthline.storage.relay import BlobRelay
 
-MIN_THROTTLED_BACKLOG = 2**25  # bytes of all open reads; a link clears fewer in about 0.25 s
-URGENT_UPLOAD_BYTES_PER_S = 5_000_000  # reads are throttled for one upload's duration at this rate
+RangeReader = Callable[[int, int], AsyncGenerator[bytes, None]]  # takes offset and end
 
-_HEADERS = {"Content-Type": "application/octet-stream", "Accept-Ranges": "bytes"}
-_PIECE_SIZE = 2**20
-_THROTTLED_PIECE_SIZE = 2**13
-_THROTTLED_INTERVAL_S = 0.1  # below a reader's stall timeout, so that it does not hedge
+_ITEM_READ_SIZE = 2**18
+_HEADERS = {"Content-Type": "application/octet-stream"}
+_BLOB_HEADERS = {"Accept-Ranges": "bytes", "Cache-Control": "public, max-age=31536000, immutable"}
 
 
 class BlobSender:
-    """Streams files in pieces, which lets it slow down the reads that are already open."""
+    """Streams from the store or from the relay, so that memory does not depend on a blob's size."""
 
-    def __init__(self, context: NodeContext, arrivals: UnloggedArrivals) -> None:
-        self._context = context
-        self._arrivals = arrivals
-        self._backlog_size = 0
-        update_size = 2 * context.genesis.model.value_count
-        self._urgent_duration_ms = 1000 * update_size // URGENT_UPLOAD_BYTES_PER_S
+    def __init__(self, context: NodeContext, relay: BlobRelay) -> None:
+        self._store = context.store
+        self._relay = relay
 
-    async def send_file(
-        self, request: web.Request, path: Path, record_progress: Callable[[], None]
+    async def send_blob(
+        self, request: web.Request, digest: Digest, may_relay: bool
     ) -> web.StreamResponse:
-        """Answer `request` with the file at `path`; call `record_progress` before each piece."""
-        with path.open("rb", buffering=0) as file:
-            if request.method == "HEAD" or "Range" in request.headers:
-                return web.FileResponse(path, headers=_HEADERS)
-            size = os.fstat(file.fileno()).st_size
-            response = web.StreamResponse(headers=_HEADERS)
-            response.content_length = size
-            self._backlog_size += size
+        """Answer a GET or HEAD `request` for `digest`."""
+        size, read_range = await self._open_blob(digest, may_relay)
+        response = web.StreamResponse(headers=_BLOB_HEADERS)
+        offset, end = 0, size
+        if "Range" in request.headers:
             try:
-                await response.prepare(request)
-                offset = 0
-                while offset < size:
-                    record_progress()
-                    offset += await self._send_piece(request, response, file, offset, size)
-            except (OSError, EOFError):
-                if request.transport is not None:
-                    request.transport.abort()
-            finally:
-                self._backlog_size -= size
+                offset, end, _ = request.http_range.indices(size)
+            except ValueError:
+                offset = end
+            if offset >= end:
+                status = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE
+                return web.Response(status=status, headers={"Content-Range": f"bytes */{size}"})
+            response.set_status(HTTPStatus.PARTIAL_CONTENT)
+            response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{size}"
+        return await send_chunks(request, response, read_range(offset, end), end - offset)
+
+    async def send_items(
+        self, request: web.Request, digest: Digest, items: ItemsRequest
+    ) -> web.StreamResponse:
+        """Answer `request` with the concatenated `items` of the local blob `digest`."""
+        store, item_size, indexes = self._store, items.item_size, items.indexes
+        path, size = store.get_whole_file(digest), item_size * len(indexes)
+        if size > MAX_ITEMS_SIZE:
+            message = f"the items have {size} bytes, above the limit of {MAX_ITEMS_SIZE}"
+            raise RefusedError(ErrorCode.TOO_LARGE, message)
+        end = items.offset + item_size * (max(indexes, default=-1) + 1)
+        if end > store.get_size(digest):
+            message = f"an item ends at byte {end}, but the blob has {store.get_size(digest)}"
+            raise RefusedError(ErrorCode.MALFORMED, message)
+
+        def read_items(page: list[int]) -> bytes:
+            with path.open("rb", buffering=0) as file:
+                offsets = (items.offset + index * item_size for index in page)
+                return b"".join(os.pread(file.fileno(), item_size, offset) for offset in offsets)
+
+        async def read_pages() -> AsyncGenerator[bytes, None]:
+            page_length = _ITEM_READ_SIZE // item_size + 1
+            for start in range(0, len(indexes), page_length):
+                operation = partial(read_items, indexes[start : start + page_length])
+                yield await store.disk.run_operation(operation, is_slow=True)
+
+        return await send_chunks(request, web.StreamResponse(), read_pages(), size)
+
+    async def _open_blob(self, digest: Digest, may_relay: bool) -> tuple[int, RangeReader]:
+        store = self._store
+        if (
+            may_relay
+            and not store.get_path(digest)
+            and (blob := await self._relay.find_blob(digest))
+        ):
+            return blob.size, partial(self._relay.read_blob, blob)
+        return store.get_size(digest), partial(read_file, store.get_whole_file(digest))
+
+
+async def send_chunks(
+    request: web.Request,
+    response: web.StreamResponse,
+    chunks: AsyncGenerator[bytes, None],
+    size: int,
+) -> web.StreamResponse:
+    """Send the `size` bytes of `chunks`. A failure after the first one closes the connection."""
+    response.headers.update(_HEADERS)
+    response.content_length = size
+    if request.method == "HEAD":
         return response
-
-    async def _send_piece(
-        self,
-        request: web.Request,
-        response: web.StreamResponse,
-        file: BinaryIO,
-        offset: int,
-        file_size: int,
-    ) -> int:
-        """Send the next bytes of `file` from `offset` on, and return their number."""
-        size = min(file_size - offset, _PIECE_SIZE)
-        if self._has_urgent_uploads():
-            size = min(size, _THROTTLED_PIECE_SIZE)
-            await asyncio.sleep(_THROTTLED_INTERVAL_S if offset else 0)
-        if request.transport is None or request.transport.is_closing():
-            raise ConnectionResetError("the reader closed the connection")
-        if request.secure:  # with TLS, `sendfile` would read 16 KiB per call to a thread
-            data = await asyncio.to_thread(os.pread, file.fileno(), size, offset)
-            await response.write(data)
-            size = len(data)
-        else:
-            size = await asyncio.get_running_loop().sendfile(request.transport, file, offset, size)
-        if not size:
-            raise EOFError(f"the file ended at offset {offset}, expected {file_size} bytes")
-        return size
-
-    def _has_urgent_uploads(self) -> bool:
-        """Return whether the open reads could make an upload miss the deadline."""
-        coordinator = self._context.coordinator
-        status = coordinator.latest_status
-        if self._backlog_size < MIN_THROTTLED_BACKLOG or not status or status.phase != Phase.REVEAL:
-            return False
-        now_ms, end_ms = coordinator.get_pool_time_ms(), status.reveal_deadline_ms
-        start_ms = end_ms - self._urgent_duration_ms
-        return start_ms <= now_ms and (
-            now_ms <= end_ms or self._arrivals.has_upload_due(start_ms, end_ms)
-        )
+    try:
+        async with contextlib.aclosing(chunks):
+            async for chunk in chunks:
+                await response.prepare(request)
+                await response.write(chunk)
+                size -= len(chunk)
+    except (OSError, RefusedError) as error:
+        if not response.prepared:
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"cannot read the blob: {error}") from error
+    if size and request.transport is not None:
+        request.transport.abort()
+    return response

@@ -1,197 +1,118 @@
-"""Copies between nodes. The receiver always pulls, so the sender's side is one sendfile call."""
+"""Durable copies of local blobs on other nodes."""
 
-import asyncio
-import itertools
-import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Hashable, Sequence
-from dataclasses import dataclass, field
-from typing import Any
+import contextlib
 
-import aiohttp
-import msgspec
+from aiohttp import web
 
 from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
+from hearthline.client.storage_transport import read_file
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef, StorageNode
-from hearthline.protocol.placement import find_relay_parent
+from hearthline.protocol.genesis import BlobRef
+from hearthline.storage.bodies import IngressMeter, check_body_size
 from hearthline.storage.context import NodeContext
-from hearthline.storage.limits import MIN_LINK_BYTES_PER_S
-from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.store import Location
 
-_MIN_STALL_TIMEOUT_S = 0.15
-_MIN_GRACE_S = 0.1
-_MAX_GRACE_S = 8.0
-_ABANDON_TIMEOUT_S = 8.0
-_SUBSTITUTE_COUNT = 3
-_MAX_HEDGED_COPIES = 16
-_SLOW_COPY_FACTOR = 3
-
-
-class ReplicaRequest(msgspec.Struct, frozen=True):
-    """Asks a node to hold a verified, fsynced copy of `blob`, pulled from `source` if needed."""
-
-    blob: BlobRef
-    location: Location
-    source: StorageNode  # with its URL, since it may have left the pool
-
-
-@dataclass(eq=False)
-class _Copy:
-    """A peer's pending copy of one blob."""
-
-    attempt: Attempt
-    size: int
-    start_s: float = field(default_factory=time.monotonic)
-    has_started: bool = False  # whether the peer has begun to pull
+_STALL_TIMEOUT_S = 0.6  # a new TLS connection between continents, or an fsync
+_RETRY_TIMEOUT_S = 1.0  # peers learn of a new peer token at different times
+_ABANDON_STALL_COUNT = 20
 
 
 class Replicator:
-    """Makes local blobs durable on other nodes, and pulls blobs from them."""
+    """Both sides of a copy."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, ingress: IngressMeter) -> None:
         self._context = context
-        self._shared_tasks: dict[Hashable, asyncio.Task[None]] = {}
-        self._copies: dict[Digest, set[_Copy]] = {}
-        self._mean_start_delay_s = 0.0
-        self._mean_copy_duration_s = 0.0
+        self._ingress = ingress
 
-    async def store_on_quorum(self, blob: BlobRef, location: Location) -> BlobRef:
-        """Fsync the local `blob` on a write quorum, and return it with these holders."""
+    async def store_copies(
+        self, blob: BlobRef, location: Location, *, is_cached: bool = False
+    ) -> BlobRef:
+        """Fsync the local `blob` on `replica_count` nodes, and return it with these holders.
+
+        A write quorum suffices if no further node responds. Set `is_cached` if the other nodes
+        probably have the bytes.
+        """
         context, peers = self._context, self._context.peers
-        ranking = [name for name in peers.placement.rank_nodes(blob.digest) if name != context.name]
-        names = [context.name] * (context.name in peers.urls) + peers.health.sort_nodes(ranking)
-        # A live peer starts to pull within a round trip, and only then gets time for the transfer.
-        stall_timeout_s = _MIN_STALL_TIMEOUT_S + _SLOW_COPY_FACTOR * self._mean_start_delay_s
-        policy = HedgePolicy(
-            stall_timeout_s=stall_timeout_s,
-            abandon_timeout_s=stall_timeout_s + compute_copy_timeout_s(blob),
-            required_count=context.write_quorum,
-            max_hedged_operations=_MAX_HEDGED_COPIES,
+        own_names = [context.name] if context.is_member and not is_cached else []
+        names = peers.health.sort_nodes(own_names + peers.placement.rank_nodes(blob.digest))
+        live_count = sum(name not in peers.health.down_names for name in names)
+        names = names[: max(live_count, context.write_quorum)]
+        count = min(context.parameters.replica_count, len(names))
+        holders = await self.copy_blob(
+            blob, location, names, count, context.write_quorum, is_cached
         )
-        operation = HedgedOperation(
-            names[: context.write_quorum + _SUBSTITUTE_COUNT],
-            lambda attempt: self._store_copy(attempt, blob, location),
-            policy,
-            peers.health,
-        )
-        try:
-            holders = await operation.collect_results(f"a write quorum of blob {blob.digest}")
-        except RefusedError as error:
-            raise RefusedError(ErrorCode.UNAVAILABLE, error.refusal.message) from error
         return BlobRef(blob.digest, blob.size, tuple(holders))
 
-    def record_pull(self, digest: Digest) -> None:
-        """Note that a peer is reading `digest`, so its copy is making progress."""
-        for copy in self._copies.get(digest, ()):
-            if not copy.has_started and not copy.attempt.is_hedged:
-                delay_s = time.monotonic() - copy.start_s
-                self._mean_start_delay_s += (delay_s - self._mean_start_delay_s) / 16
-            copy.has_started = True
-            copy.attempt.record_progress(self._compute_grace_s(copy.size))
+    async def copy_blob(
+        self,
+        blob: BlobRef,
+        location: Location,
+        names: list[str],
+        count: int = 1,
+        min_count: int = 1,
+        is_cached: bool = True,
+    ) -> list[str]:
+        """Fsync the local `blob` on the first `count` of `names` that respond, and return them."""
 
-    async def request_replica(
-        self, name: str, blob: BlobRef, location: Location, timeout_s: float | None = None
-    ) -> None:
-        """Have the node `name` store the local `blob` durably."""
-        request = ReplicaRequest(blob, location, self._context.node)
-        await self._context.peers.send_request(
-            name,
-            "POST",
-            "/internal/v1/replicas",
-            type(None),
-            data=msgspec.json.encode(request),
-            timeout=aiohttp.ClientTimeout(total=timeout_s),
-        )
-
-    async def store_replica(self, request: ReplicaRequest) -> None:
-        """Serve another node's `request_replica`."""
-        blob, source, store = request.blob, request.source, self._context.store
-        if source.name not in self._context.peers.urls:
-            self._context.peers.departed_urls[source.name] = source.url
-        if not await store.retain_blob(blob.digest, request.location):
-            await self._run_once(
-                request, lambda: self._pull_blob(blob, request.location, [source.name])
-            )
-        await store.sync_blob(blob.digest)
-
-    async def cache_popular_blob(self, blob: BlobRef, *, searches_all_nodes: bool = False) -> None:
-        """Pull `blob` through the relay tree, unless it is here. Sources refuse other kinds."""
-        context, peers = self._context, self._context.peers
-        if context.store.get_path(blob.digest) is not None:
-            return
-        live_names = peers.rank_live_nodes(blob.digest)
-        live_holders = [name for name in blob.holders if name in live_names]
-        parent = find_relay_parent(live_names, live_holders, context.name)
-        parents = [parent] if parent else []
-        names = parents + peers.list_likely_holders(blob) + list(peers.urls) * searches_all_nodes
-        names = [name for name in peers.health.sort_nodes(names) if name != context.name]
-        location = Location(BlobKind.RELAYED, context.status.round_number)
-        await self._run_once(blob, lambda: self._pull_blob(blob, location, names, parents))
-
-    def _compute_grace_s(self, size: int) -> float:
-        """Allow for the transfers that share the link, and for the duration of recent copies."""
-        transfer_count = len(self._context.store.disk.partial_files) + len(self._copies) + 1
-        expected_s = max(
-            transfer_count * size / MIN_LINK_BYTES_PER_S,
-            _SLOW_COPY_FACTOR * self._mean_copy_duration_s,
-        )
-        return min(_MIN_GRACE_S + expected_s, _MAX_GRACE_S)
-
-    async def _store_copy(self, attempt: Attempt, blob: BlobRef, location: Location) -> str:
-        if attempt.name == self._context.name:
-            attempt.record_progress(self._compute_grace_s(blob.size))
-            await self._context.store.sync_blob(blob.digest)
+        async def run_attempt(attempt: Attempt) -> str:
+            try:
+                if attempt.name == self._context.name:
+                    await self._store_own_copy(blob, location, is_cached)
+                else:
+                    await self._send_copy(attempt, blob, location, is_cached)
+            except RefusedError as error:
+                if error.code is ErrorCode.MALFORMED:
+                    self._context.store.add_suspect(blob.digest)
+                raise RefusedError(ErrorCode.UNAVAILABLE, str(error)) from error
             return attempt.name
-        copy, copies = _Copy(attempt, blob.size), self._copies.setdefault(blob.digest, set())
-        copies.add(copy)
-        try:
-            await self.request_replica(attempt.name, blob, location)
-        finally:
-            copies.remove(copy)
-            if not copies:
-                del self._copies[blob.digest]
-        # A node that completes copies about as fast as the others is congested like them, not
-        # faulty. Hedging its other copies would only add traffic.
-        duration_s = time.monotonic() - copy.start_s
-        self._mean_copy_duration_s += (duration_s - self._mean_copy_duration_s) / 16
-        if duration_s <= _SLOW_COPY_FACTOR * self._mean_copy_duration_s:
-            for other in itertools.chain.from_iterable(self._copies.values()):
-                if other.attempt.name == attempt.name:
-                    other.attempt.record_progress(self._compute_grace_s(other.size))
-        return attempt.name
 
-    async def _run_once(
-        self, key: Hashable, operation: Callable[[], Coroutine[Any, Any, None]]
-    ) -> None:
-        """Share one run of `operation` among concurrent callers with the same `key`."""
-        if key not in self._shared_tasks:
-            self._shared_tasks[key] = self._context.start_task(operation())
-            self._shared_tasks[key].add_done_callback(lambda _: self._shared_tasks.pop(key))
-        await asyncio.shield(self._shared_tasks[key])
+        stall_timeout_s = _STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
+        policy = HedgePolicy(
+            stall_timeout_s,
+            _ABANDON_STALL_COUNT * stall_timeout_s,
+            _RETRY_TIMEOUT_S,
+            required_count=count,
+            min_count=min_count,
+        )
+        operation = HedgedOperation(names, run_attempt, policy, self._context.peers.health)
+        return await operation.collect_results(f"{min_count} copies of blob {blob.digest}")
 
-    async def _pull_blob(
-        self, blob: BlobRef, location: Location, names: Sequence[str], parents: Sequence[str] = ()
-    ) -> None:
+    async def receive_blob(self, request: web.Request, blob: BlobRef, location: Location) -> None:
+        """Store the body of `request`, which must match `blob`, without fsync."""
+        check_body_size(request, blob.size)
         store = self._context.store
-
-        async def store_chunks(chunks: AsyncIterator[bytes]) -> None:
-            with store.disk.create_partial_file(blob.size) as file:
+        with store.disk.create_partial_file(blob.size) as file:
+            async with contextlib.aclosing(self._ingress.read_chunks(request, blob.size)) as chunks:
                 async for chunk in chunks:
                     file.append(chunk)
                     await file.drain()
-                await store.add_file(file, location)
+            if (digest := file.get_blob().digest) != blob.digest:
+                message = f"the body has digest {digest}, expected {blob.digest}"
+                raise RefusedError(ErrorCode.MALFORMED, message)
+            await store.add_file(file, location)
 
-        store.disk.check_writable(blob.size)
-        await self._context.peers.read_blob(
-            blob,
-            names,
-            store_chunks,
-            relay_names=parents,
-            is_for_relay=location.kind is BlobKind.RELAYED,
-        )
+    async def retain_blob(self, digest: Digest, location: Location) -> bool:
+        """Fsync an intact local copy of `digest` at `location`; return False if there is none."""
+        async with self._context.build_lock:
+            store = self._context.store
+        if is_retained := await store.retain_blob(digest, location):
+            await store.sync_blob(digest)
+        return is_retained
 
+    async def _store_own_copy(self, blob: BlobRef, location: Location, is_cached: bool) -> None:
+        if not is_cached:
+            await self._context.store.sync_blob(blob.digest)
+        elif not await self.retain_blob(blob.digest, location):
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {blob.digest} is lost")
 
-def compute_copy_timeout_s(blob: BlobRef) -> float:
-    """Return the time after which a copy of `blob` to a silent node is abandoned."""
-    return _ABANDON_TIMEOUT_S + 12 * blob.size / MIN_LINK_BYTES_PER_S
+    async def _send_copy(
+        self, attempt: Attempt, blob: BlobRef, location: Location, is_cached: bool
+    ) -> None:
+        peers = self._context.peers
+        query = f"kind={location.kind.value}&round_number={location.round_number}"
+        route = f"/internal/v1/replicas/{blob.digest}?{query}"
+        if is_cached and await peers.send_request(attempt.name, "POST", route, bool):
+            return
+        path = self._context.store.get_whole_file(blob.digest)
+        await peers.put_chunks(attempt, route, read_file(path, 0, blob.size), blob.size, type(None))

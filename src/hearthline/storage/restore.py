@@ -1,77 +1,93 @@
-"""Uploads of whole files: the operator's public files, and lost blobs from anyone."""
+"""Uploads that need no token, because a public record names the blob.
 
-from aiohttp import web
+That is how anyone restores a lost blob, and how a removed node, whose token is revoked, hands over.
+"""
+
+from collections.abc import Callable
 
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.storage.bodies import check_body_size, read_chunks
 from hearthline.storage.context import NodeContext
-from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
-from hearthline.storage.repair import Repairer
-from hearthline.storage.replication import Replicator
-from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.storage.limits import run_concurrently
+from hearthline.storage.store import PERMANENT, Location
 
-MAX_RESTORES = 32
+_CONCURRENT_UPLOADS = 8
 
 
-class FileReceiver:
-    """Stores an uploaded file on a write quorum."""
-
-    def __init__(self, context: NodeContext, replicator: Replicator, repairer: Repairer) -> None:
-        self._context = context
-        self._replicator = replicator
-        self._repairer = repairer
-        self._restore_limit = ConcurrencyLimit(MAX_RESTORES, "restores")
-
-    async def receive_file(
-        self, request: web.Request, blob: BlobRef, location: Location
-    ) -> BlobRef:
-        """Store the body of `request`, which must match `blob`, and return it with its holders."""
-        check_body_size(request, blob.size)
-        store = self._context.store
-        with store.disk.create_partial_file(blob.size) as file:
-            async for chunk in read_chunks(request, blob.size):
-                file.append(chunk)
-                await file.drain()
-            if (digest := file.get_blob().digest) != blob.digest:
-                message = f"the body has digest {digest}, expected {blob.digest}"
-                raise RefusedError(ErrorCode.MALFORMED, message)
-            await store.add_file(file, location)
-        self._repairer.pending_locations.add(location)
-        return await self._replicator.store_on_quorum(blob, location)
-
-    async def restore_blob(
-        self, request: web.Request, digest: Digest, round_number: int, worker: PublicKey | None
-    ) -> BlobRef:
-        """Store the body of `request` if the record of `round_number` names `digest`."""
-        location = Location(BlobKind.UPDATE, round_number) if worker else PERMANENT
-        if self._repairer.is_expired(location):
-            message = f"the updates of round {round_number} are past retention_rounds"
-            raise RefusedError(ErrorCode.WRONG_ROUND, message)
-        with self._restore_limit.acquire_slot():
-            for blob in await wait_for_coordinator(self._list_recorded_blobs(round_number, worker)):
-                if blob.digest == digest:
-                    return await self.receive_file(request, blob, location)
-        message = f"the record of round {round_number} does not name blob {digest}"
-        raise RefusedError(ErrorCode.NOT_FOUND, message)
-
-    async def _list_recorded_blobs(
-        self, round_number: int, worker: PublicKey | None
-    ) -> list[BlobRef]:
-        coordinator, genesis = self._context.coordinator, self._context.genesis
-        if worker is not None:
-            reveal = (await coordinator.get_update_result(round_number, worker)).reveal
-            return [BlobRef(reveal.digest, reveal.size)] if reveal else []
-        if round_number == 0:
-            blobs = [genesis.initial_model, genesis.data.training, genesis.evaluation_set]
-            return [*blobs, *genesis.model.base_files.values()]
+async def find_recorded_blob(
+    context: NodeContext, digest: Digest, round_number: int, worker: PublicKey | None
+) -> BlobRef:
+    """Return the blob `digest` if the record of `round_number` names it, or raise `not_found`."""
+    coordinator = context.coordinator
+    blobs: list[BlobRef | None] = []
+    if worker is not None:
+        reveal = (await coordinator.get_update_result(round_number, worker)).reveal
+        blobs += [BlobRef(reveal.digest, reveal.size)] if reveal else []
+    else:
+        blobs += await _list_public_blobs(context)
+    if worker is None and round_number:
         opening = await coordinator.get_opening(round_number)
-        recorded = [
-            opening.model,
-            opening.velocity,
-            *(segment.training for segment in opening.data),
-        ]
+        blobs += [opening.model, opening.velocity]
         for header in await coordinator.get_headers(round_number, 1):
-            recorded += [header.model, header.velocity]
-        return [blob for blob in recorded if blob is not None]
+            blobs += [header.model, header.velocity]
+    for blob in blobs:
+        if blob is not None and blob.digest == digest:
+            return blob
+    message = f"the record of round {round_number} does not name blob {digest}"
+    raise RefusedError(ErrorCode.NOT_FOUND, message)
+
+
+class Handover:
+    """Uploads the recorded blobs of a node that the pool does not list to the pool's nodes."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._finished_digests: set[Digest] = set()
+
+    async def upload_location(self, location: Location, may_continue: Callable[[], bool]) -> bool:
+        """Return whether all blobs of `location` are handed over."""
+        context, store = self._context, self._context.store
+        blobs = [
+            blob for blob in store.list_blobs(location) if blob.digest not in self._finished_digests
+        ]
+        if not blobs or context.is_expired(location):
+            return True
+        if location.round_number > context.status.final_round_number:
+            return False
+        references = await _list_references(context, location)
+
+        async def upload_blob(blob: BlobRef) -> bool:
+            if not may_continue():
+                return False
+            if blob.digest in references and await store.verify_blob(blob.digest):
+                path = store.get_whole_file(blob.digest)
+                await context.peers.restore_blob(path, *references[blob.digest])
+                self._finished_digests.add(blob.digest)
+            return True
+
+        return await run_concurrently(upload_blob, blobs, _CONCURRENT_UPLOADS)
+
+
+async def _list_public_blobs(context: NodeContext) -> list[BlobRef]:
+    genesis, segments = context.genesis, await context.coordinator.get_segments()
+    blobs = [genesis.initial_model, genesis.evaluation_set, *genesis.model.base_files.values()]
+    return blobs + [blob for segment in segments for blob in segment.public_blobs]
+
+
+async def _list_references(
+    context: NodeContext, location: Location
+) -> dict[Digest, tuple[int, PublicKey | None]]:
+    """Return the round and the worker under which each recorded blob of `location` is restored."""
+    coordinator, number = context.coordinator, location.round_number
+    references: dict[Digest, tuple[int, PublicKey | None]] = {}
+    if location == PERMANENT:
+        for header in await coordinator.get_headers(1, context.status.final_round_number):
+            for blob in filter(None, (header.model, header.velocity)):
+                references[blob.digest] = (header.round_number, None)
+        references |= {blob.digest: (0, None) for blob in await _list_public_blobs(context)}
+    elif any(header.round_number == number for header in await coordinator.get_headers(number, 1)):
+        for update in (await coordinator.get_record(number)).body.updates:
+            if update.reveal is not None:
+                references[update.reveal.digest] = (number, update.commit.key)
+    return references

@@ -23,24 +23,11 @@ class Scrubber:
         self.corrupt_count = 0
         self._store = store
         self._repairer = repairer
-        self._suspects: dict[Digest, None] = {}  # in order of arrival
-        self._has_suspects = asyncio.Event()
-
-    def add_suspect(self, digest: Digest) -> None:
-        """Verify `digest` soon, if this node has it."""
-        if self._store.get_path(digest) is not None:
-            self._suspects[digest] = None
-            self._has_suspects.set()
 
     async def scrub_suspects(self) -> None:
         """Run until cancelled."""
         while True:
-            await self._has_suspects.wait()
-            while self._suspects:
-                digest = next(iter(self._suspects))
-                del self._suspects[digest]
-                await self._scrub_blob(digest, SUSPECT_BYTES_PER_S)
-            self._has_suspects.clear()
+            await self._scrub_blob(await self._store.pop_suspect(), SUSPECT_BYTES_PER_S)
 
     async def scrub_all_blobs(self) -> None:
         """Run until cancelled. Each pass starts with the models and the newest updates."""

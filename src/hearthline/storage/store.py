@@ -31,7 +31,7 @@ class BlobKind(IntEnum):
     """Why a node holds a blob, in order of increasing lifetime."""
 
     SUM = 0
-    RELAYED = 1  # a mean, or a cached copy of a mean or of a permanent blob
+    RELAYED = 1  # a mean, or a cached or locally built copy of a permanent blob
     UPDATE = 2
     PERMANENT = 3  # a model, a velocity or a public file
 
@@ -60,6 +60,8 @@ class BlobStore:
         self._locations: dict[Digest, Location] = {}
         self._sizes: dict[Location, dict[Digest, int]] = defaultdict(dict)
         self._synced_locations: set[Location] = set()
+        self._suspects: dict[Digest, None] = {}
+        self._has_suspects = asyncio.Event()
         self._locks: WeakValueDictionary[Digest, asyncio.Lock] = WeakValueDictionary()
         for path in self._root.iterdir():
             if match := _LOCATION_PATTERN.fullmatch(path.name):
@@ -100,10 +102,28 @@ class BlobStore:
             return self._get_directory(location) / digest
         return self._public_directory / digest if digest in self._public_sizes else None
 
-    def is_popular(self, digest: Digest) -> bool:
-        """Return whether other nodes may cache and relay `digest`."""
-        location = self._locations.get(digest, PERMANENT)
-        return location.kind in (BlobKind.RELAYED, BlobKind.PERMANENT)
+    def get_whole_file(self, digest: Digest) -> Path:
+        """Return the file of `digest`, or raise `not_found` unless it has its original size."""
+        if (path := self.get_path(digest)) is not None:
+            with contextlib.suppress(OSError):
+                if path.stat().st_size == self.get_size(digest):
+                    return path
+            self.add_suspect(digest)
+        raise RefusedError(ErrorCode.NOT_FOUND, f"the node does not have blob {digest}")
+
+    def add_suspect(self, digest: Digest) -> None:
+        """Note that the file of `digest`, if there is one, may be corrupt."""
+        if self.get_path(digest) is not None:
+            self._suspects[digest] = None
+            self._has_suspects.set()
+
+    async def pop_suspect(self) -> Digest:
+        """Wait for a suspect, and return the oldest."""
+        while not self._suspects:
+            self._has_suspects.clear()
+            await self._has_suspects.wait()
+        del self._suspects[digest := next(iter(self._suspects))]
+        return digest
 
     async def add_file(self, file: PartialFile, location: Location) -> BlobRef:
         """Make the content of `file` readable at `location`, without fsync."""

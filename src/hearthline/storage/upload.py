@@ -3,44 +3,36 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import AsyncIterator
 
 import numpy as np
-from aiohttp import web
-from numpy.typing import NDArray
 
-from hearthline.protocol.arithmetic.sketch import ChecksumBuilder, SketchBuilder
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, ChecksumBuilder, SketchBuilder
+from hearthline.protocol.arithmetic.tensors import find_update_header
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
-from hearthline.storage.arrivals import ArrivalClock
-from hearthline.storage.bodies import VectorParser, read_chunks
-from hearthline.storage.context import NodeContext
-from hearthline.storage.upload_queue import UploadQueue
+from hearthline.storage.bodies import check_header
+from hearthline.storage.context import NodeContext, RoundSeeds
+
+_VALUES_PER_READ = 8 * BLOCK_LENGTH
 
 
 class Upload:
-    """The received prefix of one update, with its running digest, sketch and checksum."""
+    """The received prefix of one update."""
 
-    def __init__(
-        self, context: NodeContext, queue: UploadQueue, message: Signed[Reveal], header: bytes
-    ) -> None:
+    def __init__(self, context: NodeContext, message: Signed[Reveal]) -> None:
+        spec, size = context.genesis.model, message.body.size
+        if (header := find_update_header(spec, size)) is None:
+            raise RefusedError(ErrorCode.MALFORMED, f"no update of this pool has {size} bytes")
         self.message = message
         self.key = (message.body.round_number, message.key)
-        self.file = context.store.disk.create_partial_file(message.body.size)
-        self.sketch_builder = SketchBuilder(context.sketch_key)
-        self.checksum_builder = ChecksumBuilder(context.sketch_key)
+        self.file = context.store.disk.create_partial_file(size)
         self.created_s = time.monotonic()
-        self._queue = queue
-        self._queue_timeout_s = context.parameters.drain_timeout_ms / 1000
+        self._header = header
+        self._value_count = spec.value_count
         self._request_scope: asyncio.Timeout | None = None
         self._interruption_reason = ""
-        builders = (self.sketch_builder, self.checksum_builder)
-
-        def add_block(block: NDArray[np.int16]) -> None:
-            for builder in builders:
-                builder.add_block(block)
-
-        self._parser = VectorParser(header, "<i2", context.genesis.model.value_count, add_block)
 
     def interrupt_request(self, reason: str) -> None:
         """Fail the request that is sending this upload, if any, with a retryable refusal."""
@@ -48,31 +40,45 @@ class Upload:
             self._request_scope.reschedule(0)
             self._request_scope, self._interruption_reason = None, reason
 
-    async def receive_body(self, request: web.Request, offset: int, clock: ArrivalClock) -> None:
-        """Read the bytes from `offset` on. `clock` runs only while the sender is awaited."""
+    async def receive_body(self, chunks: AsyncIterator[bytes], offset: int) -> None:
+        """Append `chunks`, which start at `offset`, and return as soon as the last one is read."""
         self.interrupt_request("a newer request resumed this upload")
         self._request_scope = scope = asyncio.timeout(None)
         try:
             with contextlib.suppress(TimeoutError):
-                async with scope, self._queue.admit_upload(self._queue_timeout_s):
-                    await self._append_chunks(request, offset, clock)
+                async with scope:
+                    await self._append_chunks(chunks, offset)
             if self._request_scope is not scope:
                 raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
         finally:
             if self._request_scope is scope:
                 self._request_scope = None
+        digest, expected_digest = self.file.get_blob().digest, self.message.body.digest
+        if digest != expected_digest:
+            text = f"the body has digest {digest}, but {expected_digest} was committed"
+            raise RefusedError(ErrorCode.REVEAL_MISMATCH, text)
 
-    async def _append_chunks(self, request: web.Request, offset: int, clock: ArrivalClock) -> None:
-        scope = self._request_scope
-        clock.start()
-        async for chunk in read_chunks(request, self.message.body.size - offset):
-            clock.stop()
+    def compute_checksum_and_sketch(self, seeds: RoundSeeds) -> tuple[int, bytes]:
+        """Read the values of the complete, flushed file. This blocks."""
+        checksum_builder = ChecksumBuilder(seeds.checksum)
+        sketch_builder = SketchBuilder(seeds.challenge)
+        with self.file.path.open("rb") as file:
+            file.seek(len(self._header))
+            for start in range(0, self._value_count, _VALUES_PER_READ):
+                count = min(_VALUES_PER_READ, self._value_count - start)
+                values = np.frombuffer(file.read(2 * count), "<i2", count)
+                checksum_builder.add_values(values)
+                sketch_builder.add_values(values)
+        return checksum_builder.checksum, sketch_builder.compute_sketch()
+
+    async def _append_chunks(self, chunks: AsyncIterator[bytes], offset: int) -> None:
+        scope, file = self._request_scope, self.file
+        async for chunk in chunks:
             if self._request_scope is not scope:  # interrupted, and not cancelled yet
                 break
-            new_bytes = chunk[self.file.size - offset :]
+            new_bytes = chunk[file.size - offset :]
             offset += len(chunk)
-            self._parser.parse_chunk(new_bytes)
-            self.file.append(new_bytes)
-            await self.file.drain()
-            clock.start()
-        clock.stop()
+            check_header(self._header[file.size :], new_bytes)
+            file.append(new_bytes)
+            if file.size < self.message.body.size:
+                await file.drain()
