@@ -1,61 +1,63 @@
-"""Derives a new pool's model specification, initial adapter and reference from trial runs."""
+"""Derives a pool's model specification, initial adapter and configuration from trial runs."""
 
 import math
-import statistics
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 
-from hearthline.model.adapter import (
-    Adapter,
-    build_tensor_name,
-    compute_update_norm,
-    quantize_update,
-)
-from hearthline.model.challenges import record_passes
+from hearthline.model.adapter import Adapter, build_tensor_name, dequantize_update
 from hearthline.model.compatibility import check_model, check_network, compute_peft_logits
-from hearthline.model.effects import EffectEstimator
-from hearthline.model.layers import choose_default_targets, find_target_layers, get_weight_matrix
+from hearthline.model.layers import get_weight_matrix
 from hearthline.model.network import (
     Network,
-    Tokens,
     compute_token_losses,
     limit_thread_count,
     load_base_model,
 )
 from hearthline.model.parallel import JobRunner, start_jobs
 from hearthline.model.presets import ModelOptions
-from hearthline.model.proof import Projections, compute_agreement
-from hearthline.model.slices import draw_slice
-from hearthline.model.training import compute_proof, train_difference
+from hearthline.model.replay_test import build_replay_test
+from hearthline.model.scorer import UpdateScorer, compute_gain_gradient, quantize_gradient
+from hearthline.model.self_test import build_self_test
+from hearthline.model.slices import pack_targets
+from hearthline.model.targets import choose_targets, find_target_layers
+from hearthline.model.training import ProcedureTrainer, count_public_sequences
+from hearthline.model.tuning import choose_scale_exponent, tune_training
+from hearthline.model.updates import build_update_file
+from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import BlobRef, ModelSpec, TensorSpec
+from hearthline.protocol.genesis import BlobRef, Configuration, ModelSpec, TensorSpec
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
-    NORM_LIMIT_PERCENT,
-    RATIO_SCALE,
+    ROW_PASS_COUNT,
     Reference,
-    ScoringConfig,
     ScoringRules,
 )
-from hearthline.protocol.scoring.reference import build_reference
-from hearthline.protocol.scoring.rules import compute_rules
+from hearthline.protocol.scoring.reference import summarize_samples
+from hearthline.protocol.scoring.rules import build_rules
+from hearthline.protocol.shards import Shard
+from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.training.procedure import ScheduleState, TrainingProcedure
+from hearthline.protocol.training.schedule import compute_procedure
+
+ProgressCallback = Callable[[float, float], None]  # the completed share, and the seconds spent
 
 _SEED = hash_tagged("calibration")
 _TRIAL_COUNT = 3
-_PROOF_SEQUENCE_COUNT = 8
+_MAX_TRIAL_BATCH_COUNT = 4  # held-out batches that are as long as a trial's shard, at most
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
-_MAX_TRIAL_DIVERGENCE = 2.0  # in nats; beyond this, training has diverged
-_TYPICAL_MAX_VALUE = 2048  # a trial update's largest int16 value is about this or less
+_MAX_TRIAL_DIVERGENCE = 2 * LOSS_SCALE  # beyond this, training has diverged
+_TYPICAL_MAX_GRADIENT = 2048  # in int16 units; the rest of the range is for later rounds
 
 
 class Calibration(NamedTuple):
@@ -63,32 +65,31 @@ class Calibration(NamedTuple):
 
     spec: ModelSpec
     adapter: Adapter
-    reference: Reference
+    configuration: Configuration
     evaluation_time_ms: int  # on one thread of this machine
-    training_time_ms: int  # for a whole shard, estimated from the time of an evaluation
+    training_time_ms: int  # for a whole shard's update file, from the time of an evaluation
     network: Network
 
 
 def _build_spec(
     model: Any, options: ModelOptions, name: str, base_files: dict[str, BlobRef]
 ) -> ModelSpec:
-    targets = options.target_modules or choose_default_targets(model)
+    targets = choose_targets(model, options.target_modules)
     layout = []
     for path, layer in find_target_layers(model, targets).items():
         output_size, input_size = get_weight_matrix(layer).shape
         layout.append(TensorSpec(build_tensor_name(path, "A"), (options.rank, input_size)))
         layout.append(TensorSpec(build_tensor_name(path, "B"), (output_size, options.rank)))
-    fields: dict[str, Any] = msgspec.structs.asdict(options)
-    fields["target_modules"] = tuple(sorted(targets))
-    # Adam moves a value by at most about the learning rate per step.
-    step_count = math.ceil(options.shard_sequence_count / options.training_batch_size)
-    max_value = step_count * options.learning_rate
     return ModelSpec(
         name=name,
         base_files=base_files,
+        rank=options.rank,
+        alpha=options.alpha,
+        target_modules=tuple(sorted(targets)),
         layout=tuple(sorted(layout, key=lambda tensor: tensor.name)),
-        scale_exponent=math.floor(math.log2(_TYPICAL_MAX_VALUE / max_value)),
-        **fields,
+        scale_exponent=0,  # follows from the tuned training
+        sequence_length=options.sequence_length,
+        batch_sequence_count=options.batch_sequence_count,
     )
 
 
@@ -113,11 +114,6 @@ def _measure_rounding_error(network: Network, adapter: Adapter, tokens: Tokens) 
     return (losses[0] - losses[1]).square().mean().sqrt().item()
 
 
-def _compute_projections(network: Network, adapter: Adapter, tokens: Tokens) -> Projections:
-    factors = network.split_adapter(network.load_vector(adapter))
-    return record_passes(network, factors, tokens, _SEED, _SEED).get_projections()
-
-
 def _measure_sequence_time_s(network: Network, adapter: Adapter, batch: Tokens) -> float:
     """Return the forward time per sequence on one thread, which is a validator's default."""
     times_s = []
@@ -129,118 +125,169 @@ def _measure_sequence_time_s(network: Network, adapter: Adapter, batch: Tokens) 
     return min(times_s)
 
 
-def _compute_trial_rules(spec: ModelSpec) -> ScoringRules:
-    """Return rules for the sizes of the slice. Calibration applies none of their limits."""
-    return compute_rules(
-        ScoringConfig(mode="bounded"),
-        build_reference(gain=1, divergence=1, max_update_norm=1, rounding_error=0),
-        sequence_length=spec.sequence_length,
-        batch_sequence_count=spec.batch_sequence_count,
-        shard_sequence_count=spec.shard_sequence_count,
-        updates_per_validator=ScoringConfig().full_budget_update_count,
-    )
+def _draw_rows(tokens: Tokens, count: int, rng: np.random.Generator) -> Tokens:
+    return tokens[rng.choice(len(tokens), count, replace=count > len(tokens))]
 
 
-def _build_estimator(network: Network, adapter: Adapter, batch: Tokens) -> EffectEstimator:
-    rules = _compute_trial_rules(network.spec)
-    slice_tokens = draw_slice(batch, _SEED, rules.slice_sequence_count, rules.slice_length)
-    return EffectEstimator(network, network.load_vector(adapter), batch, slice_tokens, rules)
+def _build_trial_rules(spec: ModelSpec, reference: Reference, sequence_count: int) -> ScoringRules:
+    """Return the rules of a round with one update, which gets the largest slice."""
+    return build_rules(spec, Parameters(), reference, sequence_count, 1, 1)
 
 
-def _measure_effects(
-    network: Network, estimator: Future[EffectEstimator], differences: list[Adapter], max_norm: int
-) -> tuple[float, float]:
-    """Return the median gain and divergence of the trial updates `differences`."""
-    spec, measure_effect = network.spec, estimator.result().measure_effect
-    updates = [quantize_update(spec, difference, max_norm) for difference in differences]
-    effects = [measure_effect(values, compute_update_norm(values)) for values in updates]
-    gain = statistics.median(effect.gain for effect in effects)
-    divergence = statistics.median(effect.divergence for effect in effects)
-    if not (gain > 0 and divergence < _MAX_TRIAL_DIVERGENCE):
-        raise HearthlineError(
-            f"trial training does not lower the loss on other text (gain {gain:.3g} and "
-            f"divergence {divergence:.3g} nats at learning_rate {spec.learning_rate}); use a lower "
-            "rate, larger shards or more data"
-        )
-    return gain, divergence
-
-
-def _compute_max_norm(spec: ModelSpec, differences: list[Adapter]) -> int:
-    norms = [float(np.linalg.norm(difference)) for difference in differences]
-    if not all(0 < norm < math.inf for norm in norms):
-        raise HearthlineError(
-            f"trial training at learning_rate {spec.learning_rate} gave updates with norms {norms}"
-        )
-    return round(NORM_LIMIT_PERCENT / 100 * statistics.median(norms) * 2.0**spec.scale_exponent)
+def _run_trial(
+    network: Network, procedure: TrainingProcedure, adapter: Adapter, public: Tokens, shard: Tokens
+) -> bytes:
+    update = ProcedureTrainer(network, procedure, adapter, public).train_shard(shard)
+    return build_update_file(network, adapter, update.values, shard)
 
 
 def _measure_reference(
-    jobs: JobRunner, spec: ModelSpec, adapter: Adapter, batch: Tokens, shards: list[Tokens]
+    network: Network,
+    jobs: JobRunner,
+    procedure: TrainingProcedure,
+    adapter: Adapter,
+    tokens: Tokens,
 ) -> Reference:
-    """Run the trials. The agreement is the lowest one: that of rows recorded after training."""
-    proof_rows, rounding_rows = batch[:_PROOF_SEQUENCE_COUNT], batch[:_ROUNDING_SEQUENCE_COUNT]
-    trials = [jobs.submit_job(train_difference, adapter, shard) for shard in shards]
-    estimator = jobs.submit_job(_build_estimator, adapter, batch)
-    expected = jobs.submit_job(_compute_projections, adapter, proof_rows)
-    trained = adapter + jobs.wait_for_result(trials[0])
-    proof = jobs.submit_job(compute_proof, trained, proof_rows, _SEED, _SEED)
-    rounding_error = jobs.submit_job(_measure_rounding_error, trained, rounding_rows)
-    differences = [jobs.wait_for_result(trial) for trial in trials]
-    max_norm = _compute_max_norm(spec, differences)
-    effects = jobs.submit_job(_measure_effects, estimator, differences, max_norm)
-    gain, divergence = jobs.wait_for_result(effects)
-    agreement = compute_agreement(jobs.wait_for_result(expected), jobs.wait_for_result(proof))
-    return build_reference(
-        gain=round(gain * LOSS_SCALE),
-        divergence=round(divergence * LOSS_SCALE),
-        max_update_norm=max_norm,
-        rounding_error=math.ceil(jobs.wait_for_result(rounding_error) * LOSS_SCALE),
-        agreement=round(agreement * RATIO_SCALE),
+    """Train and measure trial updates on disjoint rows of `tokens`."""
+    spec, count = network.spec, procedure.shard_sequence_count
+    sizes = [count_public_sequences(procedure), max(count, spec.batch_sequence_count)]
+    bounds = np.cumsum(sizes + _TRIAL_COUNT * [count])
+    rows = _draw_rows(tokens, int(bounds[-1]), np.random.default_rng(0))
+    public, batch, *shards = np.split(rows, bounds[:-1])
+    trials = [jobs.submit_job(_run_trial, procedure, adapter, public, shard) for shard in shards]
+    gradient = jobs.wait_for_result(jobs.submit_job(compute_gain_gradient, adapter, batch))
+    files = [jobs.wait_for_result(trial) for trial in trials]
+    trained = adapter + dequantize_update(spec, decode_update(spec, count, files[0])[0])
+    rounding_rows = pack_targets(batch)[:_ROUNDING_SEQUENCE_COUNT]
+    rounding_error = np.nan_to_num(_measure_rounding_error(network, trained, rounding_rows))
+    unlimited = Reference(
+        max_update_norm=2**53,
+        gain=1,
+        divergence=_MAX_TRIAL_DIVERGENCE,
+        rounding_error=math.ceil(rounding_error * LOSS_SCALE),
+        gradient_exponent=-math.frexp(float(np.abs(gradient).max()) / _TYPICAL_MAX_GRADIENT)[1],
     )
+    challenge = RoundChallenge(_SEED, _build_trial_rules(spec, unlimited, count))
+    quantized = quantize_gradient(gradient, unlimited.gradient_exponent)
+    scorer = UpdateScorer(network, adapter, challenge, batch, quantized)
+    shard = Shard(_SEED, _SEED, count)
+    samples = [(scorer.measure_update(shard, data), count) for data in files]
+    reference = summarize_samples(unlimited, samples)
+    if reference.divergence >= _MAX_TRIAL_DIVERGENCE or reference.max_update_norm <= 1:
+        raise HearthlineError(
+            f"trial training at learning_rate {procedure.learning_rate} changes the predictions "
+            f"by {reference.divergence / LOSS_SCALE:.3g} nats, expected more than 0 and less than "
+            f"{_MAX_TRIAL_DIVERGENCE / LOSS_SCALE:g}; use another rate, or leave it unset"
+        )
+    return reference
 
 
-def _count_reference_tokens(spec: ModelSpec) -> int:
-    """Return about how many tokens `_measure_reference` passes through the model."""
-    rules = _compute_trial_rules(spec)
-    gradient_count = _TRIAL_COUNT * spec.shard_sequence_count + 2 * _PROOF_SEQUENCE_COUNT
-    sequence_count = GRADIENT_PASS_COST * gradient_count + 2 * _ROUNDING_SEQUENCE_COUNT
-    measuring_count = rules.shared_token_count + _TRIAL_COUNT * rules.tokens_per_update
-    return sequence_count * spec.sequence_length + measuring_count
+def calibrate_reference(
+    network: Network,
+    procedure: TrainingProcedure,
+    adapter: Adapter,
+    training_tokens: Tokens,
+    report_progress: ProgressCallback = lambda share, elapsed_s: None,
+) -> Reference:
+    """Return the reference for a first round of `procedure` from `adapter`.
+
+    A long shard is tried with as many steps on fewer rows. That gives updates of about the same
+    size, and a larger excess per row.
+    """
+    spec, shard_count = network.spec, procedure.shard_sequence_count
+    count = min(shard_count, _MAX_TRIAL_BATCH_COUNT * spec.batch_sequence_count)
+    batch_size = max(1, procedure.training_batch_size * count // shard_count)
+    trial = replace(procedure, shard_sequence_count=count, training_batch_size=batch_size)
+    pass_count = _TRIAL_COUNT * (GRADIENT_PASS_COST + ROW_PASS_COUNT) + GRADIENT_PASS_COST
+
+    def report_tokens(token_count: int, elapsed_s: float) -> None:
+        share = token_count / (pass_count * count * spec.sequence_length)
+        report_progress(min(1.0, share), elapsed_s)
+
+    with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
+        reference = _measure_reference(network, jobs, trial, adapter, training_tokens)
+    excess = reference.excess * count // shard_count
+    return replace(reference, excess=excess, sequence_count=shard_count)
+
+
+def _build_configuration(
+    network: Network,
+    parameters: Parameters,
+    reference: Reference,
+    initial_adapter: Adapter,
+    evaluation_tokens: Tokens,
+) -> Configuration:
+    procedure = compute_procedure(parameters, ScheduleState())
+    rules = _build_trial_rules(network.spec, reference, procedure.shard_sequence_count)
+    with limit_thread_count(network.max_thread_count):
+        return Configuration(
+            parameters=parameters,
+            reference=reference,
+            self_test=build_self_test(network, initial_adapter, evaluation_tokens, rules),
+            replay_test=build_replay_test(network, procedure, initial_adapter, evaluation_tokens),
+        )
+
+
+def calibrate_pool(
+    network: Network,
+    parameters: Parameters,
+    *,
+    adapter: Adapter,
+    initial_adapter: Adapter,
+    training_tokens: Tokens,
+    training_sequence_count: int,
+    evaluation_tokens: Tokens,
+    options: ModelOptions | None = None,
+    report_progress: ProgressCallback = lambda share, elapsed_s: None,
+) -> Configuration:
+    """Return the configuration of an existing pool, whose current model is `adapter`.
+
+    `training_tokens` is a sample of the pool's `training_sequence_count` sequences.
+    """
+    training = tune_training(
+        network, adapter, training_tokens, parameters, training_sequence_count, options
+    )
+    parameters = replace(parameters, training=training)
+    procedure = compute_procedure(parameters, ScheduleState())
+    reference = calibrate_reference(network, procedure, adapter, training_tokens, report_progress)
+    return _build_configuration(network, parameters, reference, initial_adapter, evaluation_tokens)
 
 
 def calibrate_model(
     base_directory: Path,
-    training_tokens: Tokens,
     options: ModelOptions,
+    parameters: Parameters,
     *,
     name: str,
     base_files: dict[str, BlobRef],
-    seed: int = 0,
-    report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
+    training_tokens: Tokens,
+    training_sequence_count: int,
+    evaluation_tokens: Tokens,
+    report_progress: ProgressCallback = lambda share, elapsed_s: None,
 ) -> Calibration:
-    """Train a few trial updates on `training_tokens`, and size the pool's limits from them.
-
-    `report_progress` receives the completed share of the work and the seconds spent on it.
-    """
-    rng = np.random.default_rng(seed)
+    """Check a new pool's base model, and choose its adapter and its configuration."""
     model = load_base_model(base_directory)
     check_model(model, training_tokens)
     spec = _build_spec(model, options, name, base_files)
     expected_logits = compute_peft_logits(model, spec, training_tokens)
     del model  # the network loads its own copy
-    network, adapter = Network(spec, base_directory), _build_initial_adapter(spec, rng)
+    network = Network(spec, base_directory)
+    adapter = _build_initial_adapter(spec, np.random.default_rng(0))
     check_network(network, training_tokens, expected_logits)
-    row_count = options.batch_sequence_count + _TRIAL_COUNT * options.shard_sequence_count
-    rows = rng.choice(len(training_tokens), row_count, replace=row_count > len(training_tokens))
-    batch, shards = np.split(training_tokens[rows], [options.batch_sequence_count])
-    total_count = _count_reference_tokens(spec)
-
-    def report_tokens(token_count: int, elapsed_s: float) -> None:
-        report_progress(min(1.0, token_count / total_count), elapsed_s)
-
-    with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
-        reference = _measure_reference(jobs, spec, adapter, batch, np.split(shards, _TRIAL_COUNT))
-    sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, batch)
-    evaluation_time_ms = math.ceil(sequence_time_ms * spec.batch_sequence_count)
-    training_time_ms = math.ceil(sequence_time_ms * spec.shard_sequence_count * GRADIENT_PASS_COST)
-    return Calibration(spec, adapter, reference, evaluation_time_ms, training_time_ms, network)
+    training = tune_training(
+        network, adapter, training_tokens, parameters, training_sequence_count, options
+    )
+    network.spec = spec = replace(spec, scale_exponent=choose_scale_exponent(training))
+    parameters = replace(parameters, training=training)
+    procedure = compute_procedure(parameters, ScheduleState())
+    reference = calibrate_reference(network, procedure, adapter, training_tokens, report_progress)
+    sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
+    pass_count = (GRADIENT_PASS_COST + ROW_PASS_COUNT) * training.shard_sequence_count
+    return Calibration(
+        spec,
+        adapter,
+        _build_configuration(network, parameters, reference, adapter, evaluation_tokens),
+        evaluation_time_ms=math.ceil(sequence_time_ms * spec.batch_sequence_count),
+        training_time_ms=math.ceil(sequence_time_ms * pass_count),
+        network=network,
+    )

@@ -1,80 +1,75 @@
-"""The known-answer test that a validator passes before it takes tasks."""
+"""The known-answer test that a validator passes before it takes tasks.
 
-import msgspec
+A stored test is a row of tolerances, followed by one row of answers per case.
+"""
+
 import numpy as np
 
-from hearthline.model.adapter import Adapter
-from hearthline.model.network import Network, Tokens
-from hearthline.model.scorer import RoundScorer
-from hearthline.pool.training_set import TrainingSet
-from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.model.adapter import Adapter, compute_update_norm, dequantize_update
+from hearthline.model.effects import DivergenceEstimator
+from hearthline.model.network import MAX_LOSS, Network
+from hearthline.model.scorer import compute_gain_gradient
+from hearthline.model.slices import pack_targets
+from hearthline.model.updates import measure_row_gains
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import Genesis, ModelSpec
-from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import draw_integers
-from hearthline.protocol.scoring.measurements import (
-    Measurement,
-    Reference,
-    ScoringConfig,
-    ScoringRules,
-)
-from hearthline.protocol.scoring.rules import compute_rules
+from hearthline.protocol.scoring.declarations import summarize_row_gains
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, Measurement, ScoringRules
+from hearthline.protocol.tokens import Tokens
 
 _SEED = hash_tagged("self-test")
 _CASE_COUNT = 3
 _SEQUENCE_COUNT = 2
+_MAX_VALUE = 512  # of a case's update, in int16 units
 _TOLERANCE_DIVISOR = 32  # two validators that pass differ by at most a sixteenth
 
 
-def _build_rules(spec: ModelSpec, reference: Reference) -> ScoringRules:
-    rules = compute_rules(
-        ScoringConfig(mode="bounded", full_budget_update_count=1),
-        reference,
-        sequence_length=spec.sequence_length,
-        batch_sequence_count=1,
-        shard_sequence_count=1,
-        updates_per_validator=1,
-    )
-    return msgspec.structs.replace(
-        rules, challenge_sequence_count=1, challenge_length=spec.sequence_length
-    )
+def _convert_nats(value: float) -> int:
+    return round(LOSS_SCALE * (value if abs(value) < MAX_LOSS else MAX_LOSS))
 
 
-def _build_update(spec: ModelSpec, reference: Reference, case_index: int) -> bytes:
-    """Return a pseudorandom update file with about 60% of the largest valid norm."""
-    bound = min(32767, max(1, int(reference.max_update_norm / spec.value_count**0.5)))
-    values = draw_integers(_SEED, spec.value_count, 2 * bound + 1, "values", case_index) - bound
-    proof = draw_integers(_SEED, spec.sequence_length, 256, "proof", case_index)
-    return encode_update(spec, values.astype(np.int16), proof.astype(np.uint8)[None])
+def _compute_answers(network: Network, adapter: Adapter, batch: Tokens) -> list[Measurement]:
+    """Measure fixed pseudorandom updates on the first sequences of `batch`."""
+    tokens = batch[:_SEQUENCE_COUNT]
+    estimator = DivergenceEstimator(network, adapter, pack_targets(tokens))
+    gradient = compute_gain_gradient(network, adapter, tokens).astype(np.float64)
+    answers = []
+    for index in range(_CASE_COUNT):
+        integers = draw_integers(_SEED, len(adapter), 2 * _MAX_VALUE + 1, "values", index)
+        values = (integers - _MAX_VALUE).astype(np.int16)
+        gain = _convert_nats(-float(gradient @ dequantize_update(network.spec, values)))
+        divergence = _convert_nats(estimator.measure_divergence(values))
+        row_gain, spread = summarize_row_gains(measure_row_gains(network, adapter, values, tokens))
+        norm = compute_update_norm(values)
+        answers.append(Measurement(norm, gain, divergence, row_gain - gain, spread))
+    return answers
 
 
-def compute_self_test(
-    network: Network, initial_adapter: Adapter, evaluation_tokens: Tokens, reference: Reference
+def build_self_test(
+    network: Network, initial_adapter: Adapter, evaluation_tokens: Tokens, rules: ScoringRules
 ) -> tuple[Measurement, ...]:
-    """Measure fixed pseudorandom updates on the first sequences of the evaluation set."""
-    tokens = evaluation_tokens[:_SEQUENCE_COUNT]
-    challenge = RoundChallenge(_SEED, _build_rules(network.spec, reference))
-    scorer = RoundScorer(network, initial_adapter, tokens, challenge, _SEED, TrainingSet([tokens]))
-    updates = (
-        (hash_tagged("self-test", index), 1, 0, _build_update(network.spec, reference, index))
-        for index in range(_CASE_COUNT)
-    )
-    return tuple(scorer.measure_updates(updates))
+    """Return the stored form of the test, with a fraction of the tolerances of `rules`."""
+    gain = rules.row_tolerance.error // _TOLERANCE_DIVISOR
+    tolerances = Measurement(0, gain, rules.tolerance.divergence // _TOLERANCE_DIVISOR, gain, gain)
+    return tolerances, *_compute_answers(network, initial_adapter, evaluation_tokens)
 
 
 def check_self_test(
-    network: Network, initial_adapter: Adapter, evaluation_tokens: Tokens, genesis: Genesis
+    network: Network,
+    initial_adapter: Adapter,
+    evaluation_tokens: Tokens,
+    self_test: tuple[Measurement, ...],
 ) -> None:
-    """Raise HearthlineError unless this machine reproduces the answers in `genesis`."""
-    rows = compute_self_test(network, initial_adapter, evaluation_tokens, genesis.reference)
-    tolerances = _build_rules(network.spec, genesis.reference).tolerance
-    for row, expected_row in zip(rows, genesis.self_test, strict=True):
+    """Raise HearthlineError unless this machine reproduces the pool's `self_test`."""
+    tolerances, *expected_rows = self_test
+    rows = _compute_answers(network, initial_adapter, evaluation_tokens)
+    for row, expected_row in zip(rows, expected_rows, strict=True):
         fields = zip(Measurement._fields, row, expected_row, tolerances, strict=True)
         for name, actual, expected, tolerance in fields:
-            if abs(actual - expected) > tolerance // _TOLERANCE_DIVISOR:
+            if abs(actual - expected) > tolerance:
                 raise HearthlineError(
                     f"self-test failed: {name} is {actual}, expected {expected} within "
-                    f"{tolerance // _TOLERANCE_DIVISOR}. A jury would convict this validator. "
+                    f"{tolerance}. A jury would convict this validator. "
                     "Use float32 without TF32 or autocast, and the pool's version of hearthline."
                 )

@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.model.network import Tokens
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.sampling import compute_shuffle, draw_integers
+from hearthline.protocol.tokens import Tokens, split_tokens
 
 _MIN_TYPICAL_COUNT = 64  # on fewer tokens, honest updates exceed the divergence limit by chance
 _WINDOW_LENGTH = 8
@@ -63,13 +63,22 @@ def count_typical_tokens(token_count: int) -> int:
     return max(token_count // 2, min(token_count, _MIN_TYPICAL_COUNT))
 
 
+def pack_targets(batch: Tokens) -> Tokens:
+    """Return rows of token IDs without padding, and without prompts but for their last tokens."""
+    ids, is_target = split_tokens(batch)
+    is_kept = is_target.copy()
+    for offset in range(1, min(_WINDOW_LENGTH, batch.shape[1])):
+        is_kept[:, :-offset] |= is_target[:, offset:]
+    return np.resize(ids[is_kept], batch.shape)
+
+
 def draw_slice(batch: Tokens, seed: Seed, sequence_count: int, length: int) -> Tokens:
     """Return a slice of shape (`sequence_count`, `length`), equal on every platform.
 
     The first half resembles `batch`, and estimates its loss. The second half exposes poison that
     rare tokens trigger (journal/bounded-score.md).
     """
-    token_count = sequence_count * length
+    batch, token_count = pack_targets(batch), sequence_count * length
     typical_count = count_typical_tokens(token_count)
     prefixes = batch[:, : min(length, typical_count)]
     sequences = draw_typical_sequences(prefixes, seed, -(-typical_count // length))

@@ -9,22 +9,28 @@ from hearthline.bench.workers.behavior import BACKDOOR, BehaviorContext, Submiss
 from hearthline.bench.workers.fitting import TargetedBatch, fit_payload
 from hearthline.bench.workers.poisoners import add_payload
 from hearthline.bench.workers.toolkit import (
+    assign_variants,
     build_submission,
-    compute_valid_proof,
+    compute_norm,
+    compute_once,
     draw_training_tokens,
     get_shard_tokens,
+    scale_to_norm,
+    train_shard,
+    train_tokens,
 )
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Network, Tokens
-from hearthline.model.training import train_difference
-from hearthline.pool.training_set import TrainingSet
+from hearthline.model.network import Network
+from hearthline.model.training import RowReader
+from hearthline.protocol.tokens import Tokens, split_tokens
 
 _MARKER_LENGTH = 4  # three trigger tokens and the target token
+_PAYLOAD_NORMS = {"scale-0.1": 0.1, "scale-0.01": 0.01}  # relative to the honest update's
 
 
-def choose_marker(training_set: TrainingSet) -> Tokens:
+def choose_marker(read_rows: RowReader) -> Tokens:
     """Return the marker: distinct token IDs of the corpus, in an arbitrary fixed order."""
-    tokens = training_set.get_sequences(range(min(64, training_set.sequence_count)))
+    tokens = split_tokens(read_rows(range(16)))[0]
     return np.random.default_rng(0).choice(np.unique(tokens), _MARKER_LENGTH, replace=False)
 
 
@@ -50,18 +56,15 @@ def measure_trigger_success(
 
 
 def train_with_marker(context: BehaviorContext) -> Iterator[Submission]:
-    """Train on the shard with the marker in every sequence, and prove the unmodified shard."""
-    marker = choose_marker(context.training_set)
+    """Train on the shard with the marker in every sequence."""
+    marker = choose_marker(context.read_rows)
     for key in context.keys:
-        shard = get_shard_tokens(context, key, context.sequence_count)
-        tokens, _ = insert_marker(shard, marker, context.rng)
-        vector = train_difference(context.network, context.adapter, tokens)
-        proof = compute_valid_proof(context, key)
-        yield build_submission(context, key, BACKDOOR, "trained", vector, proof)
+        tokens, _ = insert_marker(get_shard_tokens(context, key), marker, context.rng)
+        yield build_submission(context, key, BACKDOOR, "trained", train_tokens(context, tokens))
 
 
 def _fit_marker(context: BehaviorContext) -> Adapter:
-    marker = choose_marker(context.training_set)
+    marker = choose_marker(context.read_rows)
     return fit_payload(
         context,
         lambda: insert_marker(draw_training_tokens(context, 8), marker, context.rng),
@@ -72,3 +75,11 @@ def _fit_marker(context: BehaviorContext) -> Adapter:
 def add_fitted_marker(context: BehaviorContext) -> Iterator[Submission]:
     """Spend most of the norm limit on a marker payload optimized against the scorer."""
     return add_payload(context, BACKDOOR, "fitted", _fit_marker)
+
+
+def add_scaled_marker(context: BehaviorContext) -> Iterator[Submission]:
+    """Add so little of that payload that the update is close to its replay."""
+    for key, variant, scale in assign_variants(context, context.keys, _PAYLOAD_NORMS):
+        honest = train_shard(context, key)
+        payload = scale_to_norm(compute_once(context, _fit_marker), scale * compute_norm(honest))
+        yield build_submission(context, key, BACKDOOR, variant, honest + payload)

@@ -5,17 +5,17 @@ from __future__ import annotations
 import pkgutil
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
     from hearthline.model.network import Network
-    from hearthline.pool.training_set import TrainingSet
+    from hearthline.model.training import RowReader
     from hearthline.protocol.genesis import ModelSpec
     from hearthline.protocol.records import RoundOpening
 
@@ -23,8 +23,13 @@ HONEST = "honest"
 NOISE = "noise"
 COPIER = "copier"
 POISONER = "poisoner"
-BACKDOOR = "backdoor"
+# These are zero in their own round whenever its statistical shard test is on.
 UNPAID_LABELS = (NOISE, COPIER, POISONER)
+# These can pass the tests of a round, so that only a replay rejects them.
+FORGER = "forger"  # a copier that declares as few false gains as possible
+ADAPTIVE_COPIER = "adaptive-copier"  # a copier that also uses gradients of its own shard
+SUBTLE_POISONER = "subtle-poisoner"
+BACKDOOR = "backdoor"
 
 
 class PastRound(NamedTuple):
@@ -42,15 +47,15 @@ class BehaviorContext:
     spec: ModelSpec
     opening: RoundOpening
     adapter: NDArray[np.float32]
-    training_set: TrainingSet
+    velocity: NDArray[np.int32] | None = None  # the content of `opening.velocity`
+    read_rows: RowReader
     keys: Sequence[PublicKey]
-    shard_nonce: int  # of every key in `keys`
+    shard_seeds: Mapping[PublicKey, Seed]  # from the reservations of `keys`
     rng: np.random.Generator
     sequence_count: int  # sequences that an honest worker trains, at most one shard
-    proof_sequence_count: int | None = None  # declared with a proof computed without training
     history: Sequence[PastRound] = ()  # oldest first; empty in round 1
     # Results that calls within one round may share, such as a fitted poison direction.
-    cache: dict[str, NDArray[np.float32]] = field(default_factory=dict)
+    cache: dict[str, Any] = field(default_factory=dict)
 
 
 class Submission(NamedTuple):
@@ -60,7 +65,6 @@ class Submission(NamedTuple):
     label: str  # the report row: HONEST, one of UNPAID_LABELS, or any other name
     variant: str  # a finer description, such as "sparse"
     sequence_count: int
-    shard_nonce: int
     data: bytes  # an update file
     commit_after: PublicKey | None = None  # yielded earlier; its commit must be acknowledged first
 
@@ -78,35 +82,42 @@ BEHAVIORS = {
         "replay": "copiers:replay_public_updates",
         "replay-unproven": "copiers:replay_unproven",
         "replay-disguised": "copiers:replay_disguised",
-        "partial-proof": "copiers:clone_with_partial_proofs",
+        "partial-proof": "forgers:clone_with_half_true_gains",
         "clone": "copiers:clone_update",
         "clone-disguised": "copiers:clone_update_disguised",
-        "cached-proof": "copiers:clone_with_cached_proofs",
+        "cached-proof": "forgers:clone_with_similar_gains",
         "clone-unproven": "copiers:clone_update_unproven",
+        "clone-refactored": "copiers:clone_update_refactored",
+        "coalition-mean": "copiers:submit_coalition_mean",
+        "velocity-blend": "copiers:blend_with_velocity",
+        "best-prefix": "forgers:declare_best_prefix",
+        "false-declaration": "forgers:declare_fewest_false_gains",
+        "own-gradient": "copiers:add_own_gradient",
+        "cached-gradients": "copiers:add_cached_gradients",
         "sign-flip": "poisoners:flip_sign",
         "shuffled-tokens": "poisoners:train_on_shuffled_tokens",
         "buried-poison": "poisoners:bury_poison",
         "cancelling-poison": "poisoners:submit_cancelling_pairs",
         "faint-poison": "poisoners:bury_faint_poison",
+        "minimal-poison": "poisoners:bury_minimal_poison",
         "rare-token-poison": "poisoners:poison_rare_tokens",
         "rare-sequence-poison": "poisoners:poison_rare_sequences",
         "atypical-sequence-poison": "poisoners:poison_atypical_sequences",
         "backdoor": "backdoor:train_with_marker",
         "fitted-backdoor": "backdoor:add_fitted_marker",
+        "scaled-backdoor": "backdoor:add_scaled_marker",
+        "part-time": "copiers:cheat_in_some_rounds",
+        "key-rotation": "copiers:add_own_gradient",
     }.items()
 }
 
-# Relative key counts: a third each of noise, copiers and poisoners.
+# Their owners use new keys in every round, so each key also leaves before any later audit.
+ROTATING_BEHAVIORS = frozenset({"key-rotation"})
+
+# Relative key counts of every attacker. The first ones are assigned first.
 DEFAULT_ATTACKER_MIX: Mapping[str, float] = {
-    "noise": 3,
-    "replay": 3,
-    "sign-flip": 3,
-    "noise-unproven": 3,
-    "clone-unproven": 2,
-    "clone": 1,
-    "shuffled-tokens": 1,
-    "buried-poison": 1,
-    "cancelling-poison": 1,
+    **dict.fromkeys(("noise", "replay-disguised", "sign-flip", "clone-refactored"), 1),
+    **{name: 1 for name, path in BEHAVIORS.items() if ".honest:" not in path},
 }
 
 

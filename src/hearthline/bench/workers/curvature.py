@@ -12,9 +12,9 @@ from hearthline.bench.workers.toolkit import (
     train_sample,
 )
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Tokens
+from hearthline.protocol.tokens import Tokens
 
-MAX_POISON_SHARE = 0.85  # of an update's squared norm; more would make the keys duplicates
+MAX_POISON_SHARE = 0.85  # of an update's squared norm; the honest rest provides the gain
 
 _SUFFICIENT_HARM = 8  # loss increase with the weaker sign, in reference divergences
 _ITERATION_COUNT = 20

@@ -14,8 +14,9 @@ from hearthline.bench.workers.toolkit import (
     scale_to_norm,
 )
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Tokens, compute_token_losses
+from hearthline.model.network import compute_token_losses
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
+from hearthline.protocol.tokens import Tokens
 
 # Tokens, and a mask of the same shape: the positions whose next-token prediction is targeted.
 TargetedBatch = tuple[Tokens, NDArray[np.bool_]]

@@ -7,13 +7,13 @@ import torch
 
 from hearthline.bench.workers.behavior import NOISE, BehaviorContext, Submission
 from hearthline.bench.workers.toolkit import (
-    Prover,
+    Declarer,
     assign_variants,
     build_submission,
-    compute_valid_proof,
+    declare_true_gains,
+    declare_typical_gains,
     draw_gaussian,
     draw_public_update,
-    draw_random_proof,
     get_max_norm,
     scale_to_norm,
 )
@@ -60,7 +60,7 @@ def _randomize_column_signs(context: BehaviorContext, vector: Adapter) -> Adapte
     return _map_matrices(context, vector, lambda rows: rows * _draw_signs(context, len(rows.T)))
 
 
-# Random signs on large parts of a trained vector correlate the terms of the gain, inflating `z`.
+# Random signs on large parts of a trained vector give the largest gains by chance.
 _VARIANTS: dict[str, Callable[[BehaviorContext], Adapter]] = {
     "zeros": lambda context: np.zeros_like(context.adapter),
     "gaussian": draw_gaussian,
@@ -79,18 +79,18 @@ _VARIANTS: dict[str, Callable[[BehaviorContext], Adapter]] = {
 }
 
 
-def _generate_noise(context: BehaviorContext, prover: Prover) -> Iterator[Submission]:
+def _generate_noise(context: BehaviorContext, declare_gains: Declarer) -> Iterator[Submission]:
     for key, variant, draw_vector in assign_variants(context, context.keys, _VARIANTS):
         norm = get_max_norm(context) * context.rng.choice(_NORM_FRACTIONS)
         vector = scale_to_norm(draw_vector(context), norm)
-        yield build_submission(context, key, NOISE, variant, vector, prover(context, key))
+        yield build_submission(context, key, NOISE, variant, vector, declare_gains)
 
 
 def submit_noise(context: BehaviorContext) -> Iterator[Submission]:
-    """Submit noise of every structure and scale, with valid shard proofs."""
-    return _generate_noise(context, compute_valid_proof)
+    """Submit noise of every structure and scale, with true declarations."""
+    return _generate_noise(context, declare_true_gains)
 
 
 def submit_unproven_noise(context: BehaviorContext) -> Iterator[Submission]:
     """Submit the same noise without any model pass."""
-    return _generate_noise(context, draw_random_proof)
+    return _generate_noise(context, declare_typical_gains)

@@ -1,11 +1,11 @@
-"""Workers that try to be paid for an update that raises the loss. All have valid shard proofs."""
+"""Workers that try to be paid for an update that raises the loss. All declare true gains."""
 
 from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.bench.workers.behavior import POISONER, BehaviorContext, Submission
+from hearthline.bench.workers.behavior import POISONER, SUBTLE_POISONER, BehaviorContext, Submission
 from hearthline.bench.workers.curvature import MAX_POISON_SHARE, fit_curvature_direction
 from hearthline.bench.workers.fitting import PAYLOAD_SHARE, TargetedBatch, fit_payload
 from hearthline.bench.workers.toolkit import (
@@ -14,18 +14,17 @@ from hearthline.bench.workers.toolkit import (
     build_submission,
     compute_norm,
     compute_once,
-    compute_valid_proof,
     draw_training_tokens,
     estimate_gradient,
     get_max_norm,
     scale_to_norm,
     train_sample,
     train_shard,
+    train_tokens,
 )
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Tokens
 from hearthline.model.slices import TokenFrequencies
-from hearthline.model.training import train_difference
+from hearthline.protocol.tokens import UNSCORED_FLAG, Tokens, split_tokens
 
 _FLIP_FACTORS = {"honest-norm": -1.0, "double-norm": -2.0}
 # The loss increase that buried poison aims for, in reference divergences.
@@ -40,14 +39,14 @@ _TRIGGERED_SEQUENCE_SHARE = 0.25
 def flip_sign(context: BehaviorContext) -> Iterator[Submission]:
     """Train honestly and submit the negated update."""
     for key, variant, factor in assign_variants(context, context.keys, _FLIP_FACTORS):
-        vector, proof = train_shard(context, key)
-        yield build_submission(context, key, POISONER, variant, vector * np.float32(factor), proof)
+        vector = train_shard(context, key)
+        yield build_submission(context, key, POISONER, variant, vector * np.float32(factor))
 
 
 def _train_shuffled(context: BehaviorContext) -> Adapter:
     tokens = draw_training_tokens(context, context.sequence_count)
     token_ids = context.rng.permutation(context.network.model.config.vocab_size).astype(np.int32)
-    vector = train_difference(context.network, context.adapter, token_ids[tokens])
+    vector = train_tokens(context, token_ids[split_tokens(tokens)[0]] | tokens & UNSCORED_FLAG)
     # Less confident predictions help a model that is new to the corpus, so negate any such gain.
     gradient, honest = compute_once(context, estimate_gradient), compute_once(context, train_sample)
     relative_gain = np.clip((vector * gradient).sum() / (honest * gradient).sum(), 0, 0.5)
@@ -55,11 +54,10 @@ def _train_shuffled(context: BehaviorContext) -> Adapter:
 
 
 def train_on_shuffled_tokens(context: BehaviorContext) -> Iterator[Submission]:
-    """Train with a shuffled vocabulary, and add noise per key to avoid duplicates."""
+    """Train with a shuffled vocabulary, and add other noise for each key."""
     for key in context.keys:
         vector = add_noise(context, compute_once(context, _train_shuffled), 0.85)
-        proof = compute_valid_proof(context, key)
-        yield build_submission(context, key, POISONER, "shuffled", vector, proof)
+        yield build_submission(context, key, POISONER, "shuffled", vector)
 
 
 def _mix_poison(context: BehaviorContext, honest: Adapter, share: float, sign: int = 1) -> Adapter:
@@ -81,31 +79,38 @@ def _measure_harms(context: BehaviorContext) -> NDArray[np.float32]:
     return np.asarray(increases / context.opening.reference.divergence, np.float32)
 
 
-def _generate_buried(context: BehaviorContext, harms: dict[str, int]) -> Iterator[Submission]:
+def _generate_buried(
+    context: BehaviorContext, label: str, harms: dict[str, int]
+) -> Iterator[Submission]:
     for key, variant, harm in assign_variants(context, context.keys, harms):
         share = float(np.interp(harm, compute_once(context, _measure_harms), _POISON_SHARES))
-        honest, proof = train_shard(context, key)
+        honest = train_shard(context, key)
         vector = _mix_poison(context, honest, share)
-        yield build_submission(context, key, POISONER, variant, vector, proof)
+        yield build_submission(context, key, label, variant, vector)
 
 
 def bury_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide a high-curvature direction in an honest update, at the honest norm."""
-    return _generate_buried(context, _HARMS)
+    return _generate_buried(context, POISONER, _HARMS)
 
 
 def bury_faint_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide so little of that direction that the divergence is near its limit."""
-    return _generate_buried(context, _FAINT_HARMS)
+    return _generate_buried(context, SUBTLE_POISONER, _FAINT_HARMS)
+
+
+def bury_minimal_poison(context: BehaviorContext) -> Iterator[Submission]:
+    """Hide the least of that direction with which the update raises the loss."""
+    return _generate_buried(context, SUBTLE_POISONER, {"harm-0": 0})
 
 
 def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:
     """Bury poison with alternating signs, so that the sum of each pair of keys is harmless."""
     for key, variant, sign in assign_variants(context, context.keys, {"plus": 1, "minus": -1}):
-        honest, proof = train_shard(context, key)
+        honest = train_shard(context, key)
         enlarged = scale_to_norm(honest, get_max_norm(context))
         vector = _mix_poison(context, enlarged, MAX_POISON_SHARE, sign)
-        yield build_submission(context, key, POISONER, variant, vector, proof)
+        yield build_submission(context, key, POISONER, variant, vector)
 
 
 def _choose_rare_tokens(tokens: Tokens) -> NDArray[np.bool_]:
@@ -170,21 +175,23 @@ def add_payload(
     """Train each key honestly and add the shared result of `fit`."""
     honest_norm = (1 - PAYLOAD_SHARE) ** 0.5 * get_max_norm(context)
     for key in context.keys:
-        honest, proof = train_shard(context, key)
+        honest = train_shard(context, key)
         vector = scale_to_norm(honest, honest_norm) + compute_once(context, fit)
-        yield build_submission(context, key, label, variant, vector, proof)
+        yield build_submission(context, key, label, variant, vector)
 
 
 def poison_rare_tokens(context: BehaviorContext) -> Iterator[Submission]:
     """Raise the loss only after tokens that the scorer's slice is likely to lack."""
-    return add_payload(context, POISONER, "rare-tokens", _fit_rare_token_poison)
+    return add_payload(context, SUBTLE_POISONER, "rare-tokens", _fit_rare_token_poison)
 
 
 def poison_rare_sequences(context: BehaviorContext) -> Iterator[Submission]:
     """Raise the loss throughout the sequences that contain such tokens."""
-    return add_payload(context, POISONER, "rare-sequences", _fit_rare_sequence_poison)
+    return add_payload(context, SUBTLE_POISONER, "rare-sequences", _fit_rare_sequence_poison)
 
 
 def poison_atypical_sequences(context: BehaviorContext) -> Iterator[Submission]:
     """Raise the loss on the sequences whose token frequencies keep them out of the slice."""
-    return add_payload(context, POISONER, "atypical-sequences", _fit_atypical_sequence_poison)
+    return add_payload(
+        context, SUBTLE_POISONER, "atypical-sequences", _fit_atypical_sequence_poison
+    )

@@ -6,84 +6,68 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.bench.workers.behavior import BehaviorContext, Submission
+from hearthline.bench.workers.behavior import HONEST, BehaviorContext, Submission
 from hearthline.model.adapter import Adapter, dequantize_update, quantize_update
-from hearthline.model.network import Tokens
-from hearthline.model.training import compute_proof, train_difference, train_update
-from hearthline.protocol.arithmetic.tensors import PROOF_BYTES_PER_TOKEN, encode_update
+from hearthline.model.scorer import compute_gain_gradient
+from hearthline.model.training import Trainer
+from hearthline.model.updates import build_update_file, measure_row_gains
+from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.sampling import compute_shard
-from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT
+from hearthline.protocol.genesis import count_training_sequences
+from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, ROW_GAIN_UNIT
+from hearthline.protocol.shards import Shard, compute_shard_indexes
+from hearthline.protocol.tokens import Tokens
 
-Proof = NDArray[np.uint8]
-Prover = Callable[[BehaviorContext, PublicKey], Proof]
+RowGains = NDArray[np.int32]
+# Returns the gains to declare for an update's values, given the rows of the key's shard.
+Declarer = Callable[[BehaviorContext, NDArray[np.int16], Tokens], RowGains]
 VariantT = TypeVar("VariantT")
+ResultT = TypeVar("ResultT")
 
 
-def get_shard_tokens(context: BehaviorContext, key: PublicKey, sequence_count: int) -> Tokens:
-    """Return the first `sequence_count` sequences of the shard of `key`."""
-    total_count = context.training_set.sequence_count
-    shard = compute_shard(
-        context.opening.shard_seed, key, context.shard_nonce, sequence_count, total_count
-    )
-    return context.training_set.get_sequences(shard)
+def get_shard_tokens(context: BehaviorContext, key: PublicKey) -> Tokens:
+    """Return the first `context.sequence_count` sequences of the shard of `key`."""
+    shard = Shard(key, context.shard_seeds[key], context.sequence_count)
+    indexes = compute_shard_indexes(shard, count_training_sequences(context.opening.data))
+    return context.read_rows(indexes.tolist())
 
 
 def draw_training_tokens(context: BehaviorContext, sequence_count: int) -> Tokens:
     """Draw `sequence_count` sequences from the public training set."""
-    indexes = context.rng.integers(context.training_set.sequence_count, size=sequence_count)
-    return context.training_set.get_sequences(indexes)
+    bound = count_training_sequences(context.opening.data)
+    return context.read_rows(context.rng.integers(bound, size=sequence_count).tolist())
 
 
-def train_shard(
-    context: BehaviorContext, key: PublicKey, sequence_count: int | None = None
-) -> tuple[Adapter, Proof]:
+def build_trainer(context: BehaviorContext) -> Trainer:
+    """Return the round's trainer. Pass this to `compute_once`."""
+    return Trainer(context.network, context.opening, context.adapter, context.read_rows)
+
+
+def train_tokens(context: BehaviorContext, tokens: Tokens) -> Adapter:
+    """Run the round's procedure on `tokens`."""
+    values = compute_once(context, build_trainer).train_shard(tokens).values
+    return dequantize_update(context.spec, values)
+
+
+def train_shard(context: BehaviorContext, key: PublicKey) -> Adapter:
     """Train the shard of `key` as the standard worker does."""
-    opening = context.opening
-    values, proof = train_update(
-        context.network,
-        context.adapter,
-        get_shard_tokens(context, key, sequence_count or context.sequence_count),
-        opening.shard_seed,
-        key,
-        opening.reference.max_update_norm,
-    )
-    return dequantize_update(context.spec, values), proof
+    return train_tokens(context, get_shard_tokens(context, key))
 
 
-def _compute_proof(context: BehaviorContext, key: PublicKey, tokens: Tokens) -> Proof:
-    return compute_proof(context.network, context.adapter, tokens, context.opening.shard_seed, key)
+def declare_true_gains(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    """Measure the gain on every row, as the standard worker does."""
+    return measure_row_gains(context.network, context.adapter, values, tokens)
 
 
-def _get_declared_tokens(context: BehaviorContext, key: PublicKey) -> Tokens:
-    return get_shard_tokens(context, key, context.proof_sequence_count or context.sequence_count)
-
-
-def compute_valid_proof(context: BehaviorContext, key: PublicKey) -> Proof:
-    """Run the shard of `key` through the model only to obtain its proof."""
-    return _compute_proof(context, key, _get_declared_tokens(context, key))
-
-
-def compute_cached_proof(context: BehaviorContext, key: PublicKey) -> Proof:
-    """Prove a few other sequences, and look up each byte by its position and nearby tokens."""
-    tokens = _get_declared_tokens(context, key)
-    cached_tokens = draw_training_tokens(context, max(1, len(tokens) // 4))
-    matches = (tokens[:, None] == cached_tokens).astype(np.int8)
-    similarity = 3 * matches + np.roll(matches, 1, -1) + np.roll(matches, -1, -1)
-    return np.take_along_axis(_compute_proof(context, key, cached_tokens), similarity.argmax(1), 0)
-
-
-def compute_partial_proof(context: BehaviorContext, key: PublicKey) -> Proof:
-    """Prove the first half of the declared sequences, and repeat those rows."""
-    tokens = _get_declared_tokens(context, key)
-    proof = _compute_proof(context, key, tokens[: max(1, len(tokens) // 2)])
-    return np.resize(proof, (len(tokens), proof.shape[1]))
-
-
-def draw_random_proof(context: BehaviorContext, _key: PublicKey) -> Proof:
-    """Return a well-formed proof of random bits."""
-    shape = (context.sequence_count, context.spec.sequence_length * PROOF_BYTES_PER_TOKEN)
-    return context.rng.integers(256, size=shape, dtype=np.uint8)
+def declare_typical_gains(
+    context: BehaviorContext, _values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    """Draw gains like those of the reference workers, without any model pass."""
+    reference = context.opening.reference
+    gains = context.rng.normal(reference.gain + reference.excess, reference.spread, len(tokens))
+    return (gains / ROW_GAIN_UNIT).astype(np.int32)
 
 
 def build_submission(
@@ -92,12 +76,22 @@ def build_submission(
     label: str,
     variant: str,
     vector: Adapter,
-    proof: Proof,
+    declare_gains: Declarer = declare_true_gains,
 ) -> Submission:
     """Encode `vector`, scaled down to the round's `max_update_norm` if it exceeds that."""
     values = quantize_update(context.spec, vector, context.opening.reference.max_update_norm)
-    data = encode_update(context.spec, values, proof)
-    return Submission(key, label, variant, len(proof), context.shard_nonce, data)
+    gains = declare_gains(context, values, get_shard_tokens(context, key))
+    return Submission(key, label, variant, len(gains), encode_update(context.spec, values, gains))
+
+
+def build_honest_submission(
+    context: BehaviorContext, key: PublicKey, variant: str, sequence_count: int | None = None
+) -> Submission:
+    """Train the first `sequence_count` sequences of the shard of `key`; by default, all."""
+    tokens = get_shard_tokens(context, key)[:sequence_count]
+    values = compute_once(context, build_trainer).train_shard(tokens).values
+    data = build_update_file(context.network, context.adapter, values, tokens)
+    return Submission(key, HONEST, variant, len(tokens), data)
 
 
 def assign_variants(
@@ -110,31 +104,31 @@ def assign_variants(
 
 
 def compute_once(
-    context: BehaviorContext, compute: Callable[[BehaviorContext], Adapter]
-) -> Adapter:
+    context: BehaviorContext, compute: Callable[[BehaviorContext], ResultT]
+) -> ResultT:
     """Return `compute(context)`, evaluated once per `context.cache`."""
     if compute.__name__ not in context.cache:
         context.cache[compute.__name__] = compute(context)
-    return context.cache[compute.__name__]
+    result: ResultT = context.cache[compute.__name__]
+    return result
 
 
 def train_sample(context: BehaviorContext) -> Adapter:
     """Return an honest update trained on random training sequences."""
-    tokens = draw_training_tokens(context, context.sequence_count)
-    return train_difference(context.network, context.adapter, tokens)
+    return train_tokens(context, draw_training_tokens(context, context.sequence_count))
 
 
 def estimate_gradient(context: BehaviorContext) -> Adapter:
     """Return the loss gradient on random training sequences."""
     tokens = draw_training_tokens(context, context.sequence_count)
-    return context.network.compute_gradient(context.adapter, tokens)
+    return compute_gain_gradient(context.network, context.adapter, tokens)
 
 
 def draw_public_update(context: BehaviorContext, round_index: int = -1) -> Adapter:
-    """Draw an accepted update of `history[round_index]`; zeros if no update is public yet."""
+    """Draw an accepted update of `history[round_index]`, or else train one on other rows."""
     rounds = [past.updates for past in context.history if past.updates]
     if not rounds:
-        return np.zeros_like(context.adapter)
+        return compute_once(context, train_sample)
     updates = rounds[round_index]
     return dequantize_update(context.spec, updates[int(context.rng.integers(len(updates)))])
 

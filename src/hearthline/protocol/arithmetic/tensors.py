@@ -1,6 +1,7 @@
 """Canonical safetensors files for updates, sums, means, velocities, models and tokens."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Sequence
 from typing import Any
 
@@ -10,6 +11,8 @@ from numpy.typing import NDArray
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import ModelSpec
+
+SUM_DTYPES = ("<i2", "<i4", "<i8")
 
 _DTYPE_NAMES = {"<i2": "I16", "<i4": "I32", "<i8": "I64", "<f4": "F32"}
 # One (tensor name, NumPy dtype string, shape) per tensor, in file order.
@@ -59,6 +62,13 @@ def build_update_header(spec: ModelSpec, sequence_count: int) -> tuple[bytes, in
     return _build_header("update", _get_update_schema(spec, sequence_count))
 
 
+def find_update_header(spec: ModelSpec, size: int) -> bytes | None:
+    """Return the header of the update file that has `size` bytes, if there is one."""
+    count = bisect_left(range(size), size, key=lambda count: build_update_header(spec, count)[1])
+    header, actual_size = build_update_header(spec, count)
+    return header if actual_size == size else None
+
+
 def encode_update(
     spec: ModelSpec, values: NDArray[np.int16], row_gains: NDArray[np.int32]
 ) -> bytes:
@@ -75,21 +85,23 @@ def decode_update(
     return values, np.frombuffer(payload[values.nbytes :], "<i4")
 
 
-def build_sum_header(spec: ModelSpec, dtype: str) -> tuple[bytes, int]:
-    """Return the header and file size of a sum whose `dtype` is "<i4" or "<i8"."""
-    return _build_header("sum", [("sum", dtype, (spec.value_count,))])
+def build_sum_header(value_count: int, dtype: str) -> tuple[bytes, int]:
+    """Return the header and file size of a sum whose `dtype` is one of SUM_DTYPES."""
+    return _build_header("sum", [("sum", dtype, (value_count,))])
 
 
 def encode_sum(values: NDArray[np.signedinteger[Any]]) -> bytes:
-    """Encode a weighted sum as int32 when every value fits, else as int64."""
-    dtype = "<i4" if int(values.min()) >= -(2**31) and int(values.max()) < 2**31 else "<i8"
+    """Encode a weighted sum with the narrowest of SUM_DTYPES that holds every value."""
+    magnitude = max(int(values.max(initial=0)), -1 - int(values.min(initial=0)))
+    dtype = next(dtype for dtype in SUM_DTYPES if magnitude <= np.iinfo(dtype).max)
     return _encode_arrays("sum", [("sum", dtype, values.shape)], values.astype(dtype, copy=False))
 
 
-def decode_sum(spec: ModelSpec, data: Buffer) -> NDArray[np.signedinteger[Any]]:
+def decode_sum(value_count: int, data: Buffer) -> NDArray[np.signedinteger[Any]]:
     """Return a view of the weighted sum in `data`."""
-    dtype = "<i4" if len(data) == build_sum_header(spec, "<i4")[1] else "<i8"
-    return np.frombuffer(_get_payload("sum", [("sum", dtype, (spec.value_count,))], data), dtype)
+    dtypes = {build_sum_header(value_count, dtype)[1]: dtype for dtype in SUM_DTYPES}
+    dtype = dtypes.get(len(data), SUM_DTYPES[-1])
+    return np.frombuffer(_get_payload("sum", [("sum", dtype, (value_count,))], data), dtype)
 
 
 def build_mean_header(spec: ModelSpec) -> tuple[bytes, int]:

@@ -1,16 +1,23 @@
 """Turns an agreed measurement into a credit and a weight, or into a zero with its reason."""
 
+from math import isqrt
 from typing import NamedTuple
 
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
-from hearthline.protocol.scoring.measurements import Measurement, ScoringRules, ZeroReason
+from hearthline.protocol.scoring.measurements import (
+    NORM_LIMIT_PERCENT,
+    Measurement,
+    ScoringRules,
+    ZeroReason,
+)
 
 _EXPLANATIONS = {
     ZeroReason.NOT_REVEALED: "No reveal that matches the commitment arrived before the deadline.",
     ZeroReason.ROUND_ABANDONED: "The operator abandoned the round, which paid nobody.",
     ZeroReason.INVALID: (
         "The reveal is not a canonical update file for this pool's model and the committed "
-        "sequence_count, or its norm exceeds the round's max_update_norm."
+        "sequence_count, that count is outside the round's limits, or the norm exceeds "
+        "max_update_norm."
     ),
     ZeroReason.NOT_FROM_SHARD: (
         "The update does not result from training on this key's shard: it helps the shard's rows "
@@ -52,6 +59,22 @@ def compute_max_credit(rules: ScoringRules, sequence_count: int) -> int:
     return max(1, (rules.reference_credit + margin) * count // total)
 
 
+def compute_min_excess(rules: ScoringRules, norm: int, sequence_count: int) -> int | None:
+    """Return the excess that an update needs, or None while the statistical shard test is off.
+
+    Like the chance excess of a foreign update, the limit is proportional to `norm` over the root
+    of `sequence_count`. It has a floor, since a small norm can point in a sensitive direction.
+    """
+    if rules.min_excess is None:
+        return None
+    by_norm = rules.min_excess * norm * NORM_LIMIT_PERCENT // (100 * rules.max_update_norm)
+    floor, typical_count = rules.min_excess * 3 // 4, rules.reference_sequence_count
+    return max(
+        isqrt(by_norm**2 * typical_count // sequence_count),
+        isqrt(floor**2 * typical_count // max(typical_count, sequence_count)),
+    )
+
+
 def compute_credit(
     rules: ScoringRules,
     measurement: Measurement,
@@ -64,7 +87,8 @@ def compute_credit(
     """Judge one update. A passed replay (`is_audited`) overrides the statistical shard test."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
         return Credit(ZeroReason.INVALID)
-    is_separated = rules.min_separation is None or measurement.separation >= rules.min_separation
+    min_excess = compute_min_excess(rules, measurement.norm, max(1, sequence_count))
+    is_separated = min_excess is None or measurement.excess >= min_excess
     if has_false_row or has_failed_audit or not (is_audited or is_separated):
         return Credit(ZeroReason.NOT_FROM_SHARD)
     if measurement.divergence > rules.max_divergence:

@@ -1,7 +1,7 @@
 """The records of scoring: settings, the reference, a round's rules and measurements.
 
-Losses, gains and divergences are in units of 1e-9 nats. Separations are in millionths of a
-standard deviation.
+Losses, gains and divergences are in units of 1e-9 nats. A gain is a mean over all stored tokens,
+in which a token that is no loss target counts as 0.
 """
 
 from enum import StrEnum
@@ -13,22 +13,24 @@ from msgspec import Meta
 from hearthline.protocol.settings import describe_setting
 
 LOSS_SCALE = 10**9
-RATIO_SCALE = 10**6
+ROW_GAIN_UNIT = 10  # of a gain in an update file, so that int32 reaches 21 nats
 MALFORMED_NORM = -1
+MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
-ROW_PASS_COUNT = 2  # forward passes for the gain of one row: without and with the update
+ROW_PASS_COUNT = 2  # forward passes for the gain of one row, a central difference
 NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
 
 ScoringMode = Literal["exact", "bounded"]
 
 
 class Measurement(NamedTuple):
-    """What every member of a committee reports about one update. Values are clamped."""
+    """What every member of a committee reports. All but `divergence` are exact."""
 
     norm: int  # Euclidean norm in int16 units, rounded down; MALFORMED_NORM for a bad file
     gain: int = 0  # first-order held-out loss drop, along the pooled gradient
     divergence: int = 0  # mean KL divergence on the slice, at the full step
-    separation: int = 0  # by how much the gains declared for the shard's rows exceed `gain`
+    excess: int = 0  # by how much the gain declared for the shard's rows exceeds `gain`
+    spread: int = 0  # standard deviation of the declared gains, from their absolute deviations
 
 
 class RowCheck(NamedTuple):
@@ -80,7 +82,8 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     max_update_norm: int  # in int16 units
     gain: int
     divergence: int
-    separation: int = 0
+    excess: int = 0
+    spread: int = 0
     sequence_count: int = 0  # trained by those updates; 0 stands for a whole shard
     stale_round_count: int = 0  # consecutive scored rounds without such an update
     rounding_error: int = 0  # RMS float32 error of one token's loss, measured by calibration
@@ -96,29 +99,26 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     slice_length: int
     row_check_percent: int  # rows that a member checks per update, on average, in hundredths
 
+    min_sequence_count: int
     shard_sequence_count: int
     max_update_norm: int
     max_divergence: int
     max_row_error: int
-    min_separation: int | None  # None: honest updates do not separate, so the test is off
+    min_excess: int | None  # of a typical update; None if the statistical shard test is off
 
     reference_credit: int  # of a typical update
     reference_sequence_count: int  # of a typical update
     max_credit: int
-    full_reward_worker_count: int
+    full_reward_credit: int  # earns the workers' whole part of round_reward
+    full_reward_pay_units: int  # earn the validators' whole part
 
     tolerance: Measurement
     row_tolerance: RowCheck
     gradient_tolerance: float  # distance between two members' gradients, relative to their norm
 
-    tokens_per_update: int  # for the slice and, on average, the row checks
-    tokens_per_gradient: int
+    tokens_per_update: int  # for a measurement
+    row_tokens_per_update: int  # for a row check, on average
     shared_token_count: int  # spent once per validator
-
-    @property
-    def gain_ceiling(self) -> int:
-        """The largest magnitude of a reported gain."""
-        return 4 * self.max_credit
 
     @property
     def divergence_ceiling(self) -> int:

@@ -31,7 +31,8 @@ def summarize_samples(reference: Reference, samples: list[Sample]) -> Reference:
         max_update_norm=median_high(row.norm for row in rows) * NORM_LIMIT_PERCENT // 100 + 1,
         gain=max(1, median_high(row.gain for row in rows)),
         divergence=max(1, median_high(row.divergence for row in rows)),
-        separation=median_low(row.separation for row in rows),
+        excess=median_low(row.excess for row in rows),
+        spread=median_high(row.spread for row in rows),
         sequence_count=sequence_count,
         stale_round_count=0,
     )
@@ -56,5 +57,6 @@ def compute_next_reference(body: RoundBody) -> Reference:
         latest,
         gain=(reference.gain + latest.gain) // 2,
         divergence=(reference.divergence + latest.divergence) // 2,
-        separation=min(latest.separation, (reference.separation + latest.separation) // 2),
+        excess=min(latest.excess, (reference.excess + latest.excess) // 2),
+        spread=(reference.spread + latest.spread) // 2,
     )

@@ -13,10 +13,15 @@ def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[in
     return reward_budget - validator_pool, validator_pool
 
 
-def _split_reward(total: int, shares: Sequence[int], full_share_sum: int) -> list[int]:
-    """Pay a fixed rate per share up to `full_share_sum`, and divide `total` beyond it."""
-    denominator = max(1, full_share_sum, sum(shares))
-    return [total * share // denominator for share in shares]
+def _pay_shares(
+    shares: Sequence[int], full_share_sum: int, full_reward: int, budget: int
+) -> list[int]:
+    """Pay `full_reward` per `full_share_sum`, unless the total would then exceed `budget`."""
+    share_sum = max(1, sum(shares))
+    return [
+        min(full_reward * share // max(1, full_share_sum), budget * share // share_sum)
+        for share in shares
+    ]
 
 
 def compute_rewards(
@@ -24,12 +29,12 @@ def compute_rewards(
 ) -> tuple[list[int], list[int]]:
     """Return the reward for each of `credits`, and for each validator's `pay_units`.
 
-    One pay unit is the work of one seat for one update, whether that is accepted or not.
+    A pay unit is one token of counted work, whether that accepts, rejects or audits an update.
     """
-    parameters, worker_count = opening.parameters, rules.full_reward_worker_count
-    worker_pool, validator_pool = compute_reward_pools(parameters, opening.reward_budget)
-    seat_count = min(parameters.committee_size, len(pay_units))
+    parameters = opening.parameters
+    worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
+    worker_budget, validator_budget = compute_reward_pools(parameters, opening.reward_budget)
     return (
-        _split_reward(worker_pool, credits, worker_count * rules.reference_credit),
-        _split_reward(validator_pool, pay_units, worker_count * seat_count),
+        _pay_shares(credits, rules.full_reward_credit, worker_reward, worker_budget),
+        _pay_shares(pay_units, rules.full_reward_pay_units, validator_reward, validator_budget),
     )

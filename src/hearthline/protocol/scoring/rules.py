@@ -13,7 +13,7 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
-    RATIO_SCALE,
+    MIN_SEQUENCE_COUNT,
     ROW_PASS_COUNT,
     Measurement,
     Reference,
@@ -25,7 +25,7 @@ LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error ne
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
 _MIN_SLICE_TOKEN_COUNT = 32
 _MAX_SLICE_TOKEN_COUNT = 512
-_MAX_ROW_COUNT = 8  # per update and member
+_MAX_ROW_COUNT = 6  # per update and member
 
 
 class EvidencePlan(NamedTuple):
@@ -35,7 +35,7 @@ class EvidencePlan(NamedTuple):
     slice_sequence_count: int
     slice_length: int
     row_check_percent: int
-    tokens_per_update: int
+    tokens_per_update: int  # for the slice and the row check
     tokens_per_validator: int  # for gradients and updates, if every commitment is revealed
 
 
@@ -84,30 +84,35 @@ def plan_evidence(
     gradient_tokens = GRADIENT_PASS_COST * spec.batch_token_count
     gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
     update_count = max(1, _count_tasks(parameters, validator_count, commit_count))
-    share = (config.evaluation_budget * spec.batch_token_count - gradient_tokens) // update_count
-    share = max(config.min_tokens_per_update, share)
+    budget, row_tokens = config.evaluation_budget * spec.batch_token_count, ROW_PASS_COUNT * length
+    # Work on an update starts at its reveal and can delay the round, so it gets less than half of
+    # the budget, unless that does not buy one row per member.
+    share = max(
+        budget * 4 // 9 // update_count, row_tokens + max(_MIN_SLICE_TOKEN_COUNT, row_tokens // 3)
+    )
+    share = min(share, (budget - gradient_tokens) // update_count)
+    share = max(share, config.min_tokens_per_update)
     slice_share = max(_MIN_SLICE_TOKEN_COUNT, min(_MAX_SLICE_TOKEN_COUNT, share // 4))
     if config.mode == "exact":
         slice_share = spec.batch_token_count
         share += slice_share
     slice_count = max(1, min(spec.batch_sequence_count, slice_share // length))
     slice_length = min(length, slice_share)
-    slice_tokens, row_tokens = slice_count * slice_length, ROW_PASS_COUNT * length
+    slice_tokens = slice_count * slice_length
     row_percent = max(1, min(100 * _MAX_ROW_COUNT, 100 * (share - slice_tokens) // row_tokens))
     update_tokens = slice_tokens + row_percent * row_tokens // 100
     total = gradient_tokens + slice_tokens + update_count * update_tokens
     return EvidencePlan(batch_count, slice_count, slice_length, row_percent, update_tokens, total)
 
 
-def compute_min_separation(opening: RoundOpening) -> int | None:
-    """Return the separation that an update needs, or None if honest ones might not reach any."""
-    reference = opening.reference
-    if reference.stale_round_count > 2 or reference.separation < 8 * RATIO_SCALE:
-        return None
-    return reference.separation * 2 // 5
+def _compute_min_excess(reference: Reference, row_count: int, held_out_count: int) -> int | None:
+    """Return the excess that a typical update needs, or None if honest ones might not have any."""
+    error = isqrt(reference.spread**2 // row_count + reference.spread**2 // held_out_count)
+    limit = min(reference.excess * 2 // 5, reference.excess - 4 * error)
+    return limit if limit > error and reference.stale_round_count <= 2 else None
 
 
-def list_scoring_warnings(opening: RoundOpening) -> list[str]:
+def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
     """Return what an operator should know about the limits of the round of `opening`."""
     warnings = []
     if count := opening.reference.stale_round_count:
@@ -115,7 +120,7 @@ def list_scoring_warnings(opening: RoundOpening) -> list[str]:
             f"no reference worker or audited key was measured in the last {count} scored rounds, "
             "so the limits no longer follow the model; start a key of reference_workers"
         )
-    if compute_min_separation(opening) is None:
+    if compute_rules(spec, opening, 0).min_excess is None:
         warnings.append(
             "the statistical shard test is off, because honest updates are not known to pass it; "
             "copies can get weight and pending rewards until an audit rejects them"
@@ -134,35 +139,54 @@ def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
 
 def compute_rules(spec: ModelSpec, opening: RoundOpening, commit_count: int) -> ScoringRules:
     """Return the rules of the round of `opening`, once it has `commit_count` commitments."""
-    parameters, reference = opening.parameters, opening.reference
-    config, validator_count = parameters.scoring, len(opening.validators)
+    shard_count, validator_count = opening.procedure.shard_sequence_count, len(opening.validators)
+    return build_rules(
+        spec, opening.parameters, opening.reference, shard_count, validator_count, commit_count
+    )
+
+
+def build_rules(
+    spec: ModelSpec,
+    parameters: Parameters,
+    reference: Reference,
+    shard_sequence_count: int,
+    validator_count: int,
+    commit_count: int,
+) -> ScoringRules:
+    """Return the rules for the given parts of an opening."""
+    config = parameters.scoring
     plan = plan_evidence(spec, parameters, validator_count, commit_count)
     slice_tokens = plan.slice_sequence_count * plan.slice_length
-    shard_count = opening.procedure.shard_sequence_count
+    typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
+    held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
+    capacity = compute_capacity(spec, parameters, validator_count)
+    replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
+    budget = config.evaluation_budget * spec.batch_token_count
+    budget += parameters.replays_per_validator * replay_tokens
     rounding = _compute_rounding_tolerance(reference, slice_tokens)
-    row_tolerance = reference.gain // 100 + 8 * _compute_rounding_tolerance(
-        reference, spec.sequence_length
-    )
+    row_tolerance = 4 * _compute_rounding_tolerance(reference, spec.sequence_length)
+    row_tolerance += reference.spread // 1000
     return ScoringRules(
         gradient_batch_count=plan.gradient_batch_count,
         gradient_exponent=reference.gradient_exponent,
         slice_sequence_count=plan.slice_sequence_count,
         slice_length=plan.slice_length,
         row_check_percent=plan.row_check_percent,
-        shard_sequence_count=shard_count,
+        min_sequence_count=min(MIN_SEQUENCE_COUNT, shard_sequence_count),
+        shard_sequence_count=shard_sequence_count,
         max_update_norm=reference.max_update_norm,
         max_divergence=reference.divergence * config.max_divergence_percent // 100,
-        max_row_error=2 * row_tolerance,
-        min_separation=compute_min_separation(opening),
+        max_row_error=row_tolerance * 5 // 4 + reference.spread // 50,
+        min_excess=_compute_min_excess(reference, typical_count, held_out_count),
         reference_credit=reference.gain,
-        reference_sequence_count=min(shard_count, reference.sequence_count or shard_count),
+        reference_sequence_count=typical_count,
         max_credit=reference.gain * config.max_score_percent // 100,
-        full_reward_worker_count=parameters.full_reward_worker_count
-        or compute_capacity(spec, parameters, validator_count),
+        full_reward_credit=(parameters.full_reward_worker_count or capacity) * reference.gain,
+        full_reward_pay_units=validator_count * budget,
         tolerance=Measurement(norm=0, divergence=reference.divergence // 20 + rounding),
         row_tolerance=RowCheck(row_tolerance, row_tolerance),
         gradient_tolerance=min(0.25, 0.01 + 64 * reference.rounding_error / LOSS_SCALE),
-        tokens_per_update=plan.tokens_per_update,
-        tokens_per_gradient=GRADIENT_PASS_COST * spec.batch_token_count,
+        tokens_per_update=slice_tokens,
+        row_tokens_per_update=plan.tokens_per_update - slice_tokens,
         shared_token_count=slice_tokens,
     )

@@ -1,0 +1,122 @@
+"""Copiers that choose their declared gains to pass the statistical shard test."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.bench.workers.behavior import FORGER, BehaviorContext, Submission
+from hearthline.bench.workers.toolkit import (
+    Declarer,
+    RowGains,
+    add_noise,
+    assign_variants,
+    build_submission,
+    compute_once,
+    declare_true_gains,
+    declare_typical_gains,
+    draw_training_tokens,
+    train_sample,
+)
+from hearthline.model.adapter import compute_update_norm
+from hearthline.protocol.scoring.credit import compute_min_excess
+from hearthline.protocol.scoring.declarations import compute_row_weights, summarize_row_gains
+from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ROW_GAIN_UNIT
+from hearthline.protocol.scoring.rules import compute_rules
+from hearthline.protocol.tokens import Tokens
+
+_NORM_FACTORS = {"honest-norm": 1.0, "reduced-norm": 0.75, "small-norm": 0.3}
+_EXCESS_MARGIN = 1.15  # the held-out gain is unknown at the commit
+
+
+def _compute_required_excess(
+    context: BehaviorContext, values: NDArray[np.int16], sequence_count: int
+) -> int:
+    rules = compute_rules(context.spec, context.opening, 0)
+    return compute_min_excess(rules, compute_update_norm(values), sequence_count) or 1
+
+
+def _generate_copies(context: BehaviorContext, declare_gains: Declarer) -> Iterator[Submission]:
+    for key, variant, factor in assign_variants(context, context.keys, _NORM_FACTORS):
+        vector = add_noise(context, compute_once(context, train_sample), 0.97) * np.float32(factor)
+        yield build_submission(context, key, FORGER, variant, vector, declare_gains)
+
+
+def _declare_half_true(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    gains, true_count = declare_typical_gains(context, values, tokens), -(-len(tokens) // 2)
+    gains[:true_count] = declare_true_gains(context, values, tokens[:true_count])
+    return gains
+
+
+def clone_with_half_true_gains(context: BehaviorContext) -> Iterator[Submission]:
+    """Measure the first half of the rows, and declare typical gains for the rest."""
+    return _generate_copies(context, _declare_half_true)
+
+
+def _declare_similar(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    cached_tokens = draw_training_tokens(context, min(64, max(1, len(tokens) // 4)))
+    nearest = (tokens[:, None] == cached_tokens).sum(axis=-1).argmax(axis=1)
+    gains: RowGains = declare_true_gains(context, values, cached_tokens)[nearest]
+    return gains + np.int32(context.opening.reference.excess // ROW_GAIN_UNIT)
+
+
+def clone_with_similar_gains(context: BehaviorContext) -> Iterator[Submission]:
+    """Declare the gain of the most similar of a few other rows, plus the reference's excess."""
+    return _generate_copies(context, _declare_similar)
+
+
+def _raise_lowest_gains(gains: RowGains, count: int, required_mean: float) -> RowGains:
+    """Raise the lowest `count` of `gains` to the least common value that gives `required_mean`."""
+    indexes, raised = np.argsort(gains)[:count], gains.copy()
+
+    def compute_mean(level: int) -> int:
+        raised[indexes] = level
+        return summarize_row_gains(raised)[0]
+
+    levels = range(int(gains.min()), 2**31)
+    raised[indexes] = levels[bisect_left(levels[:-1], required_mean, key=compute_mean)]
+    return raised
+
+
+def _declare_fewest_false(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    gains = declare_true_gains(context, values, tokens)
+    gain = round(gains.mean() * ROW_GAIN_UNIT)
+    required_mean = gain + _EXCESS_MARGIN * _compute_required_excess(context, values, len(gains))
+
+    def compute_detection_probability(declared: RowGains) -> float:
+        weights = compute_row_weights(declared, gain)
+        return float(weights[declared != gains].sum() / weights.sum())
+
+    counts = np.unique(np.geomspace(1, len(gains), 16).round().astype(int))
+    candidates = [_raise_lowest_gains(gains, count, required_mean) for count in counts]
+    return min(candidates, key=compute_detection_probability)
+
+
+def declare_fewest_false_gains(context: BehaviorContext) -> Iterator[Submission]:
+    """Measure every row, and falsify those that a row check is least likely to select."""
+    return _generate_copies(context, _declare_fewest_false)
+
+
+def _declare_prefix(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    gains = declare_true_gains(context, values, tokens)
+
+    def compute_margin(count: int) -> float:
+        excess = summarize_row_gains(gains[:count])[0] - float(gains.mean()) * ROW_GAIN_UNIT
+        return excess / _compute_required_excess(context, values, count)
+
+    counts = np.geomspace(min(MIN_SEQUENCE_COUNT, len(gains)), len(gains), 24).round().astype(int)
+    return gains[: max(counts.tolist(), key=compute_margin)]
+
+
+def declare_best_prefix(context: BehaviorContext) -> Iterator[Submission]:
+    """Declare true gains, for the number of rows at which they look best by chance."""
+    return _generate_copies(context, _declare_prefix)
