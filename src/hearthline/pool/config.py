@@ -13,6 +13,7 @@ from msgspec import Meta
 
 from hearthline.compat.v1.parameters import has_removed_settings, remove_obsolete_settings
 from hearthline.pool.files import write_atomically
+from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.toml_file import convert_table, format_toml, read_table
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import StorageNode
@@ -140,6 +141,7 @@ class PoolConfig(_Section, frozen=True):
         bool, Meta(description="Allow http URLs beyond loopback; only for a trusted network.")
     ] = False
     format_version: Literal[2] = 2
+    object_store: ObjectStoreConfig | None = None
 
     def __post_init__(self) -> None:
         nodes: list[CoordinatorConfig | StorageConfig] = [*self.coordinators, *self.storage]

@@ -26,7 +26,9 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
 from hearthline.service.relay import PublicationRelay
+from hearthline.storage.archive import Archiver
 from hearthline.storage.bodies import IngressMeter
+from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
@@ -79,19 +81,20 @@ class _RevealQuery(msgspec.Struct, frozen=True):
 class StorageServer:
     """Connects the parts of one node."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, bucket: Bucket | None) -> None:
         ingress = IngressMeter()
         self._context = context
         self._replicator = replicator = Replicator(context, ingress)
         self._relay = relay = BlobRelay(context)
         self._heartbeats = HeartbeatLogger(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
-        self._sender = BlobSender(context, relay)
+        self._sender = BlobSender(context, relay, bucket)
         self._means = MeanSender(context, relay)
         self._sums = SumReceiver(context, ingress)
         self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)
         self._scrubber = Scrubber(context.store, self._repairer)
+        self._archiver = Archiver(context, bucket, self._repairer) if bucket else None
         self._restore_limit = ConcurrencyLimit(MAX_RESTORES, "restores")
 
     def create_application(self) -> web.Application:
@@ -125,6 +128,9 @@ class StorageServer:
             ("corrupt_blobs", "Corrupt files found.", lambda: self._scrubber.corrupt_count),
             ("repairs", "Directories to compare.", self._repairer.count_pending_repairs),
         ]
+        if archiver := self._archiver:
+            description = "Consecutive failures to move blobs to the object store."
+            gauges.append(("archive_failures", description, lambda: archiver.failure_count))
         for name, description, get_value in gauges:
             gauge = Gauge(f"hearthline_storage_{name}", description, registry=registry)
             gauge.set_function(get_value)
@@ -148,6 +154,8 @@ class StorageServer:
                 self._scrubber.scrub_all_blobs,
             ):
                 tasks.create_task(_restart_after_refusals(run_loop))
+            if self._archiver is not None:
+                tasks.create_task(self._archiver.archive_blobs())
 
     def _is_peer(self, request: web.Request) -> bool:
         token = self._context.peers.peer_token
@@ -271,6 +279,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
     """Run the storage node `name` of `pool` until cancelled."""
     config = pool.config
     addresses, token = config.get_storage_config(name), pool.get_storage_token(name)
+    bucket = Bucket(config.object_store, pool.pool_id) if config.object_store else None
     async with contextlib.AsyncExitStack() as stack:
         directory = data_directory or pool.get_node_directory(name)
         stack.enter_context(lock_directory(directory))
@@ -284,7 +293,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         peers = StorageClient(nodes, session=session, timeout_s=0)
         context = NodeContext(pool, name, store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)
-        server = StorageServer(context)
+        server = StorageServer(context, bucket)
         async with service.serve_application(
             server.create_application(), addresses.listen, config.tls
         ):

@@ -12,10 +12,14 @@ from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
 from hearthline.client.storage_transport import read_file
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
+from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.relay import BlobRelay
 
 RangeReader = Callable[[int, int], AsyncGenerator[bytes, None]]  # takes offset and end
+
+MAX_BUCKET_SEARCHES = 64
 
 _ITEM_READ_SIZE = 2**18
 _HEADERS = {"Content-Type": "application/octet-stream"}
@@ -23,9 +27,11 @@ _BLOB_HEADERS = {"Accept-Ranges": "bytes", "Cache-Control": "public, max-age=315
 
 
 class BlobSender:
-    """Streams from the store or from the relay, so that memory does not depend on a blob's size."""
+    """Streams from the store, the relay or the bucket; memory does not depend on a blob's size."""
 
-    def __init__(self, context: NodeContext, relay: BlobRelay) -> None:
+    def __init__(self, context: NodeContext, relay: BlobRelay, bucket: Bucket | None) -> None:
+        self._bucket = bucket
+        self._search_limit = ConcurrencyLimit(MAX_BUCKET_SEARCHES, "searches of the object store")
         self._store = context.store
         self._relay = relay
 
@@ -83,7 +89,12 @@ class BlobSender:
             and (blob := await self._relay.find_blob(digest))
         ):
             return blob.size, partial(self._relay.read_blob, blob)
-        return store.get_size(digest), partial(read_file, store.get_whole_file(digest))
+        if self._bucket is not None and not store.get_path(digest):
+            with self._search_limit.acquire_slot():
+                if found := await self._bucket.find_object(digest):
+                    return found[1], partial(self._bucket.read_object, found[0])
+        path = store.get_whole_file(digest)
+        return store.get_size(digest), partial(read_file, path)
 
 
 async def send_chunks(

@@ -64,6 +64,7 @@ class Repairer:
         self._handover = Handover(context)
         self._faulty_names: set[str] = set()  # since all copies were last complete
         self._is_repairing = False
+        self._is_archiving = False
         self._idle_from_s = 0.0
         self._unsent_notices: set[tuple[str, LossNotice]] = set()
 
@@ -79,6 +80,12 @@ class Repairer:
             for digest, location in zip(request.digests, locations, strict=True)
             if location is None or location < request.location
         ]
+
+    def set_archiving(self, is_archiving: bool) -> None:
+        """Set whether the updates of final rounds move to a bucket, and so need no repair."""
+        if self._is_archiving and not is_archiving:
+            self._schedule_repairs()
+        self._is_archiving = is_archiving
 
     def process_loss(self, notice: LossNotice) -> None:
         """Schedule the repair of what another node may have lost."""
@@ -169,6 +176,11 @@ class Repairer:
         try:
             if not self._context.is_member:
                 is_complete = await self._handover.upload_location(location, self._may_copy)
+            elif (
+                self._is_archiving
+                and 0 < location.round_number <= self._context.status.final_round_number
+            ):
+                is_complete = True
             elif await self._copy_location(location):
                 is_complete = await self._remove_surplus(location)
         except RefusedError as error:

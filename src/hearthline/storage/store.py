@@ -57,6 +57,7 @@ class BlobStore:
         sync_path(directory.parent)
         self._public_directory = public_directory
         self._public_sizes = _scan_directory(public_directory)
+        self._corrupt_public_files: set[tuple[Digest, int]] = set()  # with the time of change
         self._locations: dict[Digest, Location] = {}
         self._sizes: dict[Location, dict[Digest, int]] = defaultdict(dict)
         self._synced_locations: set[Location] = set()
@@ -104,6 +105,8 @@ class BlobStore:
 
     def get_whole_file(self, digest: Digest) -> Path:
         """Return the file of `digest`, or raise `not_found` unless it has its original size."""
+        if digest not in self._locations:
+            self._index_public_file(digest)
         if (path := self.get_path(digest)) is not None:
             with contextlib.suppress(OSError):
                 if path.stat().st_size == self.get_size(digest):
@@ -205,6 +208,16 @@ class BlobStore:
             await self.disk.run_operation(lambda: path.unlink(missing_ok=True))
         else:
             self._public_sizes.pop(digest, None)
+            with contextlib.suppress(OSError):
+                status = (self._public_directory / digest).stat()
+                self._corrupt_public_files.add((digest, status.st_ctime_ns))
+
+    def _index_public_file(self, digest: Digest) -> None:
+        """Serve a public file that was added or replaced after the start."""
+        with contextlib.suppress(OSError):
+            status = (self._public_directory / digest).stat()
+            if (digest, status.st_ctime_ns) not in self._corrupt_public_files:
+                self._public_sizes[digest] = status.st_size
 
     async def _link_blob(self, source: Path, blob: BlobRef, location: Location) -> None:
         location = max(location, self._locations.get(blob.digest, location))
