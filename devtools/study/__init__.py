@@ -1,0 +1,1 @@
+"""In-process simulations of consecutive rounds, for measuring scoring and learning."""

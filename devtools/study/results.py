@@ -1,0 +1,42 @@
+"""The outcomes of simulated rounds. Losses are in units of 1e-9 nats."""
+
+import msgspec
+
+from hearthline.protocol.scoring.measurements import (
+    Measurement,
+    Reference,
+    ScoringRules,
+    ZeroReason,
+)
+from hearthline.protocol.training.procedure import TrainingProcedure
+
+
+class UpdateOutcome(msgspec.Struct, kw_only=True):
+    """How one submission was measured and paid."""
+
+    cohort: str
+    label: str
+    variant: str
+    sequence_count: int
+    measurement: Measurement
+    has_false_row: bool
+    zero_reason: ZeroReason | None
+    credit: int
+    weight: int
+    token_count: int  # that its owner passed through the model since its previous submission
+    reward: int = 0
+    passes_replay: bool | None = None  # None unless the study replays this label
+    test_gain: int | None = None  # first-order loss drop on the test set, if the study measures it
+
+
+class RoundOutcome(msgspec.Struct, kw_only=True):
+    """The verdicts and the step of one round."""
+
+    round_number: int
+    reference: Reference
+    rules: ScoringRules
+    procedure: TrainingProcedure
+    updates: list[UpdateOutcome]
+    step: int
+    step_losses: dict[int, int]
+    evaluation_loss: int  # of the model that the round started from

@@ -1,1 +1,0 @@
-"""In-process simulations of consecutive rounds, for measuring the scoring rules."""
