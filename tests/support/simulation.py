@@ -1,13 +1,13 @@
 """Simulated pools with short windows."""
 
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.pool import SimulatedPool
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringConfig
 
-SECRET = bytes(32)
+SECRET = world.SECRET
 
 
 def build_parameters(**overrides):
@@ -15,19 +15,27 @@ def build_parameters(**overrides):
         "commit_window_ms": 2000,
         "reveal_window_ms": 12_000,
         "evaluation_time_ms": 100,
-        "scoring": ScoringConfig(mode="bounded"),
+        "min_ticket_bits": 0,
+        "scoring": ScoringConfig(gradient_batch_count=2),
     }
     return Parameters(**defaults | overrides)
 
 
+def fit_parameters(validator_count, **overrides):
+    """Return parameters whose quorum is at most a majority of `validator_count`."""
+    return build_parameters(**{"quorum_size": min(4, validator_count // 2 + 1)} | overrides)
+
+
 def create_pool(validator_count, seed=0, **overrides):
-    return SimulatedPool(validator_count, build_parameters(**overrides), seed)
+    return SimulatedPool(validator_count, fit_parameters(validator_count, **overrides), seed)
 
 
 def open_machine(validator_count=4, batch_count=1000, **overrides):
     """Return a state machine whose first round opened at time 0."""
-    genesis = world.build_genesis(validator_count, build_parameters(**overrides), batch_count)
-    machine = StateMachine(genesis, SECRET)
+    genesis = world.build_genesis(
+        validator_count, fit_parameters(validator_count, **overrides), batch_count
+    )
+    machine = StateMachine(world.encode_genesis(genesis), SECRET)
     machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
     return machine
 

@@ -1,230 +1,217 @@
-"""Agreement on every leaf's measurements: seats, spares, disputes and locks."""
+"""A committee's agreement on one row per update: a quorum, no dissent, and a grace period.
+
+A wrong row is recorded only if no honest assignee reports within its grace period. Backups follow
+a fixed secret order and get a grace period too, so further draws never make that more likely.
+"""
 
 import functools
-import math
-from collections import defaultdict
+import itertools
+from abc import abstractmethod
+from collections.abc import Iterable, Set
 
 import numpy as np
+from numpy.typing import NDArray
 
-from hearthline.protocol.committees.assignment import Assignment
-from hearthline.protocol.committees.disputes import Disputes
+from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
+from hearthline.protocol.committees.disputes import Conflict, Disputes
+from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.grace import Progress
-from hearthline.protocol.committees.leaves import Leaf
-from hearthline.protocol.committees.task_registry import OpenReportTask, Rows, TaskRegistry
-from hearthline.protocol.committees.tasks import ScoreTask
-from hearthline.protocol.parameters import Parameters, compute_score_quorum
-from hearthline.protocol.records import LeafView
-from hearthline.protocol.rounds.submissions import RevealedUpdate
+from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.committees.records import Answers
+from hearthline.protocol.committees.registry import OpenTask
+from hearthline.protocol.committees.votes import Row, VoteResult, build_comparator
+from hearthline.protocol.crypto import Digest, Signed
+from hearthline.protocol.parameters import Parameters
 
-LEAF_PAY_UNITS = 16  # a vote, a sum or a spare's report is 1
-SPARE_PART_COUNT = 24  # a missing seat is split among this many spares, to finish sooner
-EXTRA_SPARE_COUNT = 3  # spares beyond the missing reports, since spares may be silent too
-SHORT_LEAF_DIVISOR = 16  # spares for a sixteenth of the leaves add under 4% to the work
+Rows = NDArray[np.int64]
 
 
-class ScoreAgreement:
-    """Locks a leaf when a quorum matches, nobody dissents, and the grace period is over."""
+def compute_quorum(parameters: Parameters, assignee_count: int) -> int:
+    """Return the reports that a committee with `assignee_count` unsuspended assignees needs.
+
+    It grows with every second backup, or else enough draws would reach any validators at all.
+    """
+    return parameters.quorum_size + max(0, assignee_count - parameters.committee_size) // 2
+
+
+def compute_medians(reports: Iterable[Rows]) -> Rows:
+    """Return the lower median of each value of `reports`."""
+    values = np.sort(np.array(list(reports)), axis=0)
+    medians: Rows = values[(len(values) - 1) // 2]
+    return medians
+
+
+class Agreement(OpenTask):
+    """Compares measurements, or the row checks under the seeds of validator `checker`."""
+
+    column_count: int  # of a report; the leading ones, which have a tolerance, are compared
 
     def __init__(
         self,
-        registry: TaskRegistry,
-        parameters: Parameters,
-        assignment: Assignment,
-        reveals: dict[int, RevealedUpdate],
+        context: AttemptContext,
+        disputes: Disputes,
+        progress: Progress,
+        *,
+        leaf_index: int,
+        committee_index: int,
+        checker: int | None,
     ) -> None:
-        self._registry = registry
-        self._parameters = parameters
-        self._assignment = assignment
-        self._reveals = reveals
-        self._tolerance = np.array(assignment.rules.tolerance, np.int64)
-        self._spare_task_count = 0
-        self._voided: set[int] = set()
-        self._progress = Progress(sum(map(len, assignment.committees)), registry.clock_ms)
-        self.disputes = Disputes(
-            registry,
-            reveals,
-            tolerance=self._tolerance,
-            jury_size=parameters.jury_size,
-            timeout_ms=assignment.costs.estimate_timeout_ms(parameters.seats_per_validator),
-        )
-        self.leaves = [
-            Leaf(index, [item for item in indexes if item in reveals], committee, self._tolerance)
-            for index, (indexes, committee) in enumerate(
-                zip(assignment.leaves, assignment.committees, strict=True)
-            )
-        ]
-        # Committee members of each unlocked leaf that have neither reported nor been suspended.
-        self._silent = {leaf.index: set(leaf.committee) for leaf in self.leaves}
-        for leaf in self.leaves:
-            task = self._open_task(leaf, slice(None), leaf.update_indexes)
-            registry.assign_task(task.task_id, leaf.committee, task)
+        super().__init__(context.registry, context.draws.iterate_committee(committee_index))
+        self.leaf_index = leaf_index
+        self.committee_index = committee_index
+        self.checker = checker
+        self.progress = progress
+        self.updates: list[RevealedUpdate] = []
+        self.reports: dict[int, Rows] = {}
+        self.due_ms: dict[int, int] = {}  # when each assignee should have finished its work
+        self.counted: list[int] = []  # set by `lock_rows`
+        self._context = context
+        self._disputes = disputes
+        tolerance = context.rules.tolerance if checker is None else context.rules.row_tolerance
+        self._tolerance = np.array(tolerance, np.int64)
+        self._is_close = build_comparator(tolerance)
+        self._messages: dict[int, Signed[Report]] = {}
+        self._conflicts: list[Conflict] = []
+        self._overrides: dict[int, tuple[int, Row]] = {}  # row index -> (dispute index, its row)
 
     @property
-    def is_complete(self) -> bool:
-        """Whether every leaf is locked."""
-        return not self._silent
+    def update_indexes(self) -> tuple[int, ...]:
+        """The index of each row's update."""
+        return tuple(update.update_index for update in self.updates)
 
-    def get_milestones(self) -> dict[str, int]:
-        """Return the timeline's milestones; each one's time is the last change of its value."""
-        progress = self._progress
-        return {
-            "majority_reported": progress.end_ms is not None,
-            "nine_tenths_reported": 10 * progress.report_count >= 9 * progress.seat_count,
-            "majority_locked": 2 * len(self._silent) < len(self.leaves),
-            "last_suspension": len(self._voided),
-            "last_spare_seated": self._spare_task_count,
-            "last_member_reported": progress.report_count,
-            "scored": self.is_complete,
-        }
+    @abstractmethod
+    def get_subject(self, validator: int) -> Digest | None:
+        """Return the subject of `validator`'s report, or None while none is due."""
 
-    def advance(self) -> list[Leaf]:
-        """Open the juries and spare seats that are due, and return the newly locked leaves."""
-        self.disputes.advance()
-        self._void_suspended_validators()
-        locked = []
-        end_ms, quorum = self._progress.end_ms, self._get_quorum()
-        is_before_grace = end_ms is None or self._registry.clock_ms < end_ms
-        are_spares_cheap = not is_before_grace and self._are_few_leaves_short()
-        for index, silent in list(self._silent.items()):
-            leaf = self.leaves[index]
-            is_undisturbed = is_before_grace and not leaf.conflicts and not leaf.spares
-            if is_undisturbed and silent and len(silent) + len(leaf.reports) >= quorum:
-                continue  # nothing below can apply, and this loop runs for every batch
-            self.disputes.open_juries(leaf)
-            if leaf.spares and not self._has_quorum(leaf):
-                leaf.no_quorum_ms = self._registry.clock_ms
-            if self._is_lockable(leaf, silent):
-                self._lock_leaf(leaf)
-                locked.append(leaf)
-            elif self._are_spares_due(leaf, silent, are_spares_cheap=are_spares_cheap):
-                self._add_spares(leaf)
-        return locked
-
-    def describe_progress(self) -> str:
-        """Return what the unlocked leaves are waiting for."""
-        return self.disputes.describe_progress() or (
-            f"a quorum of {self._get_quorum()} validators in {len(self._silent)} of "
-            f"{len(self.leaves)} leaves ({self._progress.report_count} of "
-            f"{self._progress.seat_count} seats have reported; a majority must)"
+    def count_missing(self, absent: Set[int]) -> int:
+        """Return the backups that complete the quorum, which grows with their number."""
+        parameters = self.registry.parameters
+        assignee_count = len(self.assigned_ms.keys() - self.registry.suspended)
+        return next(
+            count
+            for count in itertools.count()
+            if assignee_count + count - len(absent)
+            >= compute_quorum(parameters, assignee_count + count)
         )
 
-    def build_views(self) -> list[LeafView]:
-        """Return the public progress of each leaf."""
-        return [
-            LeafView(
-                len(leaf.update_indexes),
-                len(leaf.committee) + len(leaf.spares),
-                len(leaf.reports),
-                leaf.index not in self._silent,
-            )
-            for leaf in self.leaves
-        ]
+    def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
+        """Accept a report of one row per update."""
+        return (
+            isinstance(answer, Report)
+            and answer.subject == self.get_subject(validator)
+            and decode_rows(answer.values, (len(self.updates), self.column_count)) is not None
+        )
 
-    def _get_quorum(self) -> int:
-        return compute_score_quorum(self._parameters, len(self._registry.keys))
+    def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
+        """Keep the signed report, and compare its rows with the earlier ones."""
+        assert isinstance(entry, ReportEntry)
+        rows = decode_rows(entry.message.body.values, (len(self.updates), self.column_count))
+        assert rows is not None
+        self._messages[validator] = entry.message
+        self.add_rows(validator, rows)
 
-    def _has_quorum(self, leaf: Leaf) -> bool:
-        return not leaf.update_indexes or leaf.coverage.min() >= self._get_quorum()
+    def add_rows(self, validator: int, rows: Rows) -> None:
+        """Record `rows`, and a conflict with each earlier report that they contradict."""
+        self.reports[validator] = rows
+        self._find_conflicts(validator, list(self.reports)[:-1])
 
-    def _is_lockable(self, leaf: Leaf, silent: set[int]) -> bool:
-        if leaf.spares and self._registry.clock_ms < leaf.no_quorum_ms + self._parameters.grace_ms:
-            return False  # the slower spares get a grace period too
-        return not leaf.conflicts and self._is_grace_over(silent) and self._has_quorum(leaf)
-
-    def _open_task(
-        self, leaf: Leaf, positions: list[int] | slice, update_indexes: list[int]
-    ) -> ScoreTask:
-        handle_report = functools.partial(self._add_report, leaf, positions)
-        shape = (len(update_indexes), len(self._tolerance))
-        leaf.task_ids.append(self._registry.open_task(OpenReportTask(shape, handle_report)))
-        return ScoreTask(leaf.task_ids[-1], tuple(update_indexes))
-
-    def _add_report(
-        self, leaf: Leaf, positions: list[int] | slice, validator: int, rows: Rows
-    ) -> None:
-        self._mark_answered(leaf, validator)
-        leaf.add_report(validator, positions, rows)
-        report = leaf.reports[validator]
-        for position, verdict in leaf.verdicts.items():
-            if report.mask[position]:
-                verdict.judge_report(self._registry, validator, report.rows[position])
-
-    def _mark_answered(self, leaf: Leaf, validator: int) -> None:
-        if validator in self._silent[leaf.index]:
-            self._silent[leaf.index].remove(validator)
-            self._progress.add_report(self._registry.clock_ms)
-
-    def _void_suspended_validators(self) -> None:
-        suspended = self._registry.suspended - self._voided
-        if not suspended:
-            return
-        self._voided |= suspended
-        for leaf in (self.leaves[index] for index in self._silent):
-            leaf.void_reports(suspended)
-            for validator in suspended.intersection(leaf.committee):
-                self._mark_answered(leaf, validator)
-                leaf.spare_deadline_ms = 0
-
-    def _is_grace_over(self, silent: set[int]) -> bool:
-        if not silent:
-            return True
-        end_ms, clock_ms = self._progress.end_ms, self._registry.clock_ms
-        if end_ms is None or clock_ms < end_ms:
+    def is_lockable(self) -> bool:
+        """Return whether a quorum has reported, nobody dissents, and the grace period is over."""
+        if len(self.reports) < self.registry.parameters.quorum_size:
             return False
-        end_ms = max(end_ms, self._assignment.backlog.get_end_ms(silent))
-        return clock_ms >= end_ms + self._parameters.grace_ms * len(silent)
+        awaited, suspended = self.awaited, self.registry.suspended
+        return (
+            self._is_grace_over(awaited)
+            and not self.count_missing(awaited)
+            and not any(suspended.isdisjoint(conflict.rows) for conflict in self._conflicts)
+        )
 
-    def _are_few_leaves_short(self) -> bool:
-        quorum = self._get_quorum()
-        short_count = sum(len(self.leaves[index].reports) < quorum for index in self._silent)
-        return SHORT_LEAF_DIVISOR * short_count <= len(self.leaves)
+    def lock_rows(self) -> Rows:
+        """Close the task and return the agreed rows.
 
-    def _are_spares_due(self, leaf: Leaf, silent: set[int], *, are_spares_cheap: bool) -> bool:
-        """Return whether the members that reported or are still awaited fall short of a quorum.
-
-        Cheap spares run beside the grace period. When many leaves are short, their members are
-        probably only slow, which spares would make worse.
+        The rows of suspended assignees are compared with them, so that a small error, which only
+        suspends, does not protect a slashable one.
         """
-        clock_ms, end_ms = self._registry.clock_ms, self._progress.end_ms
-        missing_count = self._get_quorum() - len(leaf.reports.keys() & leaf.committee)
-        if missing_count <= 0 or clock_ms < leaf.spare_deadline_ms or self._has_quorum(leaf):
+        registry, width = self.registry, len(self._tolerance)
+        self.close_task()
+        self.counted = [item for item in self.reports if item not in registry.suspended]
+        medians = compute_medians(self.reports[item][:, :width] for item in self.counted)
+        for row_index, (_, row) in self._overrides.items():
+            medians[row_index] = row
+        for validator in sorted(registry.suspended.intersection(self.reports)):
+            row_index, _ = self._find_largest_difference(self.reports[validator], medians)
+            description = f"update {self.updates[row_index].update_index}"
+            result = VoteResult(description, tuple(medians[row_index].tolist()), self._is_close)
+            if row_index not in self._overrides:
+                result.suspend_if_deviating(
+                    registry, validator, self._get_row(validator, row_index)
+                )
+        return medians
+
+    def build_answers(self) -> Answers:
+        """Return the counted reports."""
+        reports = tuple(self._messages[item] for item in self.counted if item in self._messages)
+        overrides = tuple((index, override[0]) for index, override in self._overrides.items())
+        return Answers(self.draw_count, reports, overrides)
+
+    def _is_grace_over(self, awaited: set[int]) -> bool:
+        if not awaited:
+            return True
+        registry, parameters, progress = self.registry, self.registry.parameters, self.progress
+        if progress.end_ms is None or registry.clock_ms < progress.end_ms:
             return False
-        if end_ms is not None and clock_ms >= end_ms + self._parameters.task_timeout_ms // 2:
-            silent = {validator for validator in silent if not self._is_grace_over({validator})}
-        return are_spares_cheap or missing_count > len(silent)
+        # An unresponsive validator has already had a whole grace period in this round.
+        due_ms = [
+            self.due_ms[item] for item in awaited if not registry.statistics[item].is_unresponsive
+        ]
+        end_ms = max([progress.end_ms, *due_ms]) + parameters.grace_ms * len(due_ms)
+        if due_ms and 2 * len(progress.reporters) <= min(len(registry.keys), parameters.jury_size):
+            end_ms += parameters.task_timeout_ms  # so few reporters may all collude
+        return registry.clock_ms >= end_ms
 
-    def _add_spares(self, leaf: Leaf) -> None:
-        """Seat spares for the positions that lack a quorum, a few positions per spare."""
-        positions_by_deficit: dict[int, list[int]] = defaultdict(list)
-        for position, deficit in enumerate((self._get_quorum() - leaf.coverage).tolist()):
-            if deficit > 0:
-                positions_by_deficit[deficit].append(position)
-        part_size = math.ceil(len(leaf.update_indexes) / SPARE_PART_COUNT)
-        for deficit, positions in positions_by_deficit.items():
-            for start in range(0, len(positions), part_size):
-                self._seat_spares(leaf, positions[start : start + part_size], deficit)
-        largest_share = max(map(len, leaf.spares.values()), default=0)
-        timeout_ms = self._assignment.costs.estimate_timeout_ms(largest_share)
-        leaf.spare_deadline_ms = self._registry.clock_ms + timeout_ms
+    def _get_row(self, validator: int, row_index: int) -> Row:
+        return tuple(self.reports[validator][row_index, : len(self._tolerance)].tolist())
 
-    def _seat_spares(self, leaf: Leaf, positions: list[int], deficit: int) -> None:
-        seated = [spare for spare, held in leaf.spares.items() if not held.isdisjoint(positions)]
-        spares = self._registry.draw_spares(deficit + EXTRA_SPARE_COUNT, leaf.committee + seated)
-        if not spares:
+    def _find_largest_difference(self, rows: Rows, other_rows: Rows) -> tuple[int, int]:
+        """Return the index of the row that differs most, and by how many tolerances, rounded up."""
+        width = len(self._tolerance)
+        differences = np.abs(rows[:, :width] - other_rows[:, :width])
+        distances = -(-differences // np.maximum(1, self._tolerance))
+        distances[(differences > 0) & (self._tolerance == 0)] = np.iinfo(np.int64).max
+        distances[list(self._overrides)] = 0
+        return int(distances.argmax()) // width, int(distances.max())
+
+    def _find_conflicts(self, validator: int, others: list[int]) -> None:
+        if not others:
             return
-        self._spare_task_count += 1
-        for spare in spares:
-            leaf.spares.setdefault(spare, set()).update(positions)
-        update_indexes = [leaf.update_indexes[position] for position in positions]
-        task = self._open_task(leaf, positions, update_indexes)
-        updates = [self._reveals[index].event for index in update_indexes]
-        self._registry.assign_task(task.task_id, spares, *updates, task)
+        rows, width = self.reports[validator], len(self._tolerance)
+        differences = np.abs(np.array([self.reports[other] for other in others]) - rows)
+        differs = (differences[..., :width] > self._tolerance).any(axis=(1, 2))
+        for other in itertools.compress(others, np.ravel(differs)):
+            row_index, distance = self._find_largest_difference(rows, self.reports[other])
+            if distance <= 1:
+                continue
+            conflict = Conflict(
+                self.leaf_index,
+                self.updates[row_index],
+                self.checker,
+                {party: self._get_row(party, row_index) for party in (other, validator)},
+                self._is_close,
+                functools.partial(self._apply_result, row_index),
+            )
+            self._conflicts.append(conflict)
+            self._disputes.add_conflict(conflict)
 
-    def _lock_leaf(self, leaf: Leaf) -> None:
-        for task_id in leaf.task_ids:
-            self._registry.close_task(task_id)
-        for validator in self._silent.pop(leaf.index):
-            self._registry.conduct[validator].missed_seat_count += 1
-        for validator in leaf.reports:
-            pay_units = LEAF_PAY_UNITS if validator in leaf.committee else 1
-            self._registry.credit_report(validator, pay_units)
+    def _apply_result(self, row_index: int, dispute_index: int, result: VoteResult) -> list[int]:
+        validators = list(self.reports)
+        if not result.is_conclusive and self.is_open:
+            self._overrides[row_index] = (dispute_index, result.row)
+            while self._conflicts:
+                self._conflicts.pop().is_obsolete = True
+            for index, validator in enumerate(validators):
+                self._find_conflicts(validator, validators[:index])
+        return [
+            item
+            for item in validators
+            if result.suspend_if_deviating(self.registry, item, self._get_row(item, row_index))
+        ]

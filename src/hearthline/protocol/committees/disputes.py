@@ -1,107 +1,156 @@
-"""Juries: at most one for each validator that reported a wrong number."""
+"""Disputes: votes that decide which of two conflicting reports is wrong."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
-from hearthline.protocol.committees.leaves import Conflict, Leaf
-from hearthline.protocol.committees.task_registry import Rows, TaskRegistry
-from hearthline.protocol.committees.tasks import ScoreTask
-from hearthline.protocol.committees.votes import Verdict, Vote
-from hearthline.protocol.records import JuryRecord
-from hearthline.protocol.rounds.submissions import RevealedUpdate
+from hearthline.protocol.committees.context import (
+    AttemptContext,
+    RevealedUpdate,
+    build_update_event,
+)
+from hearthline.protocol.committees.records import DisputeRecord, RepeatEvidence
+from hearthline.protocol.committees.tasks import MeasureTask, RowTask
+from hearthline.protocol.committees.votes import (
+    SLASHING_DISTANCE,
+    SUSPENSION_DISTANCE,
+    Comparator,
+    Question,
+    Row,
+    Vote,
+    VoteResult,
+    open_majority_vote,
+)
 
 
-@dataclass(slots=True)
-class _Jury:
-    leaf: Leaf
+@dataclass(slots=True, eq=False)
+class Conflict:
+    """Two reported rows for one update that differ by more than the tolerance."""
+
+    leaf_index: int
+    update: RevealedUpdate
+    checker: int | None  # whose check seed the rows belong to; None for measurements
+    rows: dict[int, Row]  # by party
+    is_close: Comparator
+    # Receives the dispute's index and result, and returns further validators that it suspends.
+    apply_result: Callable[[int, VoteResult], list[int]] | None = None
+    is_obsolete: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Dispute:
+    index: int
     conflict: Conflict
     vote: Vote
-    convicted: tuple[int, ...] = ()
-    is_closed: bool = False
+    suspended: tuple[int, ...] = ()
 
 
 class Disputes:
-    """Runs juries on a maximal matching of the conflicts.
+    """Runs disputes on a maximal matching of the conflicts.
 
-    No validator is a party to two open juries, and a conclusive jury closes only with a party
-    suspended. Each such jury therefore uses up its own dishonest validator.
+    Each conclusive dispute has a party that is suspended, or becomes slashable, while it is the
+    party of no other. Hence dispute_count <= 2 * dishonest_count.
     """
 
-    def __init__(
-        self,
-        registry: TaskRegistry,
-        reveals: dict[int, RevealedUpdate],
-        *,
-        tolerance: Rows,
-        jury_size: int,
-        timeout_ms: int,
-    ) -> None:
-        self._registry = registry
-        self._reveals = reveals
-        self._tolerance = tolerance
-        self._jury_size = jury_size
-        self._timeout_ms = timeout_ms
-        self._juries: list[_Jury] = []
-        self._parties: set[int] = set()
+    def __init__(self, context: AttemptContext) -> None:
+        self._context = context
+        self._registry = context.registry
+        self._conflicts: list[Conflict] = []
+        self._disputes: list[_Dispute] = []
+        self._open_disputes: list[_Dispute] = []
 
-    def open_juries(self, leaf: Leaf) -> None:
-        """Open a jury for each conflict in `leaf` whose parties are in no other open jury."""
-        for conflict in leaf.conflicts:
-            if self._parties.isdisjoint(conflict.parties):
-                self._open_jury(leaf, conflict)
+    @property
+    def is_idle(self) -> bool:
+        """Whether no conflict awaits a result."""
+        return not self._conflicts and not self._open_disputes
 
-    def advance(self) -> None:
-        """Apply new verdicts, and close the juries that have one or have lost a party."""
-        open_juries = self._get_open_juries()
-        for jury in open_juries:
-            if verdict := jury.vote.advance():
-                self._apply_verdict(jury, verdict)
-        for jury in open_juries:
-            if jury.vote.verdict or self._registry.suspended.intersection(jury.conflict.parties):
-                jury.vote.close()
-                jury.is_closed = True
-                self._parties.difference_update(jury.conflict.parties)
+    def add_conflict(self, conflict: Conflict) -> None:
+        """Queue `conflict` for a dispute."""
+        self._conflicts.append(conflict)
+
+    def advance_disputes(self) -> None:
+        """Apply new results, and open a dispute for each conflict whose parties have none."""
+        for dispute in list(self._open_disputes):
+            if result := dispute.vote.advance_vote():
+                self._apply_result(dispute, result)
+                self._open_disputes.remove(dispute)
+        conflicts = (dispute.conflict for dispute in self._open_disputes)
+        parties = {party for item in filter(self._is_unresolved, conflicts) for party in item.rows}
+        queued, self._conflicts = self._conflicts, []
+        for conflict in filter(self._is_unresolved, queued):
+            if parties.isdisjoint(conflict.rows):
+                self._open_dispute(conflict)
+                parties.update(conflict.rows)
+            else:
+                self._conflicts.append(conflict)
 
     def describe_progress(self) -> str | None:
-        """Return what the oldest open jury is waiting for."""
-        return next((jury.vote.describe_progress() for jury in self._get_open_juries()), None)
+        """Return what the oldest open dispute is waiting for."""
+        return next((item.vote.describe_progress() for item in self._open_disputes), None)
 
-    def build_records(self) -> list[JuryRecord]:
-        """Return the public record of every jury."""
+    def build_records(self, *, has_parties: bool) -> list[DisputeRecord]:
+        """Return the record of every dispute. Its parties disclose members of a committee."""
         return [
-            JuryRecord(
-                jury.leaf.index,
-                jury.leaf.update_indexes[jury.conflict.position],
-                jury.conflict.parties,
-                jury.convicted,
-                jury.is_closed,
+            DisputeRecord(
+                dispute.conflict.leaf_index,
+                dispute.conflict.update.update_index,
+                tuple(dispute.conflict.rows) if has_parties else (),
+                dispute.suspended,
+                dispute.vote.result is not None,
             )
-            for jury in self._juries
+            for dispute in self._disputes
         ]
 
-    def _get_open_juries(self) -> list[_Jury]:
-        return [jury for jury in self._juries if not jury.is_closed]
-
-    def _open_jury(self, leaf: Leaf, conflict: Conflict) -> None:
-        update = self._reveals[leaf.update_indexes[conflict.position]].event
-        vote = Vote(
-            self._registry,
-            f"update {update.update_index}",
-            lambda task_id: [update, ScoreTask(task_id, (update.update_index,))],
-            tolerance=self._tolerance,
-            seat_count=self._jury_size,
-            timeout_ms=self._timeout_ms,
+    def build_evidence(self) -> tuple[RepeatEvidence, ...]:
+        """Return the counted answers of every dispute."""
+        return tuple(
+            RepeatEvidence(
+                (item.conflict.update.update_index,),
+                item.conflict.checker,
+                item.vote.build_answers(),
+            )
+            for item in self._disputes
         )
-        self._juries.append(_Jury(leaf, conflict, vote))
-        self._parties.update(conflict.parties)
-        for party in conflict.parties:
-            self._registry.conduct[party].dispute_count += 1
 
-    def _apply_verdict(self, jury: _Jury, verdict: Verdict) -> None:
-        position = jury.conflict.position
-        jury.convicted = tuple(
-            validator
-            for validator, report in jury.leaf.reports.items()
-            if report.mask[position]
-            and verdict.judge_report(self._registry, validator, report.rows[position])
+    def _is_unresolved(self, conflict: Conflict) -> bool:
+        """Return whether a result must suspend a further party, or make one slashable."""
+        suspended = self._registry.suspended.intersection(conflict.rows)
+        if conflict.is_obsolete or len(suspended) != 1:
+            return not (conflict.is_obsolete or suspended)
+        # A committee compares its suspended members' rows with its median, without a dispute.
+        if conflict.apply_result or self._registry.statistics[min(suspended)].is_slashable:
+            return False
+        first, second = conflict.rows.values()
+        return not conflict.is_close(first, second, SLASHING_DISTANCE + SUSPENSION_DISTANCE)
+
+    def _open_dispute(self, conflict: Conflict) -> None:
+        context, index = self._context, len(self._disputes)
+        updates = (build_update_event(context.draws, conflict.update, conflict.checker),)
+        task_type: type[MeasureTask | RowTask] = (
+            MeasureTask if conflict.checker is None else RowTask
         )
-        jury.leaf.add_verdict(position, verdict)
+        name = "the measurement" if conflict.checker is None else "a row check"
+        question = Question(
+            description=f"{name} of update {conflict.update.update_index}",
+            build_task=lambda task_id: task_type(task_id, updates),
+            subject=context.compute_subject(task_type, updates),
+            value_count=len(next(iter(conflict.rows.values()))),
+            is_close=conflict.is_close,
+            work_ms=context.download_ms + context.measure_ms,
+        )
+        order = context.draws.iterate_dispute_voters(index)
+        dispute = _Dispute(index, conflict, open_majority_vote(self._registry, order, question))
+        self._disputes.append(dispute)
+        self._open_disputes.append(dispute)
+        for party in conflict.rows:
+            self._registry.statistics[party].dispute_count += 1
+
+    def _apply_result(self, dispute: _Dispute, result: VoteResult) -> None:
+        conflict = dispute.conflict
+        suspended = [
+            party
+            for party, row in conflict.rows.items()
+            if result.suspend_if_deviating(self._registry, party, row)
+        ]
+        if conflict.apply_result:
+            suspended += conflict.apply_result(dispute.index, result)
+        dispute.suspended = tuple(sorted(set(suspended)))

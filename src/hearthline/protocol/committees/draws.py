@@ -1,38 +1,111 @@
-"""Seeded sampling of leaves and committees."""
+"""The orders in which a round's secret seed draws validators.
 
-from hearthline.protocol.crypto import Seed
-from hearthline.protocol.sampling import compute_shuffle
+A task takes a prefix of its order. The length of the prefix may depend on timing, the order never.
+"""
+
+import itertools
+from collections.abc import Iterable, Iterator
+
+from hearthline.protocol.crypto import Seed, hash_tagged
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.sampling import compute_shuffle, draw_integers
+
+# Updates per committee on which a member shares its check seed with another member, at most.
+SHARED_SEED_COUNT = 4
 
 
-def compute_leaf_count(validator_count: int, committee_size: int, seats_per_validator: int) -> int:
-    """Return the number of leaves, which does not depend on the number of workers."""
-    if validator_count <= committee_size:
+def compute_committee_count(parameters: Parameters, validator_count: int) -> int:
+    """Return the number of committees, which does not depend on the number of workers."""
+    if validator_count <= parameters.committee_size:
         return 1
-    return validator_count * seats_per_validator // committee_size
+    return validator_count * parameters.seats_per_validator // parameters.committee_size
 
 
-def deal_committees(
-    seed: Seed, validator_count: int, committee_count: int, committee_size: int, *labels: object
-) -> list[list[int]]:
-    """Deal committees of distinct validators from consecutive shuffles.
-
-    Seat counts of any two validators differ by at most one.
-    """
-    size = min(committee_size, validator_count)
-    committees: list[list[int]] = []
-    remaining: list[int] = []
-    for committee_index in range(committee_count):
-        members, remaining = remaining[:size], remaining[size:]
-        if len(members) < size:
-            shuffle = compute_shuffle(seed, validator_count, "seats", committee_index, *labels)
-            added = [index for index in shuffle if index not in members][: size - len(members)]
-            remaining = [index for index in shuffle if index not in added]
-            members += added
-        committees.append(members)
-    return committees
+def iterate_rotation(order: list[int], offset: int) -> Iterator[int]:
+    """Yield all of `order`, cyclically from `offset`."""
+    return (order[(offset + index) % len(order)] for index in range(len(order)))
 
 
-def deal_leaves(seed: Seed, commitment_count: int, leaf_count: int) -> list[list[int]]:
-    """Deal commitment indexes into `leaf_count` leaves whose sizes differ by at most one."""
-    shuffle = compute_shuffle(seed, commitment_count, "leaves")
-    return [sorted(shuffle[index::leaf_count]) for index in range(leaf_count)]
+class BalancedDraw:
+    """Draws from consecutive shuffles, so that all validators are drawn equally often."""
+
+    def __init__(self, seed: Seed, validator_count: int, label: str) -> None:
+        self._shuffles = (
+            compute_shuffle(seed, validator_count, label, index) for index in itertools.count()
+        )
+        self._remaining: list[int] = []
+        self._validator_count = validator_count
+
+    def iterate_distinct(self, excluded: Iterable[int] = ()) -> Iterator[int]:
+        """Yield each validator outside `excluded` once. Skipped ones are left for the next task."""
+        drawn = set(excluded)
+        while len(drawn) < self._validator_count:
+            validator = next((item for item in self._remaining if item not in drawn), None)
+            if validator is None:
+                self._remaining += next(self._shuffles)
+                continue
+            self._remaining.remove(validator)
+            drawn.add(validator)
+            yield validator
+
+
+class Draws:
+    """The committees of one round's commitments, and the orders of its votes."""
+
+    def __init__(
+        self, seed: Seed, parameters: Parameters, validator_count: int, commit_count: int
+    ) -> None:
+        self.committee_size = size = min(parameters.committee_size, validator_count)
+        self._seed = seed
+        self._jury_size = parameters.jury_size
+        self._validator_count = validator_count
+        count = compute_committee_count(parameters, validator_count)
+        draw = BalancedDraw(seed, validator_count, "committees")
+        self.committees = [
+            list(itertools.islice(draw.iterate_distinct(), size)) for _ in range(count)
+        ]
+        shuffle = compute_shuffle(seed, commit_count, "updates")
+        self.committee_indexes = [index % count for index in shuffle]  # by update index
+        bound = max(size, 2 * commit_count // (count * SHARED_SEED_COUNT))
+        self._sharing_members = draw_integers(seed, commit_count, bound, "sharing").tolist()
+        self._owning_members = draw_integers(seed, commit_count, size, "owning").tolist()
+        self._orders = {
+            label: compute_shuffle(seed, validator_count, label)
+            for label in ("gradients", "losses", "disputes")
+        }
+
+    def iterate_committee(self, committee_index: int) -> Iterator[int]:
+        """Yield a committee's members, then its backups."""
+        members = self.committees[committee_index]
+        yield from members
+        shuffle = compute_shuffle(self._seed, self._validator_count, "backups", committee_index)
+        yield from (validator for validator in shuffle if validator not in members)
+
+    def iterate_gradient_voters(self, batch_index: int, batch_count: int) -> Iterator[int]:
+        """Yield the validators for the gradient of one of `batch_count` batches."""
+        offset = batch_index * self._validator_count // batch_count
+        return iterate_rotation(self._orders["gradients"], offset)
+
+    def iterate_loss_voters(self, vote_index: int) -> Iterator[int]:
+        """Yield the validators of a step vote, or of the evaluation if `vote_index` is -1."""
+        return iterate_rotation(self._orders["losses"], vote_index * self._jury_size)
+
+    def iterate_dispute_voters(self, dispute_index: int) -> Iterator[int]:
+        """Yield the validators of a dispute."""
+        return iterate_rotation(self._orders["disputes"], dispute_index * self._jury_size)
+
+    def find_shared_seed(self, update_index: int) -> tuple[int, int] | None:
+        """Return the member that uses another one's check seed for an update, and that other one.
+
+        No member knows which of its seeds are shared, so a row check that it did not compute
+        risks a conflict, at no cost to honest members.
+        """
+        members = self.committees[self.committee_indexes[update_index]]
+        sharing, owning = self._sharing_members[update_index], self._owning_members[update_index]
+        return (members[sharing], members[owning]) if owning != sharing < len(members) else None
+
+    def derive_check_seed(self, update_index: int, validator: int) -> Seed:
+        """Return the seed that selects the rows which `validator` checks in an update."""
+        pair = self.find_shared_seed(update_index)
+        owner = pair[1] if pair and pair[0] == validator else validator
+        return hash_tagged("check-seed", self._seed, update_index, owner)

@@ -1,7 +1,9 @@
 """The log entries that the committees of the open round consume."""
 
+import msgspec
+
 from hearthline.protocol.committees.messages import Report, SumClaim
-from hearthline.protocol.crypto import Count, Signed
+from hearthline.protocol.crypto import Count, Digest, Signed
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.log_entry import LogEntry
 
@@ -10,6 +12,14 @@ class ReportEntry(LogEntry, frozen=True):
     """A validator's report."""
 
     message: Signed[Report]
+
+
+class SumPart(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The bytes of a sum's file that hold one range of coordinates."""
+
+    offset: Count
+    size: Count
+    digest: Digest
 
 
 class SumEntry(LogEntry, frozen=True):
@@ -23,21 +33,37 @@ class SumEntry(LogEntry, frozen=True):
     blob: BlobRef
     checksum: int
     sketch: bytes = b""
+    parts: tuple[SumPart, ...] = ()
+    part_checksums: tuple[int, ...] = ()  # each of the vector that is zero outside the part
 
 
 class AddAssignees(LogEntry, frozen=True):
-    """The scheduler's request to draw `count` more validators for a task."""
+    """The scheduler's request to extend the draws for a task to `draw_count` in all."""
 
     round_number: Count
     task_id: Count
-    count: Count
+    draw_count: Count
 
 
 class ReissueTask(LogEntry, frozen=True):
-    """The scheduler's request to repeat a task whose result was lost."""
+    """The scheduler's request to repeat a sum task whose result was lost."""
 
     round_number: Count
     task_id: Count
 
 
-SchedulerEntry = AddAssignees | ReissueTask
+class CloseWave(LogEntry, frozen=True):
+    """The scheduler's request to score and sum the reveals so far, ahead of the seal."""
+
+    round_number: Count
+    wave_index: Count
+
+
+class RestartAttempt(LogEntry, frozen=True):
+    """The scheduler's request to start again with the same committees, since gradients are lost."""
+
+    round_number: Count
+    attempt_index: Count
+
+
+SchedulerEntry = AddAssignees | ReissueTask | CloseWave | RestartAttempt

@@ -1,91 +1,62 @@
-"""How long honest validators may need, from the pool's progress and each one's backlog."""
-
-from collections.abc import Iterable
-
-from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import ScoringRules
-
-MAX_TIMEOUT_COUNT = 5
-
-
-def compute_backoff_ms(timeout_ms: int, timeout_count: int) -> int:
-    """Double `timeout_ms` for each earlier timeout, at most MAX_TIMEOUT_COUNT times."""
-    return timeout_ms << min(timeout_count, MAX_TIMEOUT_COUNT)
-
-
-class CostModel:
-    """Time that the slowest supported validator needs for each kind of work."""
-
-    def __init__(self, spec: ModelSpec, parameters: Parameters, rules: ScoringRules) -> None:
-        self.update_size = 2 * spec.value_count
-        self.sum_size = 4 * spec.value_count
-        self._batch_token_count = spec.batch_token_count
-        self._parameters = parameters
-        self._rules = rules
-
-    def estimate_transfer_ms(self, byte_count: int) -> int:
-        """Return the time to transfer `byte_count` bytes."""
-        return -(-1000 * byte_count // self._parameters.validator_bytes_per_s)
-
-    def estimate_preparation_ms(self, commitment_count: int) -> int:
-        """Return the time of the passes that need no update."""
-        challenge_token_count = commitment_count * self._rules.challenge_tokens_per_update
-        return self._estimate_compute_ms(self._rules.shared_token_count + challenge_token_count)
-
-    def estimate_update_ms(self) -> int:
-        """Return the time per prepared update, with downloads and model passes overlapping."""
-        compute_ms = self._estimate_compute_ms(self._rules.tokens_per_update)
-        return max(compute_ms, self.estimate_transfer_ms(self.update_size))
-
-    def estimate_timeout_ms(self, update_count: int) -> int:
-        """Return the timeout of a spare or jury seat with `update_count` unprepared updates."""
-        challenge_ms = self._estimate_compute_ms(self._rules.challenge_tokens_per_update)
-        work_ms = update_count * (challenge_ms + self.estimate_update_ms())
-        return self._parameters.task_timeout_ms + work_ms
-
-    def _estimate_compute_ms(self, token_count: int) -> int:
-        return -(-token_count * self._parameters.evaluation_time_ms // self._batch_token_count)
+"""The minimum time that honest members get, from each one's backlog and the pool's progress."""
 
 
 class Backlog:
-    """Simulates each validator's work queue from the logged arrival of its updates.
+    """Simulates each validator's downloads and model passes from the logged assignments.
 
     No report affects it, and reveals timed to overload one validator lengthen its grace period.
     """
 
-    def __init__(self, costs: CostModel, commitment_counts: list[int], clock_ms: int) -> None:
-        self._update_ms = costs.estimate_update_ms()
-        self._end_ms = [clock_ms + costs.estimate_preparation_ms(n) for n in commitment_counts]
+    def __init__(self, validator_count: int) -> None:
+        self.end_ms = [0] * validator_count
+        self._download_end_ms = [0] * validator_count
+        self._total_compute_ms = [0] * validator_count
 
-    def add_update(self, committee: list[int], clock_ms: int) -> None:
-        """Queue one update, revealed at `clock_ms`, for each member of `committee`."""
-        for validator in committee:
-            self._end_ms[validator] = max(self._end_ms[validator], clock_ms) + self._update_ms
+    def add_work(self, validator: int, clock_ms: int, transfer_ms: int, compute_ms: int) -> None:
+        """Queue a download at `clock_ms`, and a model pass after it."""
+        download_end_ms = max(self._download_end_ms[validator], clock_ms) + transfer_ms
+        self._download_end_ms[validator] = download_end_ms
+        self._total_compute_ms[validator] += compute_ms
+        self.end_ms[validator] = max(self.end_ms[validator], download_end_ms) + compute_ms
 
-    def get_end_ms(self, validators: Iterable[int]) -> int:
-        """Return when the last of `validators` should have finished its queue."""
-        return max((self._end_ms[validator] for validator in validators), default=0)
+    def delay_passes(self, start_ms: int) -> None:
+        """Let no model pass start before `start_ms`."""
+        self.end_ms = [
+            max(end_ms, start_ms + compute_ms)
+            for end_ms, compute_ms in zip(self.end_ms, self._total_compute_ms, strict=True)
+        ]
 
 
 class Progress:
-    """Derives the time by which nearly every working validator has reported.
+    """Derives the time by which nearly every working member has reported on one wave.
 
-    `end_ms` stays None until a majority of all seats report, so colluders alone never start a
-    grace period.
+    `end_ms` stays None until a majority of the assignments is answered, so colluders alone never
+    start a grace period.
     """
 
-    def __init__(self, seat_count: int, sealed_ms: int) -> None:
+    def __init__(self) -> None:
+        self.start_ms: int | None = None  # when the wave closed
         self.end_ms: int | None = None
+        self.assignment_count = 0
         self.report_count = 0
-        self.seat_count = seat_count
-        self._sealed_ms = sealed_ms
+        self.reporters: set[int] = set()
 
-    def add_report(self, clock_ms: int) -> None:
-        """Count one committee seat that reported, or was suspended, at `clock_ms`."""
+    @property
+    def duration_ms(self) -> int:
+        """The time from `start_ms` to `end_ms`, or 0 until both are known."""
+        return 0 if self.start_ms is None or self.end_ms is None else self.end_ms - self.start_ms
+
+    def add_report(self, validator: int, clock_ms: int) -> None:
+        """Count one assignment of `validator`, which reported or was suspended at `clock_ms`."""
+        assert self.start_ms is not None
         self.report_count += 1
-        elapsed_ms = clock_ms - self._sealed_ms
-        if self.end_ms is None and 2 * self.report_count > self.seat_count:
-            self.end_ms = clock_ms + elapsed_ms
-        if self.end_ms is not None and 10 * self.report_count >= 9 * self.seat_count:
-            self.end_ms = min(self.end_ms, clock_ms + elapsed_ms // 4)
+        self.reporters.add(validator)
+        if 2 * self.report_count > self.assignment_count:
+            self.record_majority(clock_ms)
+        if self.end_ms is not None and 10 * self.report_count >= 9 * self.assignment_count:
+            self.end_ms = min(self.end_ms, clock_ms + (clock_ms - self.start_ms) // 4)
+
+    def record_majority(self, clock_ms: int) -> None:
+        """Give the remaining members as long again as the majority took."""
+        if self.end_ms is None and self.start_ms is not None:
+            self.end_ms = 2 * clock_ms - self.start_ms

@@ -1,113 +1,248 @@
-"""One leaf's reports: which conflict, which updates lack a quorum, and their medians."""
+"""A leaf: the updates that one committee scores in one wave, with their row checks."""
 
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from hearthline.protocol.committees.task_registry import Rows
-from hearthline.protocol.committees.votes import Verdict
-from hearthline.protocol.messages import MAX_REPORT_VALUE
+from hearthline.protocol.committees.agreement import Agreement, Rows
+from hearthline.protocol.committees.context import (
+    AttemptContext,
+    RevealedUpdate,
+    build_update_event,
+)
+from hearthline.protocol.committees.disputes import Conflict, Disputes
+from hearthline.protocol.committees.grace import Progress
+from hearthline.protocol.committees.tasks import RowTask, ScoreTask, UpdateRevealed
+from hearthline.protocol.committees.votes import build_comparator
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.scoring.measurements import Measurement, RowCheck
 
-
-class Conflict(NamedTuple):
-    """Two validators whose reports on one update differ by more than the tolerance."""
-
-    position: int
-    parties: tuple[int, int]
-
-
-@dataclass(frozen=True, slots=True)
-class LeafReport:
-    """One validator's rows for a leaf; `mask` marks the positions that it reported."""
-
-    rows: Rows
-    mask: NDArray[np.bool_]
+MEASUREMENT_WIDTH = len(Measurement._fields)
+ROW_CHECK_WIDTH = len(RowCheck._fields)
+ROW_ERROR_COLUMN = MEASUREMENT_WIDTH + RowCheck._fields.index("error")
 
 
-class Leaf:
-    """The revealed updates of one leaf. A position is an index into `update_indexes`."""
+class MeasuredUpdate(NamedTuple):
+    """What a leaf agreed on for one update."""
+
+    update: RevealedUpdate
+    measurement: Measurement
+    has_false_row: bool
+
+
+class Confirmation(Agreement):
+    """The leaf's other assignees repeat the row checks that `checker` reported as failed.
+
+    The checker's own rows take part, so a lock confirms them all, and a false accusation is a
+    conflict. Workers control how many checks fail, so a true one must not cost a dispute.
+    """
+
+    column_count = ROW_CHECK_WIDTH
 
     def __init__(
-        self, index: int, update_indexes: list[int], committee: list[int], tolerance: Rows
+        self,
+        context: AttemptContext,
+        disputes: Disputes,
+        leaf: "Leaf",
+        checker: int,
+        row_indexes: list[int],
     ) -> None:
-        self.index = index
-        self.update_indexes = update_indexes
-        self.committee = committee
-        self.reports: dict[int, LeafReport] = {}
-        self.verdicts: dict[int, Verdict] = {}
-        self.conflicts: list[Conflict] = []
-        self.coverage = np.zeros(len(update_indexes), np.int64)  # reports per position
-        self.task_ids: list[int] = []
-        self.spares: dict[int, set[int]] = {}  # positions that each spare has been assigned
-        self.spare_deadline_ms = 0
-        self.no_quorum_ms = 0  # the last time at which its spares had not yet completed a quorum
-        self._tolerance = tolerance
-        # The extremes of all reported values, voided ones included.
-        shape = (len(update_indexes), len(tolerance))
-        self._minimums = np.full(shape, MAX_REPORT_VALUE)
-        self._maximums = np.full(shape, -MAX_REPORT_VALUE)
-
-    def add_report(self, validator: int, positions: list[int] | slice, rows: Rows) -> None:
-        """Record `rows` as `validator`'s measurements at `positions`."""
-        report = self.reports.pop(validator, None) or LeafReport(
-            np.zeros(self._minimums.shape, np.int64), np.zeros(len(self.update_indexes), bool)
+        super().__init__(
+            context,
+            disputes,
+            leaf.progress,
+            leaf_index=leaf.leaf_index,
+            committee_index=leaf.committee_index,
+            checker=checker,
         )
-        report.rows[positions] = rows
-        report.mask[positions] = True
-        self.coverage[positions] += 1
-        minimums = self._minimums[positions] = np.minimum(self._minimums[positions], rows)
-        maximums = self._maximums[positions] = np.maximum(self._maximums[positions], rows)
-        if np.count_nonzero(maximums - minimums > self._tolerance):
-            self.conflicts += self._find_conflicts(validator, report)
-        self.reports[validator] = report
+        self.row_indexes = row_indexes
+        self.updates = [leaf.updates[index] for index in row_indexes]
+        events = tuple(build_update_event(context.draws, item, checker) for item in self.updates)
+        self._leaf = leaf
+        self._task = RowTask(self.task_id, events)
+        self._subject = context.compute_subject(RowTask, events)
+        self.answered_ms[checker] = self.registry.clock_ms
+        self.add_rows(checker, leaf.reports[checker][row_indexes, MEASUREMENT_WIDTH:])
+        self.extend_draws(leaf.draw_count)
 
-    def void_reports(self, validators: set[int]) -> None:
-        """Discard the reports of `validators`."""
-        for validator in validators.intersection(self.reports):
-            self.coverage -= self.reports.pop(validator).mask
-        self.conflicts = [item for item in self.conflicts if validators.isdisjoint(item.parties)]
+    def get_subject(self, validator: int) -> Digest:
+        """Return the subject, which all assignees share."""
+        return self._subject
 
-    def add_verdict(self, position: int, verdict: Verdict) -> None:
-        """Settle `position`, so that only conflicts at other positions remain."""
-        self.verdicts[position] = verdict
-        reports, self.reports, self.conflicts = self.reports, {}, []
-        for validator, report in reports.items():
-            self.conflicts += self._find_conflicts(validator, report)
-            self.reports[validator] = report
+    def publish_assignment(self, validator: int) -> None:
+        """Allow for the work, and for as long again as the checker's own report took."""
+        if validator == self.checker:
+            return
+        context, leaf, clock_ms = self._context, self._leaf, self.registry.clock_ms
+        work_ms = context.measure_ms + (0 if validator in leaf.due_ms else context.download_ms)
+        assert self.checker is not None and self.progress.start_ms is not None
+        latency_ms = leaf.answered_ms[self.checker] - self.progress.start_ms
+        latency_ms = min(latency_ms, self.registry.parameters.task_timeout_ms)
+        start_ms = max(clock_ms + latency_ms, leaf.due_ms.get(validator, 0))
+        self.due_ms[validator] = start_ms + len(self.updates) * work_ms
+        self.registry.publish_event([validator], self._task)
 
-    def compute_results(self) -> list[tuple[list[int], tuple[int, ...]]]:
-        """Return the recorded row and the reporting validators of each position."""
-        if not self.update_indexes:
-            return []
-        rows, masks = self._stack_reports()
-        rows[~masks] = np.iinfo(np.int64).max
-        medians = np.sort(rows, axis=0)[(self.coverage - 1) // 2, np.arange(rows.shape[1])]
-        for position, verdict in self.verdicts.items():
-            medians[position] = verdict.row
-        if masks.all():
-            scorers = [tuple(self.reports)] * len(medians)
-        else:
-            validators = np.array(list(self.reports))
-            scorers = [tuple(validators[mask].tolist()) for mask in masks.T]
-        return list(zip(medians.tolist(), scorers, strict=True))
 
-    def _stack_reports(self) -> tuple[Rows, NDArray[np.bool_]]:
-        reports = self.reports.values()
-        return np.array([item.rows for item in reports]), np.array([item.mask for item in reports])
+class Leaf(Agreement):
+    """Takes updates until its wave closes, and reports from then on."""
 
-    def _find_conflicts(self, validator: int, report: LeafReport) -> list[Conflict]:
-        """Return one conflict for each recorded report that `report` contradicts."""
-        if not self.reports:
-            return []
-        rows, masks = self._stack_reports()
-        differs = (np.abs(rows - report.rows) > self._tolerance).any(axis=2) & masks & report.mask
-        if not differs.any():
-            return []
-        differs[:, list(self.verdicts)] = False
-        return [
-            Conflict(int(positions.argmax()), (other, validator))
-            for other, positions in zip(self.reports, differs, strict=True)
-            if positions.any()
+    column_count = MEASUREMENT_WIDTH + ROW_CHECK_WIDTH
+
+    def __init__(
+        self,
+        context: AttemptContext,
+        disputes: Disputes,
+        progress: Progress,
+        leaf_index: int,
+        committee_index: int,
+    ) -> None:
+        super().__init__(
+            context,
+            disputes,
+            progress,
+            leaf_index=leaf_index,
+            committee_index=committee_index,
+            checker=None,
+        )
+        self.confirmations: list[Confirmation] = []
+        self.results: list[MeasuredUpdate] = []
+        self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
+        self._subjects: dict[int, Digest] = {}
+        self._uncounted_members = set(context.draws.committees[committee_index])
+        self._failed_rows: dict[int, set[int]] = {}  # by reporter
+        self._shared_rows: dict[tuple[int, int], list[int]] = {}  # by (member, seed owner)
+        self._checked_state = (0, 0)
+        self.extend_draws(context.draws.committee_size)
+        self.draw_missing(len(self.registry.keys))
+
+    def add_update(self, update: RevealedUpdate) -> None:
+        """Append `update`, and tell the assignees to fetch it."""
+        draws = self._context.draws
+        if pair := draws.find_shared_seed(update.update_index):
+            self._shared_rows.setdefault(pair, []).append(len(self.updates))
+        self.updates.append(update)
+        for validator in self.assigned_ms:
+            self._publish_update(validator, update)
+
+    def request_reports(self) -> None:
+        """Publish the task, once the wave has closed."""
+        self.progress.assignment_count += len(self._uncounted_members)
+        for validator in self.assigned_ms:
+            self._publish_task(validator)
+
+    def advance_leaf(self) -> bool:
+        """Open the confirmations and backups that are needed; return whether the leaf locks."""
+        registry = self.registry
+        state = (len(self.reports), len(registry.suspended))
+        if state != self._checked_state:
+            self._checked_state = state
+            for validator in sorted(self._uncounted_members & registry.suspended):
+                self._count_progress(validator)
+            self.draw_missing(len(registry.keys))
+            self._open_confirmations()
+        self.advance_confirmations()
+        if any(
+            item.is_open and item.checker not in registry.suspended for item in self.confirmations
+        ):
+            return False
+        if not self.is_lockable() or len(registry.suspended) != state[1]:
+            return False
+        for validator in self.awaited:
+            registry.statistics[validator].missed_count += 1
+            registry.statistics[validator].is_unresponsive = True
+        rows = self.lock_rows().tolist()
+        failed_rows = set().union(*(self._failed_rows[item] for item in self.counted))
+        self.results = [
+            MeasuredUpdate(update, Measurement(*row), index in failed_rows)
+            for index, (update, row) in enumerate(zip(self.updates, rows, strict=True))
         ]
+        return True
+
+    def advance_confirmations(self) -> bool:
+        """Lock the finished confirmations, and return whether none is open.
+
+        That of a suspended checker continues, since it may still prove a slashable error.
+        """
+        for confirmation in (item for item in self.confirmations if item.is_open):
+            assert confirmation.checker is not None
+            if self.registry.statistics[confirmation.checker].is_slashable:
+                confirmation.close_task()
+            elif confirmation.is_lockable():
+                confirmation.lock_rows()
+            elif self.registry.suspended:
+                confirmation.draw_missing(len(self.registry.keys))
+        return not any(item.is_open for item in self.confirmations)
+
+    def get_subject(self, validator: int) -> Digest | None:
+        """Return the subject, which covers `validator`'s own check seeds."""
+        if validator not in self._subjects and validator in self.due_ms:
+            events = self._events.pop(validator)
+            self._subjects[validator] = self._context.compute_subject(ScoreTask, events)
+        return self._subjects.get(validator)
+
+    def publish_assignment(self, validator: int) -> None:
+        """Publish the updates so far, and the task if the wave has closed."""
+        self._events[validator] = []
+        for update in self.updates:
+            self._publish_update(validator, update)
+        if self.progress.start_ms is not None:
+            self._publish_task(validator)
+
+    def add_rows(self, validator: int, rows: Rows) -> None:
+        """Also note the failed row checks, and compare those that share a seed."""
+        super().add_rows(validator, rows)
+        self._count_progress(validator)
+        is_failed = rows[:, ROW_ERROR_COLUMN] > self._context.rules.max_row_error
+        self._failed_rows[validator] = set(np.flatnonzero(is_failed).tolist())
+        for pair, row_indexes in self._shared_rows.items():
+            if validator in pair and all(member in self.reports for member in pair):
+                self._compare_row_checks(pair, row_indexes)
+
+    def _publish_update(self, validator: int, update: RevealedUpdate) -> None:
+        context, registry = self._context, self.registry
+        event = build_update_event(context.draws, update, validator)
+        self._events[validator].append(event)
+        registry.publish_event((validator,), event)
+        context.backlog.add_work(
+            validator, registry.clock_ms, context.download_ms, context.measure_ms
+        )
+
+    def _publish_task(self, validator: int) -> None:
+        self.due_ms[validator] = max(
+            self.registry.clock_ms, self._context.backlog.end_ms[validator]
+        )
+        self.registry.publish_event((validator,), ScoreTask(self.task_id, self.update_indexes))
+
+    def _count_progress(self, validator: int) -> None:
+        if validator in self._uncounted_members:
+            self._uncounted_members.remove(validator)
+            self.progress.add_report(validator, self.registry.clock_ms)
+
+    def _compare_row_checks(self, pair: tuple[int, int], row_indexes: list[int]) -> None:
+        is_close = build_comparator(self._context.rules.row_tolerance)
+        for index in row_indexes:
+            rows = {
+                item: tuple(self.reports[item][index, MEASUREMENT_WIDTH:].tolist()) for item in pair
+            }
+            if not is_close(rows[pair[0]], rows[pair[1]], 1):
+                conflict = Conflict(self.leaf_index, self.updates[index], pair[1], rows, is_close)
+                self._disputes.add_conflict(conflict)
+
+    def _open_confirmations(self) -> None:
+        """Confirm one failed check of each update, unless every reporter's own check failed."""
+        suspended = self.registry.suspended
+        failed_rows = {
+            item: rows for item, rows in self._failed_rows.items() if item not in suspended
+        }
+        if not any(failed_rows.values()):
+            return
+        covered = set.intersection(*failed_rows.values())
+        for confirmation in self.confirmations:
+            if confirmation.checker not in suspended:
+                covered.update(confirmation.row_indexes)
+        for checker, rows in failed_rows.items():
+            if row_indexes := sorted(rows - covered):
+                covered |= rows
+                self.confirmations.append(
+                    Confirmation(self._context, self._disputes, self, checker, row_indexes)
+                )

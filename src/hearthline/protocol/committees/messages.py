@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 from hearthline.protocol.crypto import Count, Digest, Signable
 
 MAX_REPORT_VALUE = 2**53  # in magnitude, so that no difference of two values overflows
+PART_ALIGNMENT = 2**16
 
 
 class Report(Signable, frozen=True):
-    """A validator's answer: one measurement per update of a score task, or one loss.
+    """A validator's answer: one row per update of its task, one loss, or a replay's sketches.
 
     `values` has the rows in order, as little-endian signed integers, all of 4 or all of 8 bytes.
     """
@@ -20,19 +21,31 @@ class Report(Signable, frozen=True):
     domain: ClassVar[str] = "report/2"
     round_number: Count
     task_id: Count
+    subject: Digest  # of the inputs from which the validator computed `values`
     values: bytes
     token_count: Count  # tokens through the model so far this round; displayed, never paid
 
 
 class SumClaim(Signable, frozen=True):
-    """A validator's answer to a sum task; it accompanies the upload of the sum."""
+    """A validator's answer to a sum or gradient task; it accompanies the upload."""
 
     domain: ClassVar[str] = "sum/2"
     round_number: Count
     task_id: Count
+    subject: Digest  # of the inputs from which the validator computed the upload
     digest: Digest
     size: Count
-    divisor: Count  # copied from the task
+    start: Count  # the coordinate of the upload's first value; a multiple of PART_ALIGNMENT
+    value_count: Count
+    part_length: Count  # values per `SumPart`, a multiple of PART_ALIGNMENT; 0 for no parts
+    divisor: Count  # if not 0, storage keeps the mean instead of the sum
+
+
+class FeedRequest(Signable, frozen=True):
+    """A validator's credential for reading its feed. It must stay private during the round."""
+
+    domain: ClassVar[str] = "feed"
+    round_number: Count
 
 
 def encode_rows(rows: Sequence[Sequence[int]]) -> bytes:

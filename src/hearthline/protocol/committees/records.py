@@ -2,8 +2,8 @@
 
 import msgspec
 
-from hearthline.protocol.committees.messages import Report
-from hearthline.protocol.crypto import PublicKey, Signed
+from hearthline.protocol.committees.messages import Report, SumClaim
+from hearthline.protocol.crypto import Digest, PublicKey, Signed
 from hearthline.protocol.shards import Shard
 
 
@@ -15,7 +15,7 @@ class ValidatorResult(msgspec.Struct, frozen=True, kw_only=True):
     missed_seat_count: int
     dispute_count: int
     token_count: int  # self-reported
-    pay_units: int  # 0 if suspended
+    pay_units: int  # the tokens of its counted answers; 0 if suspended
     conviction: str | None  # why the validator was suspended
     is_slashable: bool
     slashed: int = 0
@@ -27,7 +27,7 @@ class DisputeRecord(msgspec.Struct, frozen=True):
 
     leaf_index: int
     update_index: int
-    parties: tuple[int, int]
+    parties: tuple[int, ...]  # two; none are shown until the round is final
     convicted: tuple[int, ...]
     is_closed: bool
 
@@ -40,10 +40,18 @@ class AuditTarget(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sketch: bytes
 
 
-class AuditProgress(msgspec.Struct, frozen=True):
-    """What an unfinished audit carries into the next round."""
+class Auditor(msgspec.Struct, frozen=True, array_like=True):
+    """A validator that was drawn for an unfinished audit `age_ms` ago."""
 
-    auditors: tuple[PublicKey, ...] = ()
+    key: PublicKey
+    age_ms: int
+    report: Signed[Report] | None
+
+
+class AuditProgress(msgspec.Struct, frozen=True):
+    """What an unfinished audit carries into the next round. It is secret until the audit ends."""
+
+    auditors: tuple[Auditor, ...] = ()
 
 
 class AuditRequest(msgspec.Struct, frozen=True):
@@ -61,10 +69,51 @@ class AuditResult(msgspec.Struct, frozen=True):
     is_passed: bool
 
 
-class Evidence(msgspec.Struct, frozen=True):
-    """The signed reports from which anyone can check the round's measurements and audits."""
+class Answers(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The reports that decided a task, from the first `draw_count` validators of its order."""
 
-    reports: list[Signed[Report]]
+    draw_count: int
+    reports: tuple[Signed[Report], ...]
+    # (row index, dispute index) of each row that an inconclusive dispute set.
+    overrides: tuple[tuple[int, int], ...] = ()
+
+
+class LeafEvidence(msgspec.Struct, frozen=True):
+    """The answers to one `ScoreTask`."""
+
+    update_indexes: tuple[int, ...]
+    answers: Answers
+
+
+class RepeatEvidence(msgspec.Struct, frozen=True):
+    """The answers to a `RowTask` with the seeds of validator `checker`, else to a `MeasureTask`."""
+
+    update_indexes: tuple[int, ...]
+    checker: int | None
+    answers: Answers
+
+
+class AuditEvidence(msgspec.Struct, frozen=True):
+    """The matching replays of `shard`. Some may have been reported in earlier rounds."""
+
+    round_number: int
+    shard: Shard
+    reports: tuple[Signed[Report], ...]
+
+
+class Evidence(msgspec.Struct, frozen=True, kw_only=True):
+    """The signed answers from which anyone can check measurements, audits, losses and pay."""
+
+    gradient: Digest | None = None
+    mean: Digest | None = None
+    gradients: tuple[tuple[Signed[SumClaim], ...], ...] = ()  # by score batch
+    leaves: tuple[LeafEvidence, ...] = ()
+    confirmations: tuple[RepeatEvidence, ...] = ()
+    disputes: tuple[RepeatEvidence, ...] = ()  # in the order of `RoundBody.juries`
+    sums: tuple[Signed[SumClaim], ...] = ()
+    steps: tuple[Answers, ...] = ()  # by step, then by part of the batch
+    evaluation: Answers | None = None
+    audits: tuple[AuditEvidence, ...] = ()
 
 
 class LeafView(msgspec.Struct, frozen=True):
@@ -83,5 +132,5 @@ class TreeView(msgspec.Struct, frozen=True):
     leaves: list[LeafView]
     sums: list[list[bool]]  # per level, whether each sum is done
     juries: list[DisputeRecord]
-    token_counts: list[int]
+    token_counts: list[int]  # sorted, since the order would hint at assignments
     reveals_per_second: list[int] = []

@@ -1,53 +1,89 @@
-"""Events of a validator's feed: an append-only list per validator and round."""
+"""Events of a validator's feed: a private, append-only list per validator and round."""
 
 import msgspec
 
-from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.committees.entries import SumPart
+from hearthline.protocol.crypto import Seed
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.records import BatchId
+from hearthline.protocol.shards import Shard
 
 
 class _Event(msgspec.Struct, frozen=True, tag=True, gc=False):
     """Events are tagged with their class name."""
 
 
-class LeafAssigned(_Event, frozen=True):
-    """(worker, sequence count, shard nonce) of each commit in a leaf, for its shard challenge."""
+class ScoringStarted(_Event, frozen=True):
+    """The inputs of all later measurements. Another digest invalidates the earlier ones."""
 
-    commitments: tuple[tuple[PublicKey, int, int], ...]
+    gradient: BlobRef  # a mean file
+    batch: BatchId  # of the slice
 
 
 class UpdateRevealed(_Event, frozen=True):
-    """An update to fetch and measure. It precedes every score task that names it."""
+    """An update to fetch, measure and check. It precedes every `ScoreTask` that names it."""
 
     update_index: int
-    worker: PublicKey
-    sequence_count: int
-    shard_nonce: int
+    shard: Shard
     blob: BlobRef
+    check_seed: Seed
+
+
+class GradientTask(_Event, frozen=True):
+    """Upload the gradient of held-out `batch` as a sum."""
+
+    task_id: int
+    batch: BatchId
 
 
 class ScoreTask(_Event, frozen=True):
-    """Report the measurements of `update_indexes`: a leaf seat, a spare seat or a jury seat."""
+    """Report a `Measurement` followed by a `RowCheck` for each of `update_indexes`."""
 
     task_id: int
     update_indexes: tuple[int, ...]
 
 
-class SumTask(_Event, frozen=True):
-    """Upload the weighted sum of `inputs`."""
+class MeasureTask(_Event, frozen=True):
+    """Report a `Measurement` for each of `updates`, ahead of other work."""
 
     task_id: int
-    level: int  # 0: inputs are updates; above: inputs are sums
-    inputs: tuple[BlobRef, ...]
-    weights: tuple[int, ...]
-    sequence_counts: tuple[int, ...]  # of each input, at level 0
-    divisor: int  # the total weight at the root, else 0
+    updates: tuple[UpdateRevealed, ...]
+
+
+class RowTask(_Event, frozen=True):
+    """Report a `RowCheck` for each of `updates`, which carry another validator's seeds."""
+
+    task_id: int
+    updates: tuple[UpdateRevealed, ...]
+
+
+class SumInput(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+    """A term of a sum, which covers `value_count` coordinates from `start`."""
+
+    blob: BlobRef
+    start: int
+    value_count: int
+    weight: int = 1
+    sequence_count: int | None = None  # set if `blob` is an update; else it is a sum
+    part: SumPart | None = None  # set if the term is only this byte range of `blob`
+
+
+class SumTask(_Event, frozen=True):
+    """Upload the weighted sum of `inputs`. The claim repeats the remaining fields."""
+
+    task_id: int
+    inputs: tuple[SumInput, ...]
+    start: int
+    value_count: int
+    part_length: int
+    divisor: int
 
 
 class StepTask(_Event, frozen=True):
     """Report the loss after `step` in the direction that `mean` gives, on a part of the batch."""
 
     task_id: int
+    batch: BatchId
     mean: BlobRef | None  # None for step 0
     step: int
     part_index: int  # among `part_count` equal runs of the step batch's sequences
@@ -60,14 +96,25 @@ class EvaluationTask(_Event, frozen=True):
     task_id: int
 
 
+class AuditTask(_Event, frozen=True):
+    """Train `shard` as in `round_number`; report the sketches of the update and of the state."""
+
+    task_id: int
+    round_number: int
+    shard: Shard
+
+
 class TaskClosed(_Event, frozen=True):
     """Task `task_id` needs no answer any more."""
 
     task_id: int
 
 
-Task = ScoreTask | SumTask | StepTask | EvaluationTask
-Event = LeafAssigned | UpdateRevealed | Task | TaskClosed
+UpdateTask = ScoreTask | MeasureTask | RowTask
+UploadTask = GradientTask | SumTask
+ReportTask = UpdateTask | StepTask | EvaluationTask | AuditTask
+Task = UploadTask | ReportTask
+Event = ScoringStarted | UpdateRevealed | Task | TaskClosed
 
 
 class Feed(msgspec.Struct, frozen=True):

@@ -1,144 +1,244 @@
-"""Majority votes on one row of numbers: juries, step losses and the evaluation loss."""
+"""Votes on one row of numbers: disputes, losses, gradients and audits.
 
-from collections.abc import Callable
+A vote is decided by matching answers that outnumber all its other assignees by a required lead,
+or that are a majority of the pool. An assignee without an answer counts against them, so no
+timing and no number of further draws helps colluders: with a share p of the validators, they ever
+lead by n with probability at most (p / (1 - p)) ** n.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
 
 import numpy as np
 
-from hearthline.protocol.committees.grace import MAX_TIMEOUT_COUNT, compute_backoff_ms
-from hearthline.protocol.committees.task_registry import OpenReportTask, Rows, TaskRegistry
-from hearthline.protocol.committees.tasks import Event
+from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
+from hearthline.protocol.committees.entries import ReportEntry, SumEntry
+from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.committees.records import Answers
+from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
+from hearthline.protocol.committees.tasks import Task
+from hearthline.protocol.crypto import Digest
 
-# Votes agree within tolerance / 8, so hostile voters move a verdict by at most tolerance / 4.
-# An honest report is within tolerance / 16 of every other, and conviction starts at tolerance / 2.
-AGREEMENT_DIVISOR = 8
-GROSS_ERROR_FACTOR = 8
+# Distances in tolerances. Honest answers are within 1/16 of each other, and hostile ones move a
+# result by at most twice MATCH_DISTANCE, so no honest answer is at SUSPENSION_DISTANCE from it.
+MATCH_DISTANCE = 1 / 8
+SUSPENSION_DISTANCE = 1 / 2
+SLASHING_DISTANCE = 8
+EXPIRY_TIMEOUT_COUNT = 10  # task timeouts after which three quarters of the pool end a split vote
+
+Row = tuple[int, ...]
+# Whether a row is within a number of tolerances of an expected row.
+Comparator = Callable[[Row, Row, float], bool]
 
 
-def compute_median(rows: Rows) -> Rows:
-    """Return the lower median along the first axis."""
-    median: Rows = np.sort(rows, axis=0)[(len(rows) - 1) // 2]
-    return median
+def compute_median(rows: Iterable[Row]) -> Row:
+    """Return the lower median of each column."""
+    return tuple(sorted(column)[(len(column) - 1) // 2] for column in zip(*rows, strict=True))
+
+
+def build_comparator(tolerance: Sequence[int]) -> Comparator:
+    """Return the comparator for rows whose columns have the absolute `tolerance`."""
+    return lambda row, expected, distance: all(
+        abs(value - expected_value) <= distance * limit
+        for value, expected_value, limit in zip(row, expected, tolerance, strict=True)
+    )
+
+
+def build_sketch_comparator(tolerance: float) -> Comparator:
+    """Return the comparator for rows of consecutive sketches with the relative `tolerance`."""
+    return lambda row, expected, distance: (
+        row == expected
+        or all(
+            is_sketch_close(sketch, expected_sketch, distance * tolerance)
+            for sketch, expected_sketch in zip(
+                split_sketches(row), split_sketches(expected), strict=True
+            )
+        )
+    )
+
+
+def split_sketches(row: Row) -> list[bytes]:
+    """Return the sketches whose values form `row`."""
+    return [values.tobytes() for values in np.array(row, "<i8").reshape(-1, SKETCH_VALUE_COUNT)]
+
+
+def join_sketches(*sketches: bytes) -> Row:
+    """Return the values of `sketches` as one row."""
+    return tuple(np.frombuffer(b"".join(sketches), "<i8").tolist())
 
 
 @dataclass(frozen=True, slots=True)
-class Verdict:
-    """The result of a vote. An inconclusive verdict stands but convicts nobody."""
+class VoteResult:
+    """The row that a vote or a committee agreed on. An inconclusive one suspends nobody."""
 
-    subject: str
-    row: Rows
-    tolerance: Rows
-    is_conclusive: bool
+    description: str
+    row: Row
+    is_close: Comparator
+    is_conclusive: bool = True
 
-    def judge_report(self, registry: TaskRegistry, validator: int, row: Rows) -> bool:
-        """Suspend `validator` if `row` is over half the tolerance away; return whether it is.
+    def suspend_if_deviating(self, registry: TaskRegistry, validator: int, row: Row) -> bool:
+        """Suspend `validator` if `row` is beyond SUSPENSION_DISTANCE; return whether it is.
 
         Reports conflict when they differ by more than the tolerance, so one of them always is.
         """
-        error = np.abs(row - self.row)
-        if not self.is_conclusive or (2 * error <= self.tolerance).all():
+        if not self.is_conclusive or self.is_close(row, self.row, SUSPENSION_DISTANCE):
             return False
         registry.suspend_validator(
             validator,
-            f"reported {row.tolist()} for {self.subject}; the vote found {self.row.tolist()}",
-            is_error_gross=bool((error > GROSS_ERROR_FACTOR * self.tolerance).any()),
+            f"reported {list(row)} for {self.description}; the agreed values are {list(self.row)}",
+            is_slashable=not self.is_close(row, self.row, SLASHING_DISTANCE),
         )
         return True
 
 
-class Vote:
-    """Decides once a majority of its seats agree closely.
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Question:
+    """What a vote asks, and how its answers are compared."""
 
-    A timeout doubles the seats and the majority with them. Replacing silent seats under a fixed
-    majority would let colluders collect that majority while honest validators are cut off.
-    """
+    description: str
+    build_task: Callable[[int], Task]  # from the task ID
+    subject: Digest
+    value_count: int
+    is_close: Comparator
+    work_ms: int  # of the slowest supported validator
 
-    def __init__(
-        self,
-        registry: TaskRegistry,
-        subject: str,
-        build_events: Callable[[int], list[Event]],
-        *,
-        tolerance: Rows,
-        seat_count: int,
-        timeout_ms: int,
-    ) -> None:
-        self.verdict: Verdict | None = None
-        self._registry = registry
-        self._subject = subject
-        self._build_events = build_events
-        self._tolerance = tolerance
-        self._seats: set[int] = set()
-        self._votes: dict[int, Rows] = {}
-        self._timeout_ms = timeout_ms
-        self._timeout_count = 0
-        self._deadline_ms = registry.clock_ms + timeout_ms
-        self._counted_state = (0, 0)
-        self._task_id = registry.open_task(OpenReportTask((1, len(tolerance)), self._add_vote))
-        self._add_seats(seat_count)
 
-    def advance(self, *, can_widen: bool = True) -> Verdict | None:
-        """Count the votes, widen the vote after a timeout, and return the verdict if any."""
-        registry = self._registry
-        is_timed_out = can_widen and registry.clock_ms >= self._deadline_ms
-        state = (len(self._votes), len(registry.suspended))
-        if self.verdict is None and (is_timed_out or state != self._counted_state):
-            self._counted_state = state
-            self._count_votes()
-        if self.verdict is None and is_timed_out:
-            self._add_seats(len(self._seats))
-            self._timeout_count += 1
-            timeout_ms = compute_backoff_ms(self._timeout_ms, self._timeout_count)
-            self._deadline_ms = registry.clock_ms + timeout_ms
-        return self.verdict
+class Vote(OpenTask):
+    """A vote that needs a lead of 1: a majority of its assignees."""
 
-    def republish_task(self) -> None:
-        """Send the task again to the seats that have not voted, after its inputs moved."""
-        self._assign_seats(sorted(self._seats - self._votes.keys()))
+    def __init__(self, registry: TaskRegistry, order: Iterator[int], question: Question) -> None:
+        super().__init__(registry, order)
+        self.question = question
+        self.result: VoteResult | None = None
+        self.counted: list[int] = []  # the validators whose median is the result
+        self.rows: dict[int, Row] = {}
+        self.entries: dict[int, ReportEntry | SumEntry] = {}
+        self._matches: dict[int, set[int]] = {}
+        self._counted_state: object = None
 
-    def close(self) -> None:
-        """Stop accepting votes."""
-        self._registry.close_task(self._task_id)
+    def advance_vote(self) -> VoteResult | None:
+        """Count the answers if anything has changed, and return the result if there is one."""
+        if not self.is_open:
+            return self.result
+        registry, is_expired = self.registry, self._is_expired()
+        state = (len(self.rows), self.draw_count, len(registry.suspended), is_expired)
+        if state == self._counted_state:
+            return None
+        self._counted_state = state
+        voters = [validator for validator in self.rows if validator not in registry.suspended]
+        if voters and not self.count_missing(self.awaited):
+            self._set_result(self._find_cluster(), is_conclusive=True)
+            return self.result
+        max_draw_count = min(registry.parameters.jury_size, len(registry.keys))
+        self.draw_missing(max_draw_count)
+        is_split = self.draw_count >= max_draw_count and self.count_missing(frozenset()) > 0
+        if (is_split or is_expired) and len(voters) > len(self.awaited):
+            self._set_result(voters, is_conclusive=False)
+        return self.result
+
+    def count_missing(self, absent: Set[int]) -> int:
+        """Assume that all other awaited assignees join the largest group of matching answers."""
+        registry, cluster = self.registry, self._find_cluster()
+        match_count = len(cluster) + len(self.awaited - absent)
+        lead = 2 * match_count - len(self.assigned_ms.keys() - registry.suspended)
+        majority = (len(registry.keys) - len(registry.suspended)) // 2 + 1
+        return max(0, min(self.get_required_lead(cluster) - lead, majority - match_count))
+
+    def get_required_lead(self, cluster: list[int]) -> int:
+        """Return the lead with which the matching answers of `cluster` decide the vote."""
+        return 1
+
+    def has_dissent(self, cluster: list[int]) -> bool:
+        """Return whether the result of `cluster` would suspend a validator."""
+        others = self.rows.keys() - self.registry.suspended - set(cluster)
+        if not others:
+            return False
+        median, is_close = (
+            compute_median(self.rows[item] for item in cluster),
+            self.question.is_close,
+        )
+        return any(not is_close(self.rows[item], median, SUSPENSION_DISTANCE) for item in others)
+
+    def publish_assignment(self, validator: int) -> None:
+        """Publish the question's task."""
+        self.registry.publish_event([validator], self.question.build_task(self.task_id))
+
+    def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
+        """Accept a report of one row."""
+        return (
+            isinstance(answer, Report)
+            and answer.subject == self.question.subject
+            and decode_rows(answer.values, (1, self.question.value_count)) is not None
+        )
+
+    def decode_answer(self, entry: ReportEntry | SumEntry) -> Row:
+        """Return the row of a valid answer."""
+        assert isinstance(entry, ReportEntry)
+        rows = decode_rows(entry.message.body.values, (1, self.question.value_count))
+        assert rows is not None
+        return tuple(rows[0].tolist())
+
+    def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
+        """Record which earlier answers the new one matches."""
+        row, matches = self.decode_answer(entry), {validator}
+        for other, other_row in self.rows.items():
+            if self.question.is_close(row, other_row, MATCH_DISTANCE):
+                matches.add(other)
+                self._matches[other].add(validator)
+        self.rows[validator], self.entries[validator], self._matches[validator] = (
+            row,
+            entry,
+            matches,
+        )
 
     def describe_progress(self) -> str:
         """Return what the vote is waiting for."""
         return (
-            f"a majority of validators to agree on {self._subject} "
-            f"({len(self._votes)} of {len(self._seats)} have voted)"
+            f"a majority of validators to agree on {self.question.description} "
+            f"({len(self.rows)} of {len(self.assigned_ms)} have answered)"
         )
 
-    def _add_vote(self, validator: int, rows: Rows) -> None:
-        self._votes[validator] = rows[0]
+    def build_answers(self) -> Answers:
+        """Return the counted reports."""
+        entries = (self.entries[validator] for validator in self.counted)
+        reports = tuple(entry.message for entry in entries if isinstance(entry, ReportEntry))
+        return Answers(self.draw_count, reports)
 
-    def _add_seats(self, count: int) -> None:
-        added = self._registry.draw_validators(count, self._seats)
-        self._seats.update(added)
-        self._assign_seats(added)
+    def _find_cluster(self) -> list[int]:
+        """Return the most unsuspended validators whose answers match one of them."""
+        suspended = self.registry.suspended
+        groups = (
+            group - suspended for item, group in self._matches.items() if item not in suspended
+        )
+        return sorted(max(groups, key=len, default=()))
 
-    def _assign_seats(self, validators: list[int]) -> None:
-        self._registry.assign_task(self._task_id, validators, *self._build_events(self._task_id))
+    def _is_expired(self) -> bool:
+        registry = self.registry
+        if 4 * len(self.rows) < 3 * (len(registry.keys) - len(registry.suspended)) or not self.rows:
+            return False
+        timeout_ms = EXPIRY_TIMEOUT_COUNT * registry.parameters.task_timeout_ms
+        idle_ms = registry.clock_ms - max(self.answered_ms.values())
+        return idle_ms >= timeout_ms + self.question.work_ms
 
-    def _count_votes(self) -> None:
-        suspended = self._registry.suspended
-        seat_count = len(self._seats - suspended)
-        votes = [row for validator, row in self._votes.items() if validator not in suspended]
-        if 2 * len(votes) <= seat_count:
-            return
-        rows = np.array(votes)
-        distances = np.abs(rows[:, None] - rows[None])
-        agreements = (distances <= self._tolerance // AGREEMENT_DIVISOR).all(axis=2)
-        cluster = rows[agreements[agreements.sum(axis=1).argmax()]]
-        if 2 * len(cluster) > seat_count:
-            self._set_verdict(cluster, is_conclusive=True)
-            return
-        can_conclude = 2 * (len(cluster) + seat_count - len(votes)) > seat_count
-        is_expired = self._timeout_count >= MAX_TIMEOUT_COUNT and 4 * len(votes) >= 3 * seat_count
-        if is_expired or not can_conclude:
-            self._set_verdict(rows, is_conclusive=False)
+    def _set_result(self, voters: list[int], *, is_conclusive: bool) -> None:
+        question, median = self.question, compute_median(self.rows[item] for item in voters)
+        self.counted = voters
+        self.result = VoteResult(question.description, median, question.is_close, is_conclusive)
+        self.close_task()
+        for validator, row in self.rows.items():
+            self.result.suspend_if_deviating(self.registry, validator, row)
 
-    def _set_verdict(self, rows: Rows, *, is_conclusive: bool) -> None:
-        self.verdict = Verdict(self._subject, compute_median(rows), self._tolerance, is_conclusive)
-        self.close()
-        for validator, row in self._votes.items():
-            if not self.verdict.judge_report(self._registry, validator, row):
-                self._registry.credit_report(validator)
+
+def open_majority_vote(registry: TaskRegistry, order: Iterator[int], question: Question) -> Vote:
+    """Open a vote among `jury_size` validators."""
+    vote = Vote(registry, order, question)
+    while len(vote.assigned_ms) < registry.parameters.jury_size:
+        if vote.draw_count == len(registry.keys):
+            break
+        vote.extend_draws(vote.draw_count + 1)
+    return vote
+
+
+def compute_suspension_lead(jury_size: int) -> int:
+    """Return the lead that 15% colluders reach about as rarely as a majority of `jury_size`."""
+    return jury_size // 4 + 1

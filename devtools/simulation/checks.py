@@ -1,13 +1,13 @@
 """Compares a simulated round's record with the right answers."""
 
-from hearthline.bench.simulation import world
+from devtools.simulation import world
 from hearthline.protocol.arithmetic.merge import combine_checksums
+from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.parameters import compute_score_quorum
 from hearthline.protocol.records import RoundRecord, build_recipe
-from hearthline.protocol.scoring.rewards import choose_step
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
+from hearthline.protocol.training.schedule import choose_step
 
 
 def count_wrong_scores(record: RoundRecord) -> int:
@@ -16,17 +16,23 @@ def count_wrong_scores(record: RoundRecord) -> int:
     wrong_count = 0
     for update in body.updates:
         if update.reveal and update.measurement:
-            expected = world.compute_true_measurement(body.opening, rules, update.reveal.digest)
+            expected = world.compute_true_measurement(update.reveal.digest)
             columns = zip(update.measurement, expected, rules.tolerance, strict=True)
             wrong_count += any(abs(a - b) > limit + limit // 32 for a, b, limit in columns)
     return wrong_count
+
+
+def is_honest_target(target: AuditTarget) -> bool:
+    """Return whether the update of `target` is the result of training on its shard."""
+    digest = world.compute_update_digest(target.round_number, target.shard.worker)
+    return target.sketch == world.compute_update_sketch(digest)
 
 
 def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> list[str]:
     """Return every way in which `record` is wrong."""
     header, body = record.header, record.body
     parameters = body.opening.parameters
-    quorum = compute_score_quorum(parameters, len(body.opening.validators))
+    quorum = parameters.quorum_size
     total_reward = header.worker_reward + header.validator_reward
     model, velocity = _compute_expected_outputs(record)
     checks = {
@@ -38,10 +44,17 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
             update.reward and not update.reveal for update in body.updates
         ),
         "a key has two results": len({u.commit.key for u in body.updates}) < len(body.updates),
-        "an honest validator was convicted": any(
+        "an honest validator was suspended": any(
             result.conviction and result.key not in colluders for result in body.validators
         ),
-        "there are more juries than colluders": header.jury_count > len(colluders),
+        "a colluder caused more than two disputes": header.jury_count > 2 * len(colluders),
+        "a true row was found false": any(
+            update.reveal and update.has_false_row > world.has_false_rows(update.reveal.digest)
+            for update in body.updates
+        ),
+        "an honest update failed its audit": any(
+            not audit.is_passed and is_honest_target(audit.target) for audit in body.audits
+        ),
         "rewards exceed round_reward": total_reward > parameters.round_reward,
         "a step loss is outside the tolerance": any(
             abs(loss - world.compute_step_loss(step)) > LOSS_TOLERANCE
@@ -61,7 +74,7 @@ def _compute_expected_outputs(record: RoundRecord) -> tuple[BlobRef, BlobRef | N
         if update.reveal and update.weight
     ]
     mean = BlobRef(f"{combine_checksums(terms):064x}", 0)
-    steps = (0, *opening.parameters.step_candidates)
+    steps = (0, *opening.procedure.step_candidates)
     step = choose_step((step, world.compute_step_loss(step)) for step in steps)
     if not terms or not step:
         return opening.model, None

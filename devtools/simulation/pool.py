@@ -1,0 +1,210 @@
+"""Runs the real state machine and scheduler against scripted validators, in simulated time."""
+
+import functools
+import math
+import random
+from collections.abc import Callable, Collection, Mapping
+
+from devtools.simulation import world
+from devtools.simulation.events import EventQueue
+from devtools.simulation.timing import RoundContext, TimedValidator, Timing
+from hearthline.bench.coalition.view import Coalition, CoalitionView
+from hearthline.protocol import entries
+from hearthline.protocol.crypto import PublicKey, derive_seed
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundRecord
+from hearthline.scheduler import Scheduler
+
+BURST_SHARE = 0.7  # of the reveals, in the last quarter of the window
+BATCH_INTERVAL_MS = 100
+FINALIZING_BATCH_INTERVAL_MS = 10
+
+
+class SimulatedPool:
+    """A pool whose validators in `offline` read no events until they are removed from it."""
+
+    def __init__(
+        self,
+        validator_count: int,
+        parameters: Parameters,
+        seed: int = 0,
+        timing: Timing | None = None,
+        spec: ModelSpec = world.SPEC,
+    ) -> None:
+        self.secret = seed.to_bytes(32)
+        self.genesis = world.build_genesis(
+            validator_count, parameters, secret=self.secret, spec=spec
+        )
+        self.genesis_json = world.encode_genesis(self.genesis)
+        self.machine = StateMachine(self.genesis_json, self.secret)
+        self.scheduler = Scheduler()
+        self.validator_keys = list(self.genesis.stakes)
+        self.validators: dict[PublicKey, TimedValidator] = {}  # of the latest round
+        self.coalition = Coalition("mixed", frozenset(), frozenset())
+        self.offline: set[PublicKey] = set()
+        self.down_storage_nodes: set[str] = set()
+        self.log: list[entries.Batch] = []
+        self.is_entry_lost: Callable[[entries.Entry], bool] = lambda entry: False
+        self._timing = timing or Timing()
+        self._rng = random.Random(seed)
+        self._proposals: list[entries.Entry] = []
+        self._unread: set[PublicKey] = set()
+
+    def propose_entry(self, entry: entries.Entry) -> None:
+        """Put `entry` into the next batch."""
+        self._proposals.append(entry)
+
+    def start_round(
+        self,
+        workers: list[PublicKey],
+        contents: Mapping[PublicKey, world.Content] | None = None,
+        unrevealed: Collection[PublicKey] = (),
+    ) -> None:
+        """Open a round, reserve and commit for `workers`, and run until the commit deadline.
+
+        An update is honest unless `contents` says otherwise. All but `unrevealed` will reveal.
+        """
+        machine = self.machine
+        self._open_round()
+        opening, pool_id = self._context.opening, machine.pool_id
+        self._proposals += [world.build_reservation(pool_id, opening, key) for key in workers]
+        while machine.time_ms <= machine.get_status().draw_deadline_ms:
+            self.run_batch()
+        reveals = {}
+        for key in workers:
+            content = (contents or {}).get(key, "update")
+            commit, reveals[key] = world.build_submission(
+                pool_id, opening, key, 0, content, machine.spec
+            )
+            self.propose_entry(commit)
+        while machine.get_challenge() is None:
+            self.run_batch()
+        self._context.challenge = machine.get_challenge()
+        self._context.view.set_commit_count(machine.get_status().commit_count)
+        self._schedule_reveals([entry for key, entry in reveals.items() if key not in unrevealed])
+
+    def run_until_final(self, timeout_ms: int = 600_000) -> RoundRecord | None:
+        """Return the open round's record, or None if `timeout_ms` passes first."""
+        end_ms = self.machine.time_ms + timeout_ms
+        while self.machine.time_ms < end_ms:
+            if record := self.run_batch():
+                return record
+        return None
+
+    def run_batch(self) -> RoundRecord | None:
+        """Advance to the next batch, apply it, and return the record that it finalizes, if any."""
+        machine, events = self.machine, self._context.events
+        self._send_feeds()
+        tick_ms = machine.time_ms + machine.get_tick_interval_ms()
+        interval_ms = FINALIZING_BATCH_INTERVAL_MS if machine.is_finalizing else BATCH_INTERVAL_MS
+        events.run_until(min(tick_ms, machine.time_ms + interval_ms))
+        while not self._proposals and events.now_ms < tick_ms:
+            events.run_until(min(tick_ms, events.get_next_time_ms()))
+        events.run_until(now_ms := math.ceil(events.now_ms))
+        record = self._apply_proposals(now_ms)
+        self._proposals += self.scheduler.plan_entries(machine)
+        if (
+            machine.committees
+            and machine.committees.step_losses
+            and (recipe := machine.get_status().recipe)
+        ):
+            model = world.build_model(self._context.opening.round_number, recipe)
+            self._schedule_entry(self._timing.build_ms + 2 * self._timing.hop_ms, model)
+        return record
+
+    def get_evaluation_count(self, key: PublicKey) -> float:
+        """Return the evaluations of validator `key` in the latest round."""
+        return self.validators[key].thread.unit_count / self.machine.spec.batch_token_count
+
+    def _open_round(self) -> None:
+        machine, events = self.machine, EventQueue()
+        self.propose_entry(entries.SetStorageNodes(world.STORAGE_NODES, is_initial=True))
+        self._apply_proposals(machine.time_ms)
+        opening = machine.get_opening()
+        assert opening is not None, machine.get_status().waiting_for
+        events.run_until(machine.time_ms)
+        round_seed = derive_seed(self.secret, "round", opening.round_number)
+        self._context = RoundContext(
+            machine.pool_id,
+            machine.spec,
+            opening,
+            CoalitionView(self.coalition, opening, round_seed),
+            self._timing,
+            events,
+            self._rng,
+            self.propose_entry,
+            self.down_storage_nodes,
+        )
+        self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
+
+    def _apply_proposals(self, now_ms: int) -> RoundRecord | None:
+        names = (
+            node.name for node in world.STORAGE_NODES if node.name not in self.down_storage_nodes
+        )
+        batch = [*self._proposals, *(entries.HeartbeatEntry(name, now_ms) for name in names)]
+        self._proposals = []
+        self.log.append(
+            entries.Batch(now_ms, [item for item in batch if not self.is_entry_lost(item)])
+        )
+        return self.machine.apply_batch(self.log[-1]).record
+
+    def _schedule_entry(self, delay_ms: float, entry: entries.Entry) -> None:
+        self._context.events.schedule_call(delay_ms, functools.partial(self.propose_entry, entry))
+
+    def _schedule_reveals(self, reveals: list[entries.RevealEntry]) -> None:
+        """A quarter of the coalition's workers reveal at the last instant."""
+        deadline_ms = self.machine.get_status().reveal_deadline_ms
+        window_ms = deadline_ms - self.machine.time_ms
+        last_workers = set(sorted(self.coalition.worker_keys)[::4])
+        for reveal in reveals:
+            if reveal.message.key in last_workers:
+                lead_ms = 0.0
+            elif self._rng.random() < BURST_SHARE:
+                lead_ms = self._rng.triangular(0, window_ms / 4, 0)
+            else:
+                lead_ms = self._rng.uniform(window_ms / 4, window_ms)
+            entry = world.build_reveal_entry(reveal.message, deadline_ms - int(lead_ms))
+            self._schedule_entry(window_ms - int(lead_ms), entry)
+
+    def _send_feeds(self) -> None:
+        self._unread |= self.machine.pop_notified_validators()
+        for key in sorted((self._unread - self.offline) & self.validators.keys()):
+            validator = self.validators[key]
+            feed = self.machine.get_feed(self._context.opening.round_number, key, validator.cursor)
+            validator.cursor += len(feed.events)
+            deliver = functools.partial(validator.process_events, feed.events)
+            self._context.events.schedule_call(self._timing.hop_ms, deliver)
+        self._unread &= self.offline
+
+
+def start_hostile_round(
+    pool: SimulatedPool,
+    strategy: str,
+    *,
+    worker_count: int,
+    colluding_share: float,
+    paused_share: float,
+    has_workers: bool = True,
+    seed: int = 0,
+) -> None:
+    """Start a round with random colluders and paused validators.
+
+    With `has_workers`, the colluders own a fifth of the workers, which submit copies, and a
+    further twentieth declares false rows.
+    """
+    keys = list(pool.machine.pool.get_active_validators())
+    random.Random(seed).shuffle(keys)
+    colluder_count = round(colluding_share * len(keys))
+    workers = world.build_keys("worker", worker_count)
+    contents: dict[PublicKey, world.Content] = {}
+    if has_workers:
+        contents.update((key, "copy") for key in workers[::5])
+    pool.coalition = Coalition(
+        strategy, frozenset(keys[:colluder_count]), frozenset(contents), seed
+    )
+    if has_workers:
+        contents.update((key, "false-row") for key in workers[1::20])
+    pool.offline = set(keys[colluder_count : colluder_count + round(paused_share * len(keys))])
+    pool.start_round(workers, contents)

@@ -1,0 +1,181 @@
+"""When a simulated validator answers: it queues for its link and for its model thread."""
+
+import functools
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from devtools.simulation.events import EventQueue, Resource
+from devtools.simulation.validator import ScriptedValidator
+from hearthline.bench.coalition.strategies import HONEST, Action
+from hearthline.bench.coalition.view import CoalitionView
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
+from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.entries import Entry
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.records import RoundChallenge, RoundOpening
+
+_URGENT, _NORMAL, _IDLE = range(3)
+_REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
+
+
+@dataclass(frozen=True)
+class Timing:
+    """The defaults describe a pool whose coordinators and links are never a bottleneck."""
+
+    hop_ms: float = 10  # from an applied batch to a validator, and from an answer to the writer
+    bytes_per_ms: float = 1_000_000  # of a validator's link
+    build_ms: float = 200  # from a recipe to its stored model
+    speed_range: tuple[float, float] = (0.5, 1.0)  # of evaluation times, over `evaluation_time_ms`
+
+
+@dataclass
+class RoundContext:
+    """What all simulated validators of a round share."""
+
+    pool_id: Digest
+    spec: ModelSpec
+    opening: RoundOpening
+    view: CoalitionView
+    timing: Timing
+    events: EventQueue
+    rng: random.Random
+    propose_entry: Callable[[Entry], None]
+    down_storage_nodes: set[str]
+    challenge: RoundChallenge | None = None
+
+
+class TimedValidator:
+    """Delays the answers of a `ScriptedValidator` by their work."""
+
+    def __init__(self, context: RoundContext, key: PublicKey) -> None:
+        opening, spec = context.opening, context.spec
+        speed = context.rng.uniform(*context.timing.speed_range)
+        token_ms = speed * opening.parameters.evaluation_time_ms / spec.batch_token_count
+        self.cursor = 0
+        self.thread = Resource(context.events, token_ms)
+        self.link = Resource(context.events, 1 / context.timing.bytes_per_ms)
+        self._uplink = Resource(context.events, 1 / context.timing.bytes_per_ms)
+        self._context = context
+        self._script = ScriptedValidator(context.pool_id, opening, key, spec, context.view)
+        self._storage_names = self._script.storage_names
+        self._is_colluding = key in context.view.coalition.validator_keys
+        self._open_tasks: dict[int, tasks.Task] = {}
+        self._measured_indexes: set[int] = set()
+        self._has_gradient = False
+        self._waiting: list[Callable[[], None]] = []  # for the gradient or for a measurement
+
+    def process_events(self, events: list[tasks.Event]) -> None:
+        """Start or stop the work that `events` call for."""
+        for event in events:
+            self._script.feed.add_event(event)
+            match event:
+                case tasks.ScoringStarted():
+                    if self._is_available(event.gradient):
+                        self.link.submit_job(
+                            _URGENT, event.gradient.size, lambda: True, self._start_scoring
+                        )
+                case tasks.UpdateRevealed():
+                    measure = functools.partial(self._measure_update, event.update_index)
+                    self.link.submit_job(_NORMAL, event.blob.size, lambda: True, measure)
+                case tasks.TaskClosed():
+                    self._open_tasks.pop(event.task_id, None)
+                case _:
+                    self._start_task(event)
+
+    def _is_available(self, blob: BlobRef) -> bool:
+        return not self._context.down_storage_nodes.issuperset(blob.holders)
+
+    def _start_scoring(self) -> None:
+        self._has_gradient = True
+        self._resume_waiting()
+
+    def _resume_waiting(self) -> None:
+        waiting, self._waiting = self._waiting, []
+        for resume in waiting:
+            resume()
+
+    def _measure_update(self, update_index: int) -> None:
+        if not self._has_gradient or (challenge := self._context.challenge) is None:
+            self._waiting.append(functools.partial(self._measure_update, update_index))
+            return
+
+        def finish_update() -> None:
+            self._measured_indexes.add(update_index)
+            self._resume_waiting()
+
+        token_count = challenge.rules.tokens_per_update + challenge.rules.row_tokens_per_update
+        self.thread.submit_job(_NORMAL, token_count, lambda: True, finish_update)
+
+    def _start_task(self, task: tasks.Task) -> None:
+        context, events, action = self._context, self._context.events, HONEST
+        if self._is_colluding:
+            is_late = events.now_ms > context.opening.deadlines.reveal_deadline_ms
+            action = context.view.choose_action(self._script.index, task, is_after_deadline=is_late)
+        self._open_tasks[task.task_id] = task
+        downloads = self._list_downloads(task)
+        if action.is_silent or not all(self._is_available(blob) for blob, _ in downloads):
+            return
+        start_ms, passes = events.now_ms, [] if action.is_guess else self._list_passes(task)
+        indexes = task.update_indexes if isinstance(task, tasks.ScoreTask) else ()
+
+        def is_needed() -> bool:
+            return self._open_tasks.get(task.task_id) is task
+
+        def continue_task() -> None:
+            if passes:
+                priority = _IDLE if isinstance(task, tasks.AuditTask) else _URGENT
+                self.thread.submit_job(priority, passes.pop(), is_needed, continue_task)
+            elif action.is_guess or self._measured_indexes.issuperset(indexes):
+                delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
+                events.schedule_call(delay_ms, functools.partial(self._send_answer, task, action))
+            elif is_needed():
+                self._waiting.append(continue_task)
+
+        self.link.submit_job(_URGENT, sum(size for _, size in downloads), is_needed, continue_task)
+
+    def _list_downloads(self, task: tasks.Task) -> list[tuple[BlobRef, int]]:
+        """Return the blobs that `task` needs and the validator lacks, with the bytes to read."""
+        updates = self._script.feed.updates
+        match task:
+            case tasks.SumTask():
+                held = {update.blob.digest for update in updates.values()}
+                inputs = (item for item in task.inputs if item.blob.digest not in held)
+                return [(item.blob, (item.part or item.blob).size) for item in inputs]
+            case tasks.MeasureTask() | tasks.RowTask():
+                blobs = (item.blob for item in task.updates if item.update_index not in updates)
+                return [(blob, blob.size) for blob in blobs]
+            case tasks.StepTask() if task.mean:
+                return [(task.mean, task.mean.size)]
+        return []
+
+    def _list_passes(self, task: tasks.Task) -> list[int]:
+        """Return the tokens of each uninterrupted model pass of `task`."""
+        spec, challenge = self._context.spec, self._context.challenge
+        match task:
+            case tasks.AuditTask():
+                token_count = count_replay_tokens(spec, task.shard.sequence_count)
+                return [_REPLAY_CHUNK_SIZE] * -(-token_count // _REPLAY_CHUNK_SIZE)
+            case tasks.GradientTask():
+                return [count_gradient_tokens(spec)]
+            case tasks.EvaluationTask():
+                return [spec.batch_token_count]
+            case tasks.StepTask():
+                return [spec.batch_token_count // task.part_count]
+            case tasks.MeasureTask() if challenge:
+                return [challenge.rules.tokens_per_update]
+            case tasks.RowTask() if challenge:
+                return [challenge.rules.row_tokens_per_update] * len(task.updates)
+        return []
+
+    def _send_answer(self, task: tasks.Task, action: Action) -> None:
+        context = self._context
+        if self._open_tasks.get(task.task_id) is not task:
+            return
+        names = [name for name in self._storage_names if name not in context.down_storage_nodes]
+        self._script.storage_names = names
+        entry = self._script.build_answer(task, context.challenge, action)
+        propose = functools.partial(context.propose_entry, entry)
+        send = functools.partial(context.events.schedule_call, context.timing.hop_ms, propose)
+        self._uplink.submit_job(_NORMAL, getattr(entry.message.body, "size", 0), lambda: True, send)

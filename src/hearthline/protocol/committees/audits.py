@@ -1,0 +1,257 @@
+"""Replay audits: votes on the sketches of a shard's training result. No round waits for one."""
+
+import functools
+from collections.abc import Iterable, Iterator, Sequence
+
+from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
+from hearthline.protocol.committees.context import RevealedUpdate
+from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.committees.draws import BalancedDraw
+from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.committees.records import (
+    AuditEvidence,
+    Auditor,
+    AuditProgress,
+    AuditRequest,
+    AuditResult,
+    AuditTarget,
+)
+from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.committees.subjects import compute_audit_subject
+from hearthline.protocol.committees.tasks import AuditTask
+from hearthline.protocol.committees.votes import (
+    MATCH_DISTANCE,
+    SLASHING_DISTANCE,
+    Comparator,
+    Question,
+    Row,
+    Vote,
+    build_sketch_comparator,
+    compute_median,
+    compute_suspension_lead,
+    split_sketches,
+)
+from hearthline.protocol.crypto import Seed
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.shards import Shard
+
+AUDIT_VALUE_COUNT = 2 * SKETCH_VALUE_COUNT  # the update's sketch, then the optimizer state's
+FAILURE_EXTRA_LEAD = 3  # beyond `first_audit_size`: 180 times less likely for 15% colluders
+PLANNED_BUDGET_PERCENT = 75  # the rest is for absent auditors, failures and conflicts
+# Bounds of the relative distance at which a replay is slashable. A guessed state is at about 1.
+_SLASHING_RANGE = (0.1, 0.5)
+
+
+def compute_failure_lead(parameters: Parameters) -> int:
+    """Return the lead of matching replays that a failure needs."""
+    return max(parameters.first_audit_size, parameters.audit_size) + FAILURE_EXTRA_LEAD
+
+
+def compute_audits_per_round(parameters: Parameters, validator_count: int, lead: int) -> int:
+    """Return how many audits that need `lead` a round opens."""
+    budget = parameters.replays_per_validator * validator_count * PLANNED_BUDGET_PERCENT // 100
+    return max(1, budget // min(lead, validator_count // 2 + 1))
+
+
+def is_replay_matching(parameters: Parameters, row: Row, sketch: bytes) -> bool:
+    """Return whether the update with `sketch` is the result of the replay that `row` describes."""
+    return is_sketch_close(sketch, split_sketches(row)[0], parameters.audit_tolerance)
+
+
+def build_replay_comparator(parameters: Parameters) -> Comparator:
+    """Return a comparator under which replays match within `audit_tolerance`."""
+    is_close = build_sketch_comparator(1)
+    tolerance = parameters.audit_tolerance / MATCH_DISTANCE
+    low, high = _SLASHING_RANGE
+
+    def compare_replays(row: Row, expected: Row, distance: float) -> bool:
+        limit = distance * tolerance
+        if distance >= SLASHING_DISTANCE:
+            limit = min(high, max(low, limit))
+        return is_close(row, expected, limit)
+
+    return compare_replays
+
+
+class _Budget:
+    """The replays that a round may still assign. Every validator is drawn equally often.
+
+    Skipping validators with unfinished replays would favor colluders, which can answer at once.
+    """
+
+    def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
+        self.total_count = registry.parameters.replays_per_validator * len(registry.keys)
+        self.used_count = 0
+        self._draw = BalancedDraw(seed, len(registry.keys), "auditors")
+
+    def iterate_auditors(self, excluded: set[int]) -> Iterator[int]:
+        validators = self._draw.iterate_distinct(excluded)
+        while self.used_count < self.total_count and (item := next(validators, None)) is not None:
+            self.used_count += 1
+            yield item
+
+
+class Audit(Vote):
+    """The replays of one shard. `request` is None for an update of the open round."""
+
+    def __init__(
+        self, registry: TaskRegistry, budget: _Budget, shard: Shard, request: AuditRequest | None
+    ) -> None:
+        self.shard = shard
+        self.request = request
+        self._budget = budget
+        self.round_number = (request.target if request else registry.opening).round_number
+        token_count = count_replay_tokens(registry.spec, shard.sequence_count)
+        question = Question(
+            description=f"the replay of worker {shard.worker} in round {self.round_number}",
+            build_task=functools.partial(AuditTask, round_number=self.round_number, shard=shard),
+            subject=compute_audit_subject(self.round_number, shard),
+            value_count=AUDIT_VALUE_COUNT,
+            is_close=build_replay_comparator(registry.parameters),
+            work_ms=registry.costs.estimate_compute_ms(token_count),
+        )
+        progress = request.progress if request and request.progress else AuditProgress()
+        indexes = registry.indexes
+        auditors = {indexes[item.key]: item for item in progress.auditors if item.key in indexes}
+        super().__init__(registry, budget.iterate_auditors(set(auditors)), question)
+        self.draw_count = len(auditors)
+        for validator, auditor in auditors.items():
+            self.assigned_ms[validator] = registry.clock_ms - auditor.age_ms
+            if auditor.report is None:
+                budget.used_count += 1
+                self.publish_assignment(validator)
+            else:
+                self.answered_ms[validator] = registry.clock_ms
+                self.add_answer(validator, ReportEntry(auditor.report))
+
+    @property
+    def has_budget(self) -> bool:
+        """Whether the round can draw a further auditor."""
+        return self._budget.used_count < self._budget.total_count
+
+    def get_required_lead(self, cluster: list[int]) -> int:
+        """Return the requested lead for an undisputed pass, and a larger one otherwise.
+
+        An in-round audit always gets the lead of a failure: its update may be revealed last.
+        """
+        parameters, rows = self.registry.parameters, [self.rows[item] for item in cluster]
+        lead = compute_failure_lead(parameters)
+        if self.has_dissent(cluster):
+            return max(lead, compute_suspension_lead(parameters.jury_size))
+        if self.request is None:
+            return lead
+        rows += [compute_median(rows)] if rows else []
+        sketch = self.request.target.sketch
+        is_passed = all(is_replay_matching(parameters, row, sketch) for row in set(rows))
+        return self.request.auditor_count if is_passed else lead
+
+    def build_result(self, sketch: bytes) -> AuditResult | None:
+        """Return the result for the update with `sketch`, if the replays are conclusive."""
+        if self.result is None or not self.result.is_conclusive:
+            return None
+        is_passed = is_replay_matching(self.registry.parameters, self.result.row, sketch)
+        return AuditResult(AuditTarget(self.round_number, self.shard, sketch), is_passed)
+
+    def build_progress(self) -> AuditProgress:
+        """Return what the next round continues with. An inconclusive audit starts again."""
+        registry, auditors = self.registry, []
+        for validator, assigned_ms in self.assigned_ms.items():
+            if self.result is None and validator not in registry.suspended:
+                entry = self.entries.get(validator)
+                report = entry.message if isinstance(entry, ReportEntry) else None
+                age_ms = registry.clock_ms - assigned_ms
+                auditors.append(Auditor(registry.keys[validator], age_ms, report))
+        return AuditProgress(tuple(auditors))
+
+
+class Audits:
+    """One round's audits of earlier updates and, if the budget covers all of them, of its own."""
+
+    def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
+        self._registry = registry
+        self._budget = _Budget(registry, seed)
+        self._planned_count = self._budget.total_count * PLANNED_BUDGET_PERCENT // 100
+        self._audits: list[Audit] = []
+        self._open_audits: list[Audit] = []
+        self._in_round_audits: list[Audit] = []  # by update index
+
+    def open_requests(self, requests: Iterable[AuditRequest], expected_commit_count: int) -> int:
+        """Open the longest prefix of `requests` that the budget allows, and return its length.
+
+        Unfinished audits and one new audit precede the in-round audits, so that all pay vests.
+        """
+        limit = self._planned_count - self._count_in_round_replays(expected_commit_count)
+        has_new_audit = False
+        for request in requests:
+            if request.progress is None:
+                used_count = self._budget.used_count + self._count_replays(request.auditor_count)
+                if used_count > (limit if has_new_audit else self._budget.total_count):
+                    break
+                has_new_audit = True
+            self._open_audit(request.target.shard, request)
+        return len(self._audits)
+
+    def open_in_round_audits(self, shards: Sequence[Shard]) -> None:
+        """Audit all of `shards` if the budget and the reveal window allow it, else none."""
+        remaining_count = self._budget.total_count - self._budget.used_count
+        if 0 < self._count_in_round_replays(len(shards)) <= remaining_count:
+            self._in_round_audits = [self._open_audit(shard, None) for shard in shards]
+
+    def advance_audits(self) -> None:
+        """Count the new replays."""
+        self._open_audits = [
+            audit for audit in self._open_audits if not audit.advance_vote() and audit.is_open
+        ]
+
+    def is_auditing(self, update_index: int) -> bool:
+        """Return whether an update of this round has an open audit."""
+        return bool(self._in_round_audits) and self._in_round_audits[update_index].is_open
+
+    def finish_in_round_audit(self, update: RevealedUpdate) -> AuditResult | None:
+        """Close the audit of `update`, whose weight is being fixed, and return any result."""
+        if not self._in_round_audits:
+            return None
+        audit = self._in_round_audits[update.update_index]
+        audit.close_task()
+        return audit.build_result(update.sketch)
+
+    def list_requested_results(self) -> tuple[list[AuditResult], list[AuditRequest]]:
+        """Return the results of the requested audits, and the requests that have none yet."""
+        results, unfinished = [], []
+        for audit in self._audits:
+            if (request := audit.request) is None:
+                continue
+            if result := audit.build_result(request.target.sketch):
+                results.append(result)
+            else:
+                progress = audit.build_progress()
+                unfinished.append(AuditRequest(request.target, request.auditor_count, progress))
+        return results, unfinished
+
+    def build_evidence(self) -> tuple[AuditEvidence, ...]:
+        """Return the matching replays of each conclusive audit."""
+        return tuple(
+            AuditEvidence(audit.round_number, audit.shard, audit.build_answers().reports)
+            for audit in self._audits
+            if audit.result and audit.result.is_conclusive
+        )
+
+    def _count_replays(self, lead: int) -> int:
+        return min(lead, len(self._registry.keys) // 2 + 1)
+
+    def _count_in_round_replays(self, commit_count: int) -> int:
+        """Return the replays that audit `commit_count` updates, or 0 if they would not fit."""
+        registry, parameters = self._registry, self._registry.parameters
+        procedure = registry.opening.procedure
+        count = commit_count * self._count_replays(compute_failure_lead(parameters))
+        token_count = count_replay_tokens(registry.spec, procedure.shard_sequence_count)
+        work_ms = registry.costs.estimate_compute_ms(-(-count // len(registry.keys)) * token_count)
+        is_covered = count <= self._planned_count and work_ms <= parameters.reveal_window_ms
+        return count if is_covered and procedure.mode == "replayed" else 0
+
+    def _open_audit(self, shard: Shard, request: AuditRequest | None) -> Audit:
+        audit = Audit(self._registry, self._budget, shard, request)
+        audit.advance_vote()
+        self._audits.append(audit)
+        self._open_audits.append(audit)
+        return audit

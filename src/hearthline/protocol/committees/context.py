@@ -1,0 +1,62 @@
+"""What all tasks of a round share from the commit deadline on."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from hearthline.protocol.committees.draws import Draws
+from hearthline.protocol.committees.grace import Backlog
+from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.committees.subjects import Subjects
+from hearthline.protocol.committees.tasks import UpdateRevealed, UpdateTask
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.records import BatchId, RoundChallenge
+from hearthline.protocol.shards import Shard
+
+UNUSED_CHECK_SEED = "0" * 64  # of an update in a `MeasureTask`
+
+
+class RevealedUpdate(NamedTuple):
+    """A timely reveal, with what storage computed from its bytes."""
+
+    update_index: int
+    shard: Shard
+    blob: BlobRef
+    checksum: int
+    sketch: bytes
+
+
+def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
+    """Return `update` with the check seed of validator `checker`, if there is one."""
+    index = update.update_index
+    seed = UNUSED_CHECK_SEED if checker is None else draws.derive_check_seed(index, checker)
+    return UpdateRevealed(index, update.shard, update.blob, seed)
+
+
+class AttemptContext:
+    """The draws, rules and pooled gradient of one attempt."""
+
+    def __init__(
+        self,
+        registry: TaskRegistry,
+        draws: Draws,
+        challenge: RoundChallenge,
+        score_batches: Sequence[BatchId],
+    ) -> None:
+        self.registry = registry
+        self.draws = draws
+        self.rules = challenge.rules
+        self.score_batches = score_batches
+        self.subjects = Subjects(registry.opening, challenge)
+        self.backlog = Backlog(len(registry.keys))
+        self.gradient: BlobRef | None = None
+        self.download_ms = registry.costs.estimate_transfer_ms(registry.costs.update_size)
+        token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update
+        self.measure_ms = registry.costs.estimate_compute_ms(token_count)
+
+    def compute_subject(
+        self, task_type: type[UpdateTask], updates: Iterable[UpdateRevealed]
+    ) -> Digest:
+        """Return the subject of a task on `updates`."""
+        gradient, batch = self.gradient.digest if self.gradient else None, self.score_batches[0]
+        return self.subjects.compute_update_subject(task_type, gradient, batch, updates)

@@ -1,0 +1,39 @@
+"""The tokens of each kind of work, and the time that the slowest supported validator needs."""
+
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
+
+
+def compute_updates_per_validator(
+    parameters: Parameters, validator_count: int, update_count: int
+) -> int:
+    """Return the mean number of updates that a validator scores, rounded up."""
+    return -(-update_count * min(parameters.committee_size, validator_count) // validator_count)
+
+
+def count_replay_tokens(spec: ModelSpec, sequence_count: int) -> int:
+    """Return the tokens of training on `sequence_count` sequences."""
+    return GRADIENT_PASS_COST * sequence_count * spec.sequence_length
+
+
+def count_gradient_tokens(spec: ModelSpec) -> int:
+    """Return the tokens of the gradient of one held-out batch."""
+    return GRADIENT_PASS_COST * spec.batch_token_count
+
+
+class CostModel:
+    """Converts tokens and bytes to milliseconds."""
+
+    def __init__(self, spec: ModelSpec, parameters: Parameters) -> None:
+        self.update_size = 2 * spec.value_count
+        self._batch_token_count = spec.batch_token_count
+        self._parameters = parameters
+
+    def estimate_transfer_ms(self, byte_count: int) -> int:
+        """Return the time to transfer `byte_count` bytes."""
+        return -(-1000 * byte_count // self._parameters.validator_bytes_per_s)
+
+    def estimate_compute_ms(self, token_count: int) -> int:
+        """Return the time to pass `token_count` tokens through the model."""
+        return -(-token_count * self._parameters.evaluation_time_ms // self._batch_token_count)

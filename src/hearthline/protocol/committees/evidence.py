@@ -1,0 +1,367 @@
+"""Checks a final round's measurements, audits, losses and pay against validators' signatures."""
+
+import itertools
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import numpy as np
+
+from hearthline.protocol.committees import audits, step_search
+from hearthline.protocol.committees.agreement import Rows, compute_medians, compute_quorum
+from hearthline.protocol.committees.committees import compute_max_suspended_count
+from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
+from hearthline.protocol.committees.draws import Draws
+from hearthline.protocol.committees.leaves import (
+    MEASUREMENT_WIDTH,
+    ROW_CHECK_WIDTH,
+    ROW_ERROR_COLUMN,
+)
+from hearthline.protocol.committees.messages import Report, decode_rows
+from hearthline.protocol.committees.pay import SignedAnswer, iterate_paid_answers
+from hearthline.protocol.committees.records import (
+    Answers,
+    AuditEvidence,
+    Evidence,
+    LeafEvidence,
+    RepeatEvidence,
+)
+from hearthline.protocol.committees.subjects import Subjects, compute_audit_subject
+from hearthline.protocol.committees.tasks import MeasureTask, RowTask, ScoreTask, UpdateTask
+from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.records import RoundRecord
+from hearthline.protocol.shards import Shard, derive_shard_seed
+
+
+class _InvalidEvidenceError(Exception):
+    """The answers to one task do not support the record."""
+
+
+def _require(condition: object, message: str) -> None:
+    if not condition:
+        raise _InvalidEvidenceError(message)
+
+
+def _decode_report(report: Signed[Report], shape: tuple[int, int]) -> Rows:
+    if (rows := decode_rows(report.body.values, shape)) is None:
+        raise _InvalidEvidenceError(f"the report of {report.key} does not have the shape {shape}")
+    return rows
+
+
+def find_evidence_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> list[str]:
+    """Return each result of `record` that the validators drawn for it have not signed."""
+    body = record.body
+    if [result.key for result in body.validators] != list(body.opening.validators):
+        return ["the validators' results are not those of the opening's validators"]
+    if record.header.abandon_reason is None and body.validators:
+        return list(_EvidenceChecker(spec, record).iterate_problems(pool_id))
+    has_outcomes = (
+        body.audits
+        or record.header.step_losses
+        or any(update.measurement for update in body.updates)
+        or any(result.pay_units for result in body.validators)
+    )
+    return ["an abandoned round has measurements, audits, losses or pay"] if has_outcomes else []
+
+
+class _EvidenceChecker:
+    def __init__(self, spec: ModelSpec, record: RoundRecord) -> None:
+        self._spec, self._header, self._body = spec, record.header, record.body
+        self._opening, self._evidence = record.body.opening, record.body.evidence
+        self._parameters, self._rules = self._opening.parameters, record.body.challenge.rules
+        keys = self._opening.validators
+        self._indexes = {key: index for index, key in enumerate(keys)}
+        self._draws = Draws(self._body.seed, self._parameters, len(keys), len(self._body.updates))
+        self._subjects = Subjects(self._opening, self._body.challenge)
+        self._suspended = {
+            self._indexes[item.key] for item in self._body.validators if item.conviction
+        }
+        self._majority = (len(keys) - len(self._suspended)) // 2 + 1
+        self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
+        self._confirmed_rows: dict[tuple[int | None, int], Rows | None] = {}  # None: overridden
+        self._scored_indexes: set[int] = set()
+        self._replays: dict[tuple[int, Shard], tuple[int, list[int]]] = {}
+
+    def iterate_problems(self, pool_id: Digest) -> Iterator[str]:
+        evidence = self._evidence
+        if not self._body.score_batches and evidence != Evidence(audits=evidence.audits):
+            yield "the round has no score batch, but evidence other than of audits"
+            return
+        yield from self._run_checks("dispute", self._check_dispute, enumerate(evidence.disputes))
+        yield from self._run_checks(
+            "confirmation", self._check_confirmation, zip(evidence.confirmations)
+        )
+        yield from self._run_checks("leaf", self._check_leaf, zip(evidence.leaves))
+        yield from self._run_checks("gradient", self._check_gradient, enumerate(evidence.gradients))
+        yield from self._run_checks("replay", self._check_replays, zip(evidence.audits))
+        for check in (
+            self._check_coverage,
+            self._check_audit_results,
+            self._check_step_losses,
+            self._check_evaluation_loss,
+            lambda: self._check_pay(pool_id),
+        ):
+            try:
+                check()
+            except _InvalidEvidenceError as error:
+                yield f"evidence: {error}"
+
+    @staticmethod
+    def _run_checks(
+        name: str, check: Callable[..., None], argument_lists: Iterable[tuple[object, ...]]
+    ) -> Iterator[str]:
+        for index, arguments in enumerate(argument_lists):
+            try:
+                check(*arguments)
+            except _InvalidEvidenceError as error:
+                yield f"evidence of {name} {index}: {error}"
+
+    def _check_signers(
+        self, answers: Sequence[SignedAnswer], drawn: set[int], get_subject: Callable[[int], Digest]
+    ) -> list[int]:
+        """Return the signer of each of `answers`."""
+        signers = [self._indexes.get(answer.key, -1) for answer in answers]
+        _require(len(set(signers)) == len(signers), "a validator has two answers")
+        for signer, answer in zip(signers, answers, strict=True):
+            _require(signer in drawn, f"{answer.key} was not drawn for the task")
+            _require(
+                answer.body.subject == get_subject(signer), f"{answer.key} signed other inputs"
+            )
+        return signers
+
+    def _decode_answers(
+        self,
+        answers: Answers,
+        order: Iterator[int],
+        get_subject: Callable[[int], Digest],
+        shape: tuple[int, int],
+        compute_required_count: Callable[[int], int] = lambda count: count // 2 + 1,
+        min_draw_count: int | None = None,
+    ) -> dict[int, Rows]:
+        """Return the rows of each signer. The defaults are those of a majority vote."""
+        draw_count = max(answers.draw_count, min_draw_count or self._parameters.jury_size)
+        drawn = set(itertools.islice(order, min(draw_count, len(self._indexes))))
+        signers = self._check_signers(answers.reports, drawn, get_subject)
+        count = compute_required_count(len(drawn - self._suspended))
+        _require(len(signers) >= count, f"{len(signers)} validators signed, expected {count}")
+        return {
+            signer: _decode_report(report, shape)
+            for signer, report in zip(signers, answers.reports, strict=True)
+        }
+
+    def _list_updates(self, update_indexes: Sequence[int]) -> list[RevealedUpdate]:
+        _require(update_indexes, "it has no update")
+        updates = []
+        for index in update_indexes:
+            _require(0 <= index < len(self._body.updates), f"update {index} does not exist")
+            result = self._body.updates[index]
+            if result.reveal is None:
+                raise _InvalidEvidenceError(f"update {index} was not revealed")
+            key, blob = result.commit.key, BlobRef(result.reveal.digest, result.reveal.size)
+            shard = Shard(
+                key, derive_shard_seed(self._body.seed, key), result.commit.body.sequence_count
+            )
+            updates.append(RevealedUpdate(index, shard, blob, 0, b""))
+        return updates
+
+    def _compute_subject(
+        self, task_type: type[UpdateTask], updates: list[RevealedUpdate], checker: int | None
+    ) -> Digest:
+        events = (build_update_event(self._draws, update, checker) for update in updates)
+        gradient, batch = self._evidence.gradient, self._body.score_batches[0]
+        return self._subjects.compute_update_subject(task_type, gradient, batch, events)
+
+    def _iterate_committee(self, update_indexes: Sequence[int]) -> Iterator[int]:
+        indexes = {self._draws.committee_indexes[index] for index in update_indexes}
+        _require(len(indexes) == 1, "its updates were drawn for different committees")
+        return self._draws.iterate_committee(indexes.pop())
+
+    def _check_dispute(self, index: int, dispute: RepeatEvidence) -> None:
+        if not dispute.answers.reports:
+            return
+        is_row = dispute.checker is not None
+        updates = self._list_updates(dispute.update_indexes)
+        _require(len(updates) == 1, "it has several updates")
+        subject = self._compute_subject(
+            RowTask if is_row else MeasureTask, updates, dispute.checker
+        )
+        shape = (1, ROW_CHECK_WIDTH if is_row else MEASUREMENT_WIDTH)
+        order = self._draws.iterate_dispute_voters(index)
+        reports = self._decode_answers(dispute.answers, order, lambda _: subject, shape)
+        self._dispute_rows[index] = (dispute, compute_medians(reports.values())[0].tolist())
+
+    def _list_overrides(
+        self, task: LeafEvidence | RepeatEvidence, checker: int | None
+    ) -> dict[int, list[int]]:
+        rows = {}
+        for row_index, dispute_index in task.answers.overrides:
+            _require(dispute_index in self._dispute_rows, f"dispute {dispute_index} has no result")
+            dispute, rows[row_index] = self._dispute_rows[dispute_index]
+            expected = (task.update_indexes[row_index : row_index + 1], checker)
+            is_relevant = row_index >= 0 and (dispute.update_indexes, dispute.checker) == expected
+            _require(is_relevant, f"dispute {dispute_index} is about another row")
+        return rows
+
+    def _check_confirmation(self, confirmation: RepeatEvidence) -> None:
+        indexes, checker = confirmation.update_indexes, confirmation.checker
+        subject = self._compute_subject(RowTask, self._list_updates(indexes), checker)
+        reports = self._decode_answers(
+            confirmation.answers,
+            self._iterate_committee(indexes),
+            lambda _: subject,
+            (len(indexes), ROW_CHECK_WIDTH),
+            lambda count: compute_quorum(self._parameters, count) - 1,
+            self._draws.committee_size,
+        )
+        _require(checker not in reports, "the checker confirms its own rows")
+        overrides = self._list_overrides(confirmation, checker)
+        for row_index, index in enumerate(indexes):
+            rows = np.array([report[row_index] for report in reports.values()])
+            is_compared = reports and row_index not in overrides
+            self._confirmed_rows[checker, index] = rows if is_compared else None
+
+    def _is_confirmed(self, checker: int, update_index: int, row: Rows) -> bool:
+        if (checker, update_index) not in self._confirmed_rows:
+            return False
+        rows = self._confirmed_rows[checker, update_index]
+        return rows is None or bool((np.abs(rows - row) <= self._rules.row_tolerance).all())
+
+    def _check_leaf(self, leaf: LeafEvidence) -> None:
+        indexes, updates = leaf.update_indexes, self._list_updates(leaf.update_indexes)
+        is_distinct = len(set(indexes) - self._scored_indexes) == len(indexes)
+        _require(is_distinct, "an update is scored twice")
+        self._scored_indexes.update(indexes)
+        reports = self._decode_answers(
+            leaf.answers,
+            self._iterate_committee(indexes),
+            lambda signer: self._compute_subject(ScoreTask, updates, signer),
+            (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
+            lambda count: compute_quorum(self._parameters, count),
+            self._draws.committee_size,
+        )
+        values, scorers = np.array(list(reports.values())), tuple(reports)
+        measurements = values[..., :MEASUREMENT_WIDTH]
+        medians, overrides = (
+            compute_medians(measurements).tolist(),
+            self._list_overrides(leaf, None),
+        )
+        do_match = (np.ptp(measurements, axis=0) <= self._rules.tolerance).all(axis=1)
+        are_failed = (values[..., ROW_ERROR_COLUMN] > self._rules.max_row_error).T.tolist()
+        for row_index, index in enumerate(indexes):
+            result, name = self._body.updates[index], f"update {index}"
+            _require(
+                do_match[row_index] or row_index in overrides, f"the reports on {name} conflict"
+            )
+            expected = tuple(overrides.get(row_index, medians[row_index]))
+            _require(
+                result.measurement == expected, f"the signed measurement of {name} is {expected}"
+            )
+            _require(result.scorers == scorers, f"the scorers of {name} are {scorers}")
+            checkers = list(itertools.compress(scorers, are_failed[row_index]))
+            _require(result.has_false_row == bool(checkers), f"has_false_row of {name} is wrong")
+            is_confirmed = len(checkers) in (0, len(scorers)) or any(
+                self._is_confirmed(item, index, reports[item][row_index, MEASUREMENT_WIDTH:])
+                for item in checkers
+            )
+            _require(is_confirmed, f"the false row of {name} is not confirmed")
+
+    def _check_gradient(self, index: int, claims: Sequence[SignedAnswer]) -> None:
+        batches = self._body.score_batches
+        _require(index < len(batches), "it has no score batch")
+        if not claims and self._evidence.gradient is None:
+            return
+        subject = self._subjects.compute_gradient_subject(batches[index])
+        signers = set(self._check_signers(claims, set(self._indexes.values()), lambda _: subject))
+        order = self._draws.iterate_gradient_voters(index, len(batches))
+        changes = (1 if item in signers else -(item not in self._suspended) for item in order)
+        # An inconclusive vote ends with a majority of `jury_size` draws.
+        is_decided = len(signers) >= self._majority or any(
+            lead >= (1 if count >= self._parameters.jury_size else self._parameters.committee_size)
+            for count, lead in enumerate(itertools.accumulate(changes), 1)
+        )
+        _require(is_decided, "too few of the drawn validators signed an upload")
+
+    def _check_replays(self, audit: AuditEvidence) -> None:
+        key, subject = (
+            (audit.round_number, audit.shard),
+            compute_audit_subject(audit.round_number, audit.shard),
+        )
+        _require(audit.reports and key not in self._replays, "it is empty or repeated")
+        self._check_signers(audit.reports, set(self._indexes.values()), lambda _: subject)
+        rows = [_decode_report(item, (1, audits.AUDIT_VALUE_COUNT)) for item in audit.reports]
+        self._replays[key] = (len(rows), compute_medians(rows)[0].tolist())
+
+    def _check_coverage(self) -> None:
+        for index, update in enumerate(self._body.updates):
+            needs_report = (
+                update.reveal or update.measurement or update.scorers or update.has_false_row
+            )
+            is_covered = index in self._scored_indexes or not needs_report
+            _require(is_covered, f"no committee signed a measurement of update {index}")
+        if self._scored_indexes:
+            has_gradients = len(self._evidence.gradients) == len(self._body.score_batches)
+            _require(self._evidence.gradient and has_gradients, "a gradient is missing")
+
+    def _check_audit_results(self) -> None:
+        parameters = self._parameters
+        for result in self._body.audits:
+            target = result.target
+            name = f"the audit of {target.shard.worker} in round {target.round_number}"
+            count, row = self._replays.pop((target.round_number, target.shard), (0, []))
+            lead = audits.compute_failure_lead(parameters)
+            if result.is_passed and target.round_number < self._opening.round_number:
+                lead = min(parameters.audit_size, parameters.first_audit_size)
+            _require(count >= min(lead, self._majority), f"{name} has only {count} signed replays")
+            is_passed = audits.is_replay_matching(parameters, tuple(row), target.sketch)
+            _require(is_passed == result.is_passed, f"{name} contradicts its signed replays")
+
+    def _decode_loss(self, answers: Answers, vote_index: int, subject: Digest) -> int:
+        order = self._draws.iterate_loss_voters(vote_index)
+        reports = self._decode_answers(answers, order, lambda _: subject, (1, 1))
+        return int(compute_medians(reports.values())[0, 0])
+
+    def _check_step_losses(self) -> None:
+        evidence, steps = self._evidence, step_search.list_steps(self._opening)
+        part_count = step_search.compute_step_part_count(self._spec, self._opening)
+        count = len(steps) * part_count if any(item.weight for item in self._body.updates) else 0
+        _require(
+            len(evidence.steps) == count, f"{len(evidence.steps)} step votes, expected {count}"
+        )
+        losses = []
+        for index, answers in enumerate(evidence.steps):
+            step, part = steps[index // part_count], (index % part_count, part_count)
+            subject = self._subjects.compute_step_subject(
+                self._body.step_batch, evidence.mean, step, part
+            )
+            losses.append(self._decode_loss(answers, index, subject))
+        expected = step_search.compute_step_losses(steps, losses) if losses else ()
+        _require(self._header.step_losses == expected, f"the signed step losses are {expected}")
+
+    def _check_evaluation_loss(self) -> None:
+        loss = None
+        if answers := self._evidence.evaluation:
+            subject = self._subjects.compute_evaluation_subject()
+            loss = self._decode_loss(answers, step_search.EVALUATION_VOTE_INDEX, subject)
+        _require(self._header.evaluation_loss == loss, f"the signed evaluation loss is {loss}")
+
+    def _check_pay(self, pool_id: Digest) -> None:
+        number = self._opening.round_number
+        is_current = all(claim.body.round_number == number for claim in self._evidence.sums)
+        _require(is_current, "a sum belongs to another round")
+        pay_units: Counter[PublicKey] = Counter()
+        seen = set()
+        for answer, units in iterate_paid_answers(
+            self._spec, self._opening, self._rules, self._evidence
+        ):
+            identity = (answer.key, answer.body.round_number, answer.body.task_id)
+            name = f"the answer of {answer.key} to task {answer.body.task_id}"
+            _require(identity not in seen, f"{name} is counted twice")
+            message = Signed(answer.body, answer.key, answer.signature)
+            _require(is_signature_valid(pool_id, message), f"{name} has an invalid signature")
+            seen.add(identity)
+            pay_units[answer.key] += units
+        for result in self._body.validators:
+            expected = 0 if result.conviction else pay_units[result.key]
+            _require(result.pay_units == expected, f"{result.key} has earned {expected} pay units")
+        limit = compute_max_suspended_count(len(self._indexes))
+        _require(len(self._suspended) <= limit, f"more than {limit} validators are suspended")

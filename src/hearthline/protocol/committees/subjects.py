@@ -1,0 +1,117 @@
+"""The digest of a task's inputs, which every answer signs.
+
+A validator hashes the inputs that it used. Its answer to an invented task is therefore never a
+valid answer to a real one, and a record cannot apply a report to another update.
+"""
+
+from collections.abc import Iterable
+
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.messages import SumClaim
+from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
+from hearthline.protocol.shards import Shard
+
+
+def compute_audit_subject(round_number: int, shard: Shard) -> Digest:
+    """Return the subject of an audit, which is the same in every round that it lasts."""
+    return hash_tagged("audit-subject", round_number, shard)
+
+
+def compute_sum_subject(task: tasks.SumTask) -> Digest:
+    """Return the subject of a sum, which does not depend on the holders of its inputs."""
+    inputs = [
+        (item.blob.digest, item.start, item.value_count, item.weight, item.part)
+        for item in task.inputs
+    ]
+    return hash_tagged("sum-subject", inputs)
+
+
+def build_claim(
+    spec: ModelSpec,
+    round_number: int,
+    task: tasks.UploadTask,
+    subject: Digest,
+    digest: Digest,
+    size: int,
+) -> SumClaim:
+    """Return the claim that the file with `digest` and `size` answers `task`."""
+    layout = (0, spec.value_count, 0, 0)
+    if isinstance(task, tasks.SumTask):
+        layout = (task.start, task.value_count, task.part_length, task.divisor)
+    return SumClaim(round_number, task.task_id, subject, digest, size, *layout)
+
+
+class Subjects:
+    """Computes the subjects that depend on a round's model, data and rules."""
+
+    def __init__(self, opening: RoundOpening, challenge: RoundChallenge) -> None:
+        self._context = hash_tagged("round-context", opening, challenge)
+
+    def compute_gradient_subject(self, batch: BatchId) -> Digest:
+        """Return the subject of a `GradientTask`."""
+        return hash_tagged("gradient-subject", self._context, batch)
+
+    def compute_update_subject(
+        self,
+        task_type: type[tasks.UpdateTask],
+        gradient: Digest | None,
+        batch: BatchId,
+        updates: Iterable[tasks.UpdateRevealed],
+    ) -> Digest:
+        """Return the subject of a task of `task_type` on `updates`."""
+        inputs = [(item.shard, item.blob.digest, item.check_seed) for item in updates]
+        name = task_type.__name__
+        return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)
+
+    def compute_step_subject(
+        self, batch: BatchId | None, mean: Digest | None, step: int, part: tuple[int, int]
+    ) -> Digest:
+        """Return the subject of a `StepTask`; `part` is (part_index, part_count)."""
+        return hash_tagged("step-subject", self._context, batch, mean if step else None, step, part)
+
+    def compute_evaluation_subject(self) -> Digest:
+        """Return the subject of the `EvaluationTask`."""
+        return hash_tagged("evaluation-subject", self._context)
+
+
+class FeedState:
+    """What a validator has read from its feed, from which it derives the subject of each task."""
+
+    def __init__(self) -> None:
+        self.scoring: tasks.ScoringStarted | None = None
+        self.updates: dict[int, tasks.UpdateRevealed] = {}
+
+    def add_event(self, event: tasks.Event) -> None:
+        """Keep `event` if later tasks refer to it."""
+        if isinstance(event, tasks.ScoringStarted):
+            self.scoring = event
+        elif isinstance(event, tasks.UpdateRevealed):
+            self.updates[event.update_index] = event
+
+    def list_updates(self, task: tasks.UpdateTask) -> list[tasks.UpdateRevealed]:
+        """Return the updates of `task`, one for each row of its report."""
+        if isinstance(task, tasks.ScoreTask):
+            return [self.updates[index] for index in task.update_indexes]
+        return list(task.updates)
+
+    def compute_subject(self, subjects: Subjects | None, task: tasks.Task) -> Digest:
+        """Return the subject of `task`. Audits and sums need no `subjects`."""
+        if isinstance(task, tasks.AuditTask):
+            return compute_audit_subject(task.round_number, task.shard)
+        if isinstance(task, tasks.SumTask):
+            return compute_sum_subject(task)
+        assert subjects is not None
+        match task:
+            case tasks.GradientTask():
+                return subjects.compute_gradient_subject(task.batch)
+            case tasks.EvaluationTask():
+                return subjects.compute_evaluation_subject()
+            case tasks.StepTask():
+                mean = task.mean.digest if task.mean else None
+                part = (task.part_index, task.part_count)
+                return subjects.compute_step_subject(task.batch, mean, task.step, part)
+        assert self.scoring is not None
+        gradient, batch = self.scoring.gradient.digest, self.scoring.batch
+        return subjects.compute_update_subject(type(task), gradient, batch, self.list_updates(task))
