@@ -2,6 +2,8 @@ import signal
 
 import pytest
 
+import hearthline.model  # noqa: F401  # pins the CPU kernels before any test imports torch
+
 SLOW_DIRECTORIES = ["faults", "system", "operations", "bench", "model", "replication"]
 
 

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
+from hearthline.cli.output import escape_text, print_note
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
@@ -19,16 +20,26 @@ FieldOption = Annotated[
     list[str] | None,
     typer.Option(
         "--field",
-        help="JSON field or Parquet column with text or chat messages. Repeat it to join several "
-        "text fields.  [default: as before, or text]",
+        help="Field or column with text or chat messages. Repeat it to join several.  "
+        "[default: as before, or detected]",
     ),
+]
+AnswerFieldOption = Annotated[
+    str | None,
+    typer.Option(help="Field with the answer to the prompt in --field. The loss covers only this."),
 ]
 TextUnitOption = Annotated[
     Literal["file", "paragraph", "line"] | None,
     typer.Option(help="What one document of a text file is.  [default: as before, or file]"),
 ]
 HeldOutOption = Annotated[
-    int, typer.Option(min=1, max=90, help="Share of the tokens that is held out for scoring.")
+    int | None,
+    typer.Option(
+        min=1,
+        max=90,
+        help="Share of the tokens that is held out for scoring.  [default: 10; init takes up to "
+        "25 of a small corpus]",
+    ),
 ]
 ChatTemplateOption = Annotated[
     Path | None,
@@ -39,15 +50,24 @@ ChatTemplateOption = Annotated[
 
 
 def collect_overrides(
-    fields: list[str] | None, text_unit: str | None, held_out_percent: int
+    fields: list[str] | None,
+    answer_field: str | None,
+    text_unit: str | None,
+    held_out_percent: int | None,
 ) -> dict[str, Any]:
     """Return the fields of `CorpusOptions` that have a value."""
     values = {
         "fields": tuple(fields or ()),
+        "answer_field": answer_field,
         "text_unit": text_unit,
         "held_out_percent": held_out_percent,
     }
     return {name: value for name, value in values.items() if value}
+
+
+def print_progress(line: str) -> None:
+    """Print `line`, which may quote the data, to standard error."""
+    print_note(escape_text(line))
 
 
 def read_chat_template(path: Path | None) -> str | None:

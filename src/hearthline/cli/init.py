@@ -8,9 +8,10 @@ import typer
 
 from hearthline.cli import data_options
 from hearthline.cli.options import JsonOption, parse_digest
-from hearthline.cli.output import print_fields, print_json, print_note
+from hearthline.cli.output import print_fields, print_json
 
 if TYPE_CHECKING:
+    from hearthline.model.corpus.options import DataReport
     from hearthline.pool.config import PoolConfig
     from hearthline.pool.directory import PoolDirectory
 
@@ -29,20 +30,25 @@ def initialize_pool(
     data: Annotated[
         list[Path] | None,
         typer.Option(
-            help="Text, JSON Lines or Parquet file, or a directory of them. Repeatable.  "
+            help="A text, JSON, CSV, Parquet or Arrow file, a directory of them, or a hub data "
+            "set. Repeatable.  "
             "[default on loopback: the Python standard library]"
         ),
     ] = None,
     fields: data_options.FieldOption = None,
+    answer_field: data_options.AnswerFieldOption = None,
     text_unit: data_options.TextUnitOption = None,
     chat_template: data_options.ChatTemplateOption = None,
-    held_out_percent: data_options.HeldOutOption = 10,
+    held_out_percent: data_options.HeldOutOption = None,
     rank: Annotated[int | None, typer.Option(min=1, help="LoRA rank.")] = None,
     alpha: Annotated[int | None, typer.Option(min=1, help="LoRA alpha.  [default: rank]")] = None,
     target_modules: Annotated[
         str | None, typer.Option(help="Comma-separated layer names.  [default: all linear layers]")
     ] = None,
-    sequence_length: Annotated[int | None, typer.Option(min=2, help="Tokens per sequence.")] = None,
+    sequence_length: Annotated[
+        int | None,
+        typer.Option(min=2, help="Tokens per sequence.  [default: fits the conversations]"),
+    ] = None,
     batch_sequence_count: Annotated[
         int | None, typer.Option(min=1, help="Sequences per held-out batch.")
     ] = None,
@@ -98,7 +104,7 @@ def initialize_pool(
             param_hint="--data",
         )
 
-    from hearthline.model.corpus_files import CorpusOptions
+    from hearthline.model.corpus.options import CorpusOptions, DataReport
     from hearthline.operations.init import create_pool
 
     overrides = {
@@ -111,6 +117,7 @@ def initialize_pool(
         "training_batch_size": training_batch_size,
         "learning_rate": learning_rate,
     }
+    report = DataReport()
     pool = create_pool(
         pool_path,
         model=model,
@@ -122,17 +129,16 @@ def initialize_pool(
         reference_keys=reference_keys,
         model_options={name: value for name, value in overrides.items() if value is not None},
         corpus_options=CorpusOptions(
-            **data_options.collect_overrides(fields, text_unit, held_out_percent)
+            **data_options.collect_overrides(fields, answer_field, text_unit, held_out_percent)
         ),
-        evaluation_time_ms=(
-            config.parameters.evaluation_time_ms
-            if any("evaluation_time_ms" in assignment for assignment in assignments or ())
-            else None
-        ),
+        fixed_parameters=[
+            item.partition("=")[0].strip().rpartition(".")[2] for item in assignments or ()
+        ],
+        data_report=report,
         chat_template=data_options.read_chat_template(chat_template),
-        report_progress=print_note,
+        report_progress=data_options.print_progress,
     )
-    _print_summary(pool, as_json)
+    _print_summary(pool, report, as_json)
 
 
 def _split_list(text: str) -> list[str]:
@@ -191,20 +197,21 @@ def _build_config(
         raise typer.BadParameter(str(error)) from error
 
 
-def _print_summary(pool: "PoolDirectory", as_json: bool) -> None:
+def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -> None:
+    from hearthline.compat.v1.state import load_initial_state
     from hearthline.operations.administration import compute_forecast
     from hearthline.protocol.arithmetic.tensors import build_update_header
-    from hearthline.protocol.pool_state import build_initial_state
 
     genesis, spec = pool.genesis, pool.genesis.model
-    round_count = build_initial_state(genesis).remaining_round_count
-    forecast = compute_forecast(round_count, genesis.parameters)
+    state = load_initial_state(pool.genesis_json)
+    forecast = compute_forecast(state.remaining_round_count, state.parameters)
+    training = state.parameters.training
     token_count = genesis.data.training_sequence_count * spec.sequence_length
-    _, update_size = build_update_header(spec, spec.shard_sequence_count)
+    _, update_size = build_update_header(spec, training.shard_sequence_count)
     if as_json:
         summary = {"pool_id": pool.pool_id, "model": spec.name, "forecast": forecast}
         summary |= {"training_token_count": token_count, "update_size": update_size}
-        print_json(summary | {"urls": pool.config.coordinator_urls})
+        print_json(summary | {"urls": pool.config.coordinator_urls, "data": report})
         return
     print_fields(
         {
@@ -212,8 +219,9 @@ def _print_summary(pool: "PoolDirectory", as_json: bool) -> None:
             "Model": spec.name,
             "Options": (
                 f"rank {spec.rank}; sequences of {spec.sequence_length} tokens: "
-                f"{spec.batch_sequence_count} per batch, {spec.shard_sequence_count} per shard, "
-                f"{spec.training_batch_size} per step"
+                f"{spec.batch_sequence_count} per batch, "
+                f"{training.shard_sequence_count} per shard, "
+                f"{training.training_batch_size} per step"
             ),
             "Update size": f"{update_size / 1e6:.2f} MB",
             "Training tokens": token_count,

@@ -11,9 +11,11 @@ from torch import Tensor
 
 from hearthline.model.adapter import Adapter, build_lora_config, flatten_adapter, set_peft_adapter
 from hearthline.model.layers import LoraLinear
-from hearthline.model.network import Network, Tokens
+from hearthline.model.library_errors import explain_library_errors, summarize_error
+from hearthline.model.network import Network
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.tokens import Tokens, split_tokens
 
 _PROBE_LENGTH = 4
 _PROBE_ADAPTER_SCALE = 0.05
@@ -27,16 +29,12 @@ def check_model(model: Any, tokens: Tokens) -> None:
     max_length = getattr(config, "max_position_embeddings", None) or length
     if length > max_length:
         raise HearthlineError(f"sequence_length {length} exceeds the model's limit of {max_length}")
-    embedding_count, max_token = len(model.get_input_embeddings().weight), int(tokens.max())
-    if max_token >= embedding_count:
-        raise HearthlineError(
-            f"the tokenizer produced token {max_token}, but the model has only {embedding_count} "
-            "embeddings; use the model's own tokenizer, or call resize_token_embeddings"
-        )
+    embedding_count = len(model.get_input_embeddings().weight)
     # transformers also loads encoders such as BERT, which would see the token that they predict.
     prefix = torch.arange(embedding_count // 2, embedding_count // 2 + _PROBE_LENGTH - 1)
     inputs = [torch.cat([prefix, token[None]])[None] for token in prefix[:2]]
-    first, second = (model(input_ids=row, use_cache=False).logits[:, :-1] for row in inputs)
+    with explain_library_errors(f"the model ({config.model_type}) does not run on text alone"):
+        first, second = (model(input_ids=row, use_cache=False).logits[:, :-1] for row in inputs)
     if (first - second).abs().max() > _MAX_LOGIT_ERROR * first.abs().max():
         raise HearthlineError(
             f"the model ({config.model_type}) is not causal: its predictions depend on later "
@@ -48,7 +46,7 @@ def compute_peft_logits(model: Any, spec: ModelSpec, tokens: Tokens) -> Tensor:
     """Add PEFT layers with a random adapter to `model`, and return its logits on a prefix."""
     from peft import PeftModelForCausalLM, get_peft_model_state_dict
 
-    input_ids = torch.tensor(tokens[:1, :_PROBE_LENGTH], dtype=torch.int64)
+    input_ids = torch.tensor(split_tokens(tokens[:1, :_PROBE_LENGTH])[0], dtype=torch.int64)
     with _refuse_targets(spec), torch.no_grad(), warnings.catch_warnings(action="ignore"):
         peft_model = PeftModelForCausalLM(model, build_lora_config(spec)).eval()
         flatten_adapter(spec, get_peft_model_state_dict(peft_model, save_embedding_layers=False))
@@ -89,5 +87,5 @@ def _refuse_targets(spec: ModelSpec) -> Iterator[None]:
     except (HearthlineError, AttributeError, RuntimeError, TypeError, ValueError) as error:
         raise HearthlineError(
             f"this model does not support LoRA on all of {','.join(spec.target_modules)}: "
-            f"{str(error).splitlines()[0].rstrip('.')}; select fewer layers with --target-modules"
+            f"{summarize_error(error).rstrip('.')}; select fewer layers with --target-modules"
         ) from error

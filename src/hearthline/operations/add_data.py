@@ -1,26 +1,26 @@
-"""Adds a data segment to a running pool."""
+"""Adds and withdraws the data segments of a running pool."""
 
 import asyncio
-import itertools
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.client.assets import link_base_directory
-from hearthline.model.corpus import BuiltSegment, NoNewDocumentsError, SegmentBuilder
-from hearthline.model.corpus_files import CorpusOptions, list_data_files
-from hearthline.model.corpus_tokenizer import CorpusTokenizer
+from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.operations.administration import Forecast, fetch_forecast
 from hearthline.operations.connection import Connection
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDirectory
 from hearthline.pool.files import check_stored_file, lock_file
-from hearthline.pool.segments import SegmentRecord, read_segment_records, write_segment_record
-from hearthline.protocol.entries import AddData
+from hearthline.pool.row_tree import write_row_tree
+from hearthline.pool.segments import SegmentRecord, mark_segment_withdrawn, read_segment_records
+from hearthline.protocol.arithmetic.tensors import decode_tokens
+from hearthline.protocol.entries import AddData, WithdrawData
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import DataSegment
+from hearthline.protocol.genesis import DataSegment, RowTree
 
 
 class DataAddition(msgspec.Struct, frozen=True):
@@ -30,6 +30,7 @@ class DataAddition(msgspec.Struct, frozen=True):
     document_count: int
     duplicate_count: int
     forecast: Forecast
+    report: DataReport
 
 
 async def add_data(
@@ -46,72 +47,137 @@ async def add_data(
     A segment that was built but is not in the log, after an interruption or a restore, is
     published first: its training file may already be public, so it is never split again.
     """
-    files = list_data_files(paths)
+    options, report = CorpusOptions(**overrides), DataReport()
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
         records = read_segment_records(pool.path, logged)
-        segments = [record.segment for record in records if record.segment not in logged]
-        options = _choose_options(records if files else (), overrides)
-        try:
-            built = await asyncio.to_thread(
-                _build_segment, pool, records, files, options, chat_template, report_progress
+        unlogged = (record.segment for record in records[len(logged) :])
+        segments = [segment for segment in unlogged if not segment.is_withdrawn]
+        if paths:
+            segments += await asyncio.to_thread(
+                _build_segments,
+                pool,
+                records,
+                paths,
+                options,
+                chat_template,
+                report,
+                report_progress,
             )
-            segments.append(built.segment)
-            document_count, duplicate_count = len(built.fingerprints), built.duplicate_count
-        except NoNewDocumentsError as error:
-            if files and not error.duplicate_count:
-                raise
-            document_count, duplicate_count = 0, error.duplicate_count
-        for segment in segments:
-            await _publish_segment(connection, pool, segment)
-    return DataAddition(segments, document_count, duplicate_count, await fetch_forecast(connection))
+        segments = [await _publish_segment(connection, pool, segment) for segment in segments]
+    forecast = await fetch_forecast(connection)
+    return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
 
 
-def _choose_options(
-    records: Sequence[SegmentRecord], overrides: Mapping[str, Any]
-) -> CorpusOptions:
-    """Split files as before: otherwise known held-out text would count as new training text."""
-    values = dict(overrides)
-    for name, option in (("fields", "--field"), ("text_unit", "--text-unit")):
-        earlier = sorted({getattr(record, name) for record in records})
-        if earlier and name not in values:
-            if len(earlier) > 1:
-                raise HearthlineError(
-                    f"earlier data was added with different values of {option}, {earlier}; "
-                    "give the one that applies to these files"
-                )
-            values[name] = earlier[0]
-    return CorpusOptions(**values)
+async def withdraw_data(
+    connection: Connection, pool: PoolDirectory, segment_index: int
+) -> Forecast:
+    """Stop drawing shards and batches from a segment. Its training file stays public."""
+    async with lock_file(pool.path / DATA_LOCK_FILE):
+        logged = await connection.coordinator.get_segments()
+        if not 0 <= segment_index < len(logged):
+            raise HearthlineError(
+                f"the pool has data segments 0 to {len(logged) - 1}, but no segment {segment_index}"
+            )
+        await connection.append_entry(WithdrawData(segment_index))
+        mark_segment_withdrawn(pool.path, logged[segment_index])
+    return await fetch_forecast(connection)
 
 
-def _build_segment(
+async def publish_row_trees(connection: Connection, pool: PoolDirectory) -> tuple[RowTree, ...]:
+    """Upload and return the row tree of every logged segment. Those of version 1 have none yet."""
+    trees = []
+    for segment in await connection.coordinator.get_segments():
+        path = pool.public_directory / segment.training.digest
+        if not path.exists():
+            await connection.storage.download_blob(segment.training, path)
+        await asyncio.to_thread(check_stored_file, path)
+        trees.append(await _publish_row_tree(connection, pool, segment))
+    return tuple(trees)
+
+
+def _inherit_options(records: Sequence[SegmentRecord], options: CorpusOptions) -> CorpusOptions:
+    """Read files as before, so that known documents are recognized and no other field is public."""
+    records = [record for record in records if not record.segment.is_withdrawn]
+
+    def get_only_value(option: str, values: set[Any]) -> Any:
+        if len(values) > 1:
+            raise HearthlineError(
+                f"earlier data was added with different values of {option}; "
+                "give the one that applies to these files"
+            )
+        return values.pop()
+
+    selections = {(record.fields, record.answer_field) for record in records if record.fields}
+    if selections and not options.fields:
+        fields, answer_field = get_only_value("--field", selections)
+        options = replace(options, fields=fields, answer_field=answer_field)
+    if records and not options.text_unit:
+        text_unit = get_only_value("--text-unit", {record.text_unit for record in records})
+        options = replace(options, text_unit=text_unit)
+    return options
+
+
+def _build_segments(
     pool: PoolDirectory,
     records: Sequence[SegmentRecord],
-    files: Sequence[Path],
+    paths: Sequence[Path],
     options: CorpusOptions,
     chat_template: str | None,
+    report: DataReport,
     report_progress: Callable[[str], None],
-) -> BuiltSegment:
+) -> list[DataSegment]:
+    """Return the new segment, or none if the pool has every document in `paths`."""
+    # These import transformers, which takes seconds.
+    from hearthline.model.corpus.builder import NoNewDocumentsError, SegmentBuilder, SegmentPlan
+    from hearthline.model.corpus.sources import list_sources
+    from hearthline.model.corpus.tokenizer import CorpusTokenizer
+
+    sources = list_sources(paths, options, report)
     spec, template_path = pool.genesis.model, pool.path / CHAT_TEMPLATE_FILE
     if chat_template is None and template_path.exists():
         chat_template = template_path.read_text(encoding="utf-8")
-    tokenizer = CorpusTokenizer(link_base_directory(spec, pool.public_directory), chat_template)
-    known = itertools.chain.from_iterable(record.list_fingerprints() for record in records)
-    batch_shape = (spec.batch_sequence_count, spec.sequence_length)
-    report_share = ProgressReporter("Tokenizing", report_progress).report_share
-    builder = SegmentBuilder(pool.path, pool.secret, tokenizer, batch_shape, known, report_share)
-    built = builder.build_segment(files, options)
-    write_segment_record(pool.path, built.build_record(len(records), options))
-    return built
+    row_count, length = spec.batch_sequence_count, spec.sequence_length
+    evaluation_set = (pool.public_directory / pool.genesis.evaluation_set.digest).read_bytes()
+    builder = SegmentBuilder(
+        pool.path,
+        pool.secret,
+        CorpusTokenizer(link_base_directory(spec, pool.public_directory), chat_template),
+        SegmentPlan(batch_sequence_count=row_count, sequence_length=length),
+        report,
+        records=records,
+        evaluation_batches=[decode_tokens(row_count, length, evaluation_set)],
+        report_progress=ProgressReporter("Tokenizing", report_progress).report_share,
+    )
+    try:
+        return [builder.build_segment(sources, _inherit_options(records, options)).segment]
+    except NoNewDocumentsError:
+        if not report.duplicate_count:
+            raise
+        return []
 
 
 async def _publish_segment(
     connection: Connection, pool: PoolDirectory, segment: DataSegment
-) -> None:
+) -> DataSegment:
     held_out_path = pool.held_out_directory / segment.held_out_digest
     training_path = pool.public_directory / segment.training.digest
     for path in (held_out_path, training_path):
-        check_stored_file(path)
+        await asyncio.to_thread(check_stored_file, path)
     await connection.coordinator.upload_held_out(held_out_path)
     await connection.storage.upload_public_file(training_path)
+    segment = replace(segment, row_tree=await _publish_row_tree(connection, pool, segment))
     await connection.append_entry(AddData(segment))
+    return segment
+
+
+async def _publish_row_tree(
+    connection: Connection, pool: PoolDirectory, segment: DataSegment
+) -> RowTree:
+    directory, length = pool.public_directory, pool.genesis.model.sequence_length
+    tree = segment.row_tree
+    if tree is None or not (directory / tree.nodes.digest).exists():
+        tree = await asyncio.to_thread(write_row_tree, directory, segment, length)
+    await asyncio.to_thread(check_stored_file, directory / tree.nodes.digest)
+    await connection.storage.upload_public_file(directory / tree.nodes.digest)
+    return tree

@@ -4,20 +4,21 @@ import math
 import shutil
 from pathlib import Path
 
-from huggingface_hub import constants, snapshot_download
+from huggingface_hub import snapshot_download
 from safetensors import SafetensorError, safe_open
 
 from hearthline.client.assets import BASE_FILE_PATTERN
+from hearthline.model.hub import access_hub
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.pool.files import create_temporary_file, move_to_store
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 
-_MAX_HUB_TIMEOUT_S = 86_400  # the hub client passes its timeout to epoll, which takes under 25 days
 _WEIGHT_PATTERN = "model*.safetensors"
 _FILE_PATTERNS = [_WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"]
 _FILE_PATTERNS += ["generation_config.json", "tokenizer*", "special_tokens_map.json", "vocab.*"]
 _FILE_PATTERNS += ["added_tokens.json", "merges.txt", "chat_template.*", "*.model", "*.tiktoken"]
+_FILE_PATTERNS += ["tekken.json", "*processor_config.json"]
 
 
 def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
@@ -31,16 +32,13 @@ def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
         return model, get_preset_directory(model)
     if Path(model).is_dir():
         return Path(model).resolve().name, Path(model)
-    constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _MAX_HUB_TIMEOUT_S)
-    try:
+    with access_hub(
+        f"model {model!r} is not a preset ({', '.join(PRESETS)}) or a directory, and "
+        "downloading it from the Hugging Face Hub failed"
+    ):
         directory = snapshot_download(
             model, revision=revision, allow_patterns=_FILE_PATTERNS, ignore_patterns="*/*"
         )
-    except (OSError, ValueError) as error:
-        raise HearthlineError(
-            f"model {model!r} is not a preset ({', '.join(PRESETS)}) or a directory, and "
-            f"downloading it from the Hugging Face Hub failed: {error}"
-        ) from error
     return f"{model}@{Path(directory).name}", Path(directory)
 
 

@@ -2,13 +2,12 @@
 
 import re
 import shutil
-from collections.abc import Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import msgspec
 
-from hearthline.client.assets import AssetCache
+from hearthline.client.assets import AssetCache, get_default_cache_directory, link_base_directory
 from hearthline.operations.connection import Connection
 from hearthline.pool.files import fill_empty_directory
 from hearthline.protocol.crypto import Digest
@@ -38,7 +37,8 @@ async def export_model(
 ) -> ExportResult:
     """Write the model of `round_number` (default: the latest) to the new `output_directory`.
 
-    An adapter whose base model is not on the Hugging Face Hub gets a copy of it in `base/`.
+    Both forms include the tokenizer. An adapter whose base model is not on the Hugging Face Hub
+    gets a copy of it in `base/`.
     """
     genesis = connection.info.genesis
     if round_number is None:
@@ -47,30 +47,69 @@ async def export_model(
     if round_number:
         model = (await connection.coordinator.get_header(round_number)).model
     assets = AssetCache(connection.storage, genesis, cache_directory)
+    spec, hub_name = genesis.model, _HUB_NAME_PATTERN.fullmatch(genesis.model.name)
     with fill_empty_directory(output_directory):
+        base_directory = link_base_directory(spec, cache_directory or get_default_cache_directory())
+        for name, blob in spec.base_files.items():
+            if is_merged or not hub_name or ".safetensors" not in name:
+                await assets.fetch_file(blob)
         if is_merged:
-            base_model, base_directory = None, await assets.fetch_base_directory()
+            base_model = None
             with TemporaryDirectory(dir=output_directory) as name:
-                await _write_adapter(connection, model, Path(name), str(base_directory))
+                await _write_adapter(
+                    connection, model, Path(name), base_directory, str(base_directory)
+                )
                 _write_merged_model(base_directory, Path(name), output_directory)
-        elif hub_name := _HUB_NAME_PATTERN.fullmatch(genesis.model.name):
-            base_model = genesis.model.name
-            await _write_adapter(connection, model, output_directory, hub_name[1], hub_name[2])
+        elif hub_name:
+            base_model = spec.name
+            await _write_adapter(
+                connection, model, output_directory, base_directory, hub_name[1], hub_name[2]
+            )
         else:
             base_model = str(output_directory.absolute() / BASE_SUBDIRECTORY)
-            _copy_files((await assets.fetch_base_directory()).iterdir(), Path(base_model))
-            await _write_adapter(connection, model, output_directory, base_model)
+            _embed_base_model(base_directory, output_directory)
+            await _write_adapter(connection, model, output_directory, base_directory, base_model)
+        for name in spec.base_files:
+            if not _is_model_file(name):
+                shutil.copyfile(base_directory / name, output_directory / name)
     return ExportResult(round_number, model.digest, str(output_directory), base_model)
+
+
+def _is_model_file(name: str) -> bool:
+    """Return whether the base file `name` belongs to the model, and not to its preprocessing."""
+    return ".safetensors" in name or name in ("config.json", "generation_config.json")
+
+
+def _embed_base_model(base_directory: Path, directory: Path) -> None:
+    """Copy the base model to `base/`, and link its files beside the adapter.
+
+    transformers prefers such files to the absolute path in adapter_config.json, so it loads
+    `directory` after a move. PEFT resolves that path against the working directory only.
+    """
+    shutil.copytree(base_directory, directory / BASE_SUBDIRECTORY, copy_function=shutil.copyfile)
+    for path in base_directory.iterdir():
+        if _is_model_file(path.name):
+            try:
+                (directory / path.name).symlink_to(Path(BASE_SUBDIRECTORY, path.name))
+            except OSError:  # the file system has no symbolic links
+                shutil.copyfile(path, directory / path.name)
 
 
 async def _write_adapter(
     connection: Connection,
     model: BlobRef,
     directory: Path,
+    base_directory: Path,
     base_model: str,
     revision: str | None = None,
 ) -> None:
-    spec = connection.info.genesis.model
+    spec, path = connection.info.genesis.model, directory / "adapter_model.safetensors"
+    await connection.storage.download_blob(model, path)
+    targets = spec.target_modules
+    if "text_config" in msgspec.json.decode((base_directory / "config.json").read_bytes()):
+        from hearthline.model.multimodal import add_checkpoint_names  # imports torch
+
+        targets = add_checkpoint_names(base_directory, path) or targets
     # PEFT's own serialization orders target_modules differently in every process.
     config = {
         "peft_type": "LORA",
@@ -79,30 +118,19 @@ async def _write_adapter(
         "revision": revision,
         "r": spec.rank,
         "lora_alpha": spec.alpha,
-        "target_modules": spec.target_modules,
+        "target_modules": targets,
     }
     text = msgspec.json.format(msgspec.json.encode(config)) + b"\n"
     (directory / "adapter_config.json").write_bytes(text)
-    await connection.storage.download_blob(model, directory / "adapter_model.safetensors")
 
 
 def _write_merged_model(base_directory: Path, adapter_directory: Path, directory: Path) -> None:
     """Merge in float32: rounding to 16 bits would erase much of a small adapter."""
     from peft import PeftModel  # exporting an adapter needs no torch
 
+    from hearthline.model.multimodal import get_checkpoint_class
     from hearthline.model.network import load_base_model
 
-    model = PeftModel.from_pretrained(load_base_model(base_directory), str(adapter_directory))
+    base = load_base_model(base_directory, get_checkpoint_class(base_directory))
+    model = PeftModel.from_pretrained(base, str(adapter_directory))
     model.merge_and_unload().save_pretrained(directory)
-    tokenizer_files = [
-        path
-        for path in base_directory.iterdir()
-        if ".safetensors" not in path.name and not (directory / path.name).exists()
-    ]
-    _copy_files(tokenizer_files, directory)
-
-
-def _copy_files(paths: Iterable[Path], directory: Path) -> None:
-    directory.mkdir(exist_ok=True)
-    for path in paths:
-        shutil.copyfile(path, directory / path.name)

@@ -3,7 +3,8 @@
 It holds a format tag, each batch as a tokens file, and then each batch's Merkle leaf digest.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -33,6 +34,22 @@ def write_held_out_file(path: Path, batches: Iterable[NDArray[np.int32]]) -> Dig
     return MerkleTree(leaves).root
 
 
+def read_held_out_tokens(
+    path: Path, batch_count: int, batch_shape: tuple[int, int]
+) -> Iterator[NDArray[np.int32]]:
+    """Yield the batches in the held-out file at `path`."""
+    _, batch_size = build_tokens_header(*batch_shape)
+    with path.open("rb") as file:
+        file.seek(len(_FORMAT_TAG))
+        for _ in range(batch_count):
+            yield decode_tokens(*batch_shape, file.read(batch_size))
+
+
+@lru_cache(maxsize=2)  # the batches of a round come from one or two segments
+def _build_tree(leaves: bytes) -> MerkleTree:
+    return MerkleTree(leaves.hex(" ", -_DIGEST_SIZE).split())
+
+
 def read_held_out_batch(
     path: Path, spec: ModelSpec, segment: DataSegment, segment_index: int, batch_index: int
 ) -> HeldOutBatch:
@@ -42,8 +59,7 @@ def read_held_out_batch(
         file.seek(len(_FORMAT_TAG) + batch_index * batch_size)
         tokens = file.read(batch_size)
         file.seek(len(_FORMAT_TAG) + segment.held_out_batch_count * batch_size)
-        leaves = file.read().hex(" ", -_DIGEST_SIZE).split()
-    proof = MerkleTree(leaves).get_proof(batch_index)
+        proof = _build_tree(file.read()).get_proof(batch_index)
     batch = HeldOutBatch(segment_index, batch_index, tokens, proof)
     if not _is_batch_valid(segment, batch):
         raise HearthlineError(f"held-out file {path} is corrupt at batch {batch_index}")

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-import numpy as np
+from msgspec.structs import replace
 
 from hearthline.pool.directory import CORPUS_DIRECTORY
 from hearthline.pool.files import write_atomically
@@ -21,32 +21,46 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     segment_index: int
     fields: tuple[str, ...]  # with `text_unit`, how its files were split into documents
     text_unit: str
-    format_version: Literal[1] = 1
+    answer_field: str | None = None
+    format_version: Literal[1, 2] = 2  # 1: a conversation's fingerprint covers its rendered text
 
-    def list_fingerprints(self) -> list[int]:
-        """Return the decoded `fingerprints`."""
-        fingerprints: list[int] = np.frombuffer(self.fingerprints, "<u8").tolist()
-        return fingerprints
+
+def _get_record_path(pool_path: Path, segment: DataSegment) -> Path:
+    return pool_path / CORPUS_DIRECTORY / f"{segment.held_out_digest}.json"
+
+
+def _read_record(path: Path) -> SegmentRecord:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=SegmentRecord)
+    except msgspec.DecodeError as error:
+        raise HearthlineError(f"{path} is corrupt ({error}); copy it from a backup") from error
 
 
 def write_segment_record(pool_path: Path, record: SegmentRecord) -> None:
     """Create or replace the record of `record.segment`."""
-    path = pool_path / CORPUS_DIRECTORY / f"{record.segment.held_out_digest}.json"
+    path = _get_record_path(pool_path, record.segment)
     write_atomically(path, msgspec.json.encode(record), mode=0o600)
 
 
-def read_segment_records(pool_path: Path, required: Sequence[DataSegment]) -> list[SegmentRecord]:
-    """Return the records in `pool_path` in order; raise if a `required` segment has none."""
-    records = []
+def mark_segment_withdrawn(pool_path: Path, segment: DataSegment) -> None:
+    """Keep `segment` from being published again if a restore removes it from the log."""
+    if (path := _get_record_path(pool_path, segment)).exists():
+        withdrawn = replace(segment, is_withdrawn=True)
+        write_segment_record(pool_path, replace(_read_record(path), segment=withdrawn))
+
+
+def read_segment_records(pool_path: Path, logged: Sequence[DataSegment]) -> list[SegmentRecord]:
+    """Return the records of the `logged` segments, in their logged state, and then any others."""
+    records = {}
     for path in sorted((pool_path / CORPUS_DIRECTORY).glob("*.json")):
-        try:
-            records.append(msgspec.json.decode(path.read_bytes(), type=SegmentRecord))
-        except msgspec.DecodeError as error:
-            raise HearthlineError(f"{path} is corrupt ({error}); copy it from a backup") from error
-    for index, segment in enumerate(required):
-        if all(record.segment != segment for record in records):
+        record = _read_record(path)
+        records[record.segment.held_out_digest] = record
+    ordered = []
+    for index, segment in enumerate(logged):
+        if segment.held_out_digest not in records:
             raise HearthlineError(
                 f"{pool_path / CORPUS_DIRECTORY} has no record of data segment {index}; run this "
                 "command in the pool directory from which that data was added"
             )
-    return sorted(records, key=lambda record: record.segment_index)
+        ordered.append(replace(records.pop(segment.held_out_digest), segment=segment))
+    return ordered + sorted(records.values(), key=lambda record: record.segment_index)

@@ -1,13 +1,14 @@
 """The public training sequences of all data segments, under one index."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from hearthline.protocol.arithmetic.tensors import decode_tokens
+from hearthline.protocol.arithmetic.tensors import build_tokens_header, decode_tokens
 from hearthline.protocol.genesis import DataSegment
 
 
@@ -39,6 +40,39 @@ class TrainingSet:
         for segment_index, mask, rows in locate_rows(list(map(len, self._arrays)), indexes):
             sequences[mask] = self._arrays[segment_index][rows]
         return sequences
+
+
+def read_rows(
+    file: IO[bytes], offset: int, sequence_length: int, indexes: Iterable[int]
+) -> NDArray[np.int32]:
+    """Return the sequences at `indexes` of those that start at `offset` of `file`."""
+    data = bytearray()
+    for index in indexes:
+        file.seek(offset + 4 * sequence_length * int(index))
+        data += file.read(4 * sequence_length)
+    return np.frombuffer(data, "<i4").reshape(-1, sequence_length)
+
+
+def sample_training_rows(
+    directory: Path, segment: DataSegment, sequence_length: int, row_count: int
+) -> NDArray[np.int32]:
+    """Return up to `row_count` evenly spaced training sequences of `segment`."""
+    total_count = segment.training_sequence_count
+    header, _ = build_tokens_header(total_count, sequence_length)
+    indexes = range(0, total_count, -(-total_count // row_count))
+    with (directory / segment.training.digest).open("rb") as file:
+        return read_rows(file, len(header), sequence_length, indexes)
+
+
+def read_training_blocks(
+    directory: Path, segment: DataSegment, sequence_length: int, row_count: int
+) -> Iterator[NDArray[np.int32]]:
+    """Yield the training sequences of `segment`, `row_count` at a time, in constant memory."""
+    header, _ = build_tokens_header(segment.training_sequence_count, sequence_length)
+    with (directory / segment.training.digest).open("rb") as file:
+        file.seek(len(header))
+        while data := file.read(4 * sequence_length * row_count):
+            yield np.frombuffer(data, "<i4").reshape(-1, sequence_length)
 
 
 def map_training_tokens(

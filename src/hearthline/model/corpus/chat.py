@@ -1,0 +1,155 @@
+"""Renders a conversation, and finds its answers in the rendered text.
+
+Few chat templates mark the answers, and many render a turn differently once later turns follow.
+So an answer is located by rendering the conversation again with a placeholder in its place.
+"""
+
+import json
+import re
+from contextlib import suppress
+from functools import cached_property
+from typing import Any
+
+from jinja2 import TemplateSyntaxError
+
+from hearthline.model.corpus.documents import Document, DocumentKind, InvalidRecordError
+from hearthline.model.corpus.records import Conversation, Message
+from hearthline.model.library_errors import summarize_error
+from hearthline.protocol.errors import HearthlineError
+
+MAX_MESSAGE_COUNT = 512  # each answer costs one rendering of the whole conversation
+
+_PLACEHOLDER = "\ue000"  # a private-use character
+_CHECKED_LENGTH = 40  # characters of each message that must appear in the rendered text
+_MAX_CALL_SUFFIX_LENGTH = 80  # characters from a tool call's last argument to the end of its turn
+
+
+def _count_common_prefix(first: str, second: str) -> int:
+    low, high = 0, min(len(first), len(second))
+    while low < high:
+        middle = (low + high + 1) // 2
+        low, high = (middle, high) if first[low:middle] == second[low:middle] else (low, middle - 1)
+    return low
+
+
+def _list_texts(message: Message) -> list[str]:
+    calls = [call["function"] for call in message.get("tool_calls", ())]
+    encoded = (json.dumps([call["name"], call["arguments"]], sort_keys=True) for call in calls)
+    return [message["content"], *encoded]
+
+
+class ChatRenderer:
+    """Applies `template`, or else the chat template of the transformers `tokenizer`."""
+
+    def __init__(self, tokenizer: Any, template: str | None) -> None:
+        self._tokenizer = tokenizer
+        self._template = template
+        added = (token for token in tokenizer.added_tokens_decoder.values() if token.special)
+        self._special_tokens = sorted({*map(str, added), *tokenizer.all_special_tokens})
+
+    def render_conversation(self, conversation: Conversation) -> Document:
+        """Return `conversation` as a document, or raise InvalidRecordError."""
+        messages, kind = conversation.messages, DocumentKind.CONVERSATION
+        if len(messages) > MAX_MESSAGE_COUNT:
+            raise InvalidRecordError(f"the conversation has over {MAX_MESSAGE_COUNT} messages")
+        turns = {index: item for index, item in enumerate(messages) if item["role"] != "system"}
+        content = "\n".join(text for turn in turns.values() for text in _list_texts(turn))
+        answers = {index: turn for index, turn in turns.items() if turn["role"] == "assistant"}
+        if not answers:
+            answers, kind = turns, DocumentKind.UNANSWERED
+        indexes = [
+            index
+            for index, answer in answers.items()
+            if answer.get("weight") != 0 and any(map(str.strip, _list_texts(answer)))
+        ]
+        if not indexes:
+            raise InvalidRecordError("the answer is blank")
+        has_template = bool(self._template or self._tokenizer.chat_template)
+        if has_template:
+            text = self._render_messages(messages, conversation.tools)
+            self._check_rendering(conversation, text)
+            spans = [self._locate_message(conversation, index, text) for index in indexes]
+        elif conversation.needs_template:
+            raise HearthlineError("the model has no chat template; give one with --chat-template")
+        else:
+            texts = [message["content"].rstrip() for message in messages]
+            text = "\n\n".join(texts)
+            ends = {index: len("\n\n".join(texts[: index + 1])) for index in indexes}
+            spans = [(end - len(texts[index]), end) for index, end in ends.items()]
+        # The end token is added only where nothing else would teach the model to stop.
+        is_open = not text[spans[-1][1] :].strip() and not text.rstrip().endswith(
+            tuple(self._special_tokens)
+        )
+        return Document(text, not has_template, is_open, kind, has_template, tuple(spans), content)
+
+    def _render_messages(self, messages: list[Message], tools: list[Any] | None = None) -> str:
+        try:
+            text: str = self._tokenizer.apply_chat_template(
+                messages, tools=tools, chat_template=self._template, tokenize=False
+            )
+        except TemplateSyntaxError as error:
+            message = f"the chat template is invalid at line {error.lineno}: {error.message}"
+            raise HearthlineError(message) from error
+        except Exception as error:  # a template is a program, which can raise anything
+            reason = f"the chat template failed: {summarize_error(error)}"
+            raise InvalidRecordError(reason) from error
+        return text
+
+    @cached_property
+    def _probe_text(self) -> str:
+        """A rendered question whose answer is the placeholder."""
+        question = {"role": "user", "content": "?"}
+        with suppress(InvalidRecordError):
+            return self._render_messages([question, {"role": "assistant", "content": _PLACEHOLDER}])
+        return _PLACEHOLDER
+
+    @cached_property
+    def _delimiters(self) -> list[str]:
+        """The special tokens with which the template separates turns."""
+        return [token for token in self._special_tokens if token in self._probe_text]
+
+    @cached_property
+    def _turn_end_pattern(self) -> re.Pattern[str]:
+        ends = [*self._special_tokens, self._probe_text.partition(_PLACEHOLDER)[2].strip()]
+        return re.compile("|".join(map(re.escape, filter(None, ends))))
+
+    def _check_rendering(self, conversation: Conversation, text: str) -> None:
+        """Many templates silently omit tools, tool calls, system prompts or unknown roles."""
+        if conversation.tools and self._render_messages(conversation.messages) == text:
+            raise InvalidRecordError("the chat template omits the tools; use --chat-template")
+        for message in conversation.messages:
+            for token in self._delimiters:
+                if any(token in part for part in _list_texts(message)):
+                    raise InvalidRecordError(f"a message contains the special token {token}")
+            # Templates may drop the reasoning of earlier turns, and encode tool results as JSON.
+            ending = message["content"].rpartition("</think>")[2].strip()[-_CHECKED_LENGTH:]
+            if ending not in text and json.dumps(ending, ensure_ascii=False)[1:-1] not in text:
+                raise InvalidRecordError(
+                    f"the chat template omits a message whose role is {message['role']!r:.40}"
+                )
+
+    def _locate_message(self, conversation: Conversation, index: int, text: str) -> tuple[int, int]:
+        """Return the range of `text` that the model generates for message `index`."""
+        messages, tools = conversation.messages, conversation.tools
+        message, before, after = messages[index], messages[:index], messages[index + 1 :]
+        blank: Message = {key: message[key] for key in ("role", "name") if key in message}
+        blank["content"] = _PLACEHOLDER
+        if calls := message.get("tool_calls"):
+            # The results that follow may need the calls, so only their arguments are replaced.
+            start = _count_common_prefix(text, self._render_messages([*before, blank], tools))
+            function = calls[-1]["function"] | {"arguments": {_PLACEHOLDER: _PLACEHOLDER}}
+            changed = message | {"tool_calls": [*calls[:-1], calls[-1] | {"function": function}]}
+            other = self._render_messages([*before, changed, *after], tools)
+        else:
+            other = self._render_messages([*before, blank, *after], tools)
+            start = _count_common_prefix(text, other)
+        end = len(text) - _count_common_prefix(text[::-1], other[::-1])
+        if end <= start:
+            raise InvalidRecordError("the chat template omits an answer or a tool call")
+        if match := self._turn_end_pattern.search(text, end):
+            gap = text[end : match.start()]
+            is_call_suffix = calls and len(gap) <= _MAX_CALL_SUFFIX_LENGTH
+            has_next_turn = after and after[0]["content"] and after[0]["content"] in gap
+            if not gap.strip() or (is_call_suffix and not has_next_turn):
+                return start, match.end()
+        return start, end if after else len(text)

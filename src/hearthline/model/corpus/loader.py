@@ -1,0 +1,109 @@
+"""Reads the documents of a source, and accounts for the records that cannot be used."""
+
+import io
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TextIO
+
+from hearthline.model.corpus.chat import ChatRenderer
+from hearthline.model.corpus.documents import (
+    MAX_RECORD_LENGTH,
+    MAX_UNSPLIT_LENGTH,
+    Document,
+    InvalidRecordError,
+    split_sections,
+)
+from hearthline.model.corpus.options import CorpusOptions, DataReport, TextUnit
+from hearthline.model.corpus.readers import read_lines, read_records
+from hearthline.model.corpus.records import Conversation, RecordConverter
+from hearthline.model.corpus.sources import Source, explain_read_errors, open_text
+from hearthline.protocol.errors import HearthlineError
+
+_MAX_INITIAL_INVALID_COUNT = 10_000  # a large file with the wrong --field is refused early
+
+
+def read_documents(
+    source: Source, options: CorpusOptions, chat: ChatRenderer, report: DataReport
+) -> Iterator[tuple[str, Document]]:
+    """Yield the documents of `source` that are not blank, each after its location."""
+    with explain_read_errors(source.path):
+        if source.format != "text":
+            yield from _convert_records(source, options, chat, report)
+            return
+        for document in _split_text(source.path, options.text_unit):
+            if "\0" in document.text:
+                raise UnicodeError("the file is binary")
+            if document.text.strip():
+                yield str(source.path), document
+
+
+def _read_fragments(file: TextIO) -> Iterator[str]:
+    """Yield the lines of `file`, cut after every `MAX_UNSPLIT_LENGTH` characters."""
+    return iter(lambda: file.readline(MAX_UNSPLIT_LENGTH), "")
+
+
+def _split_text(path: Path, text_unit: TextUnit | None) -> Iterator[Document]:
+    if text_unit == "line":
+        yield from (Document(line.rstrip()) for line in read_lines(path))
+        return
+    with open_text(path) as file:
+        if text_unit == "paragraph":
+            for _, paragraph in itertools.groupby(_read_fragments(file), str.isspace):
+                yield from split_sections(paragraph)
+        else:
+            yield from split_sections(_read_fragments(file))
+
+
+def _convert_records(
+    source: Source, options: CorpusOptions, chat: ChatRenderer, report: DataReport
+) -> Iterator[tuple[str, Document]]:
+    """Skip invalid records, but refuse a file with mostly those: it was probably misread."""
+    converter = RecordConverter(options)
+    record_count, invalid_count, first_problem = 0, 0, ""
+    for position, record in read_records(source, converter.is_column_needed):
+        location = f"{source.path}, {position}"
+        record_count += 1
+        try:
+            documents = _convert_record(converter, record, chat)
+        except InvalidRecordError as error:
+            invalid_count += 1
+            first_problem = first_problem or f"{location}: {error}"
+            report.record_omission(str(error), location)
+            if invalid_count == record_count >= _MAX_INITIAL_INVALID_COUNT:
+                break
+            continue
+        except HearthlineError as error:
+            raise HearthlineError(f"{location}: {error}") from error
+        if not documents:
+            report.record_omission("the selected fields are blank", location)
+        yield from ((location, document) for document in documents)
+    if 2 * invalid_count > record_count:
+        raise HearthlineError(
+            f"{first_problem} ({invalid_count:,} of {record_count:,} records are unusable)"
+        )
+    if not record_count:
+        report.record_omission("file without records", str(source.path))
+    report.fields = list(dict.fromkeys([*report.fields, *converter.used_fields]))
+
+
+def _convert_record(
+    converter: RecordConverter, record: object, chat: ChatRenderer
+) -> list[Document]:
+    try:
+        content = converter.convert_record(record)
+        if isinstance(content, Conversation):
+            document = chat.render_conversation(content)
+        else:
+            document = Document(content)
+        (document.text + document.content).encode()
+    except UnicodeEncodeError as error:
+        raise InvalidRecordError("not UTF-8 text") from error
+    except RecursionError as error:
+        raise InvalidRecordError("nested too deeply") from error
+    if len(document.text) > MAX_RECORD_LENGTH:
+        raise InvalidRecordError(f"over {MAX_RECORD_LENGTH:,} characters; split the record")
+    if isinstance(content, Conversation):
+        return [document]
+    sections = split_sections(_read_fragments(io.StringIO(content)))
+    return [section for section in sections if section.text.strip()]

@@ -1,0 +1,174 @@
+"""Finds shared passages by comparing the hashes of token n-grams.
+
+Fingerprints recognize a document only if it was cut and selected in the same way before. This
+comparison with the stored tokens also holds under another field, text unit or chat template.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.model.corpus.spool import Block, Mask, Spool
+from hearthline.model.corpus.tokenizer import CorpusTokenizer
+from hearthline.protocol.tokens import UNSCORED_FLAG
+
+Hashes = NDArray[np.uint64]
+
+_NGRAM_LENGTH = 8  # about six words; a power of two
+_CHARACTER_NGRAM_LENGTH = 32
+_MAX_CHARACTER_VOCABULARY_SIZE = 512
+_MAX_INDEX_SIZE = 2**25  # n-grams; more are sampled by their hash
+_NGRAMS_PER_SHARE = 64  # on average per document; these estimate a share well enough
+_MAX_SHARE_STRIDE = 4  # unless the index would be too large, since some documents are short
+_EXPOSING_SHARE = 1 / 3
+_MULTIPLIER = 0x9E3779B97F4A7C15
+
+
+class StoredTokens(NamedTuple):
+    """Blocks that can be read once, and their total size."""
+
+    blocks: Iterable[Block]
+    token_count: int
+
+
+class _Index:
+    """Sorted distinct hashes, with a bit filter that answers most misses in one memory access."""
+
+    def __init__(self, hashes: Hashes) -> None:
+        self.hashes = hashes
+        self._filter = np.zeros(1 << (4 * len(hashes)).bit_length(), np.bool_)
+        self._filter[self._select_bits(hashes)] = True
+
+    def _select_bits(self, hashes: Hashes) -> NDArray[np.int64]:
+        return (hashes.view(np.int64) >> 20) & (len(self._filter) - 1)
+
+    def find_hashes(self, hashes: Hashes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return the positions of the shared values in `hashes`, and those in the index."""
+        candidates = np.flatnonzero(self._filter[self._select_bits(hashes)])
+        slots = np.searchsorted(self.hashes, hashes[candidates]).clip(max=len(self.hashes) - 1)
+        is_found = self.hashes[slots] == hashes[candidates]
+        return candidates[is_found], slots[is_found]
+
+
+class OverlapFinder:
+    """Compares the documents in `spool` with other tokens of the same `tokenizer`."""
+
+    def __init__(self, spool: Spool, tokenizer: CorpusTokenizer) -> None:
+        self._spool, self._end_token = spool, tokenizer.end_token
+        has_characters = tokenizer.embedding_count <= _MAX_CHARACTER_VOCABULARY_SIZE
+        self._ngram_length = _CHARACTER_NGRAM_LENGTH if has_characters else _NGRAM_LENGTH
+
+    def find_exposing_documents(
+        self, mask: Mask, held_out: StoredTokens, public: Iterable[Block]
+    ) -> Mask:
+        """Return which documents in `mask` would publish text of `held_out`.
+
+        Only n-grams that are not in `public` are secret, which excludes templates and boilerplate.
+        A document exposes text if a third of it is secret, or if it has a third of the secret
+        n-grams of a passage: the part of a held-out row between two end tokens.
+        """
+        stride = max(1, math.ceil(held_out.token_count / _MAX_INDEX_SIZE))
+        index, passages = self._index_passages(held_out.blocks, stride)
+        is_secret = ~self._mark_found(index, public, stride)
+        secret_counts = np.bincount(passages[is_secret])
+        # A few n-grams of a short passage match by chance.
+        limits = np.maximum(_EXPOSING_SHARE * secret_counts, self._ngram_length / 2 / stride)
+        is_exposing = np.zeros_like(mask)
+        for block in self._spool.read_blocks(mask):
+            hashes, _, owners = self._hash_ngrams(block, stride)
+            found, slots = index.find_hashes(hashes)
+            secret_owners, secret_slots = owners[found[is_secret[slots]]], slots[is_secret[slots]]
+            secret = np.bincount(secret_owners, minlength=len(block.indexes))
+            other = np.bincount(np.delete(owners, found), minlength=len(block.indexes))
+            is_exposing[block.indexes] = secret > _EXPOSING_SHARE * (secret + other)
+            # Each key has a document in its upper half, and an n-gram or a passage in its lower.
+            keys = np.unique(secret_owners << 32 | secret_slots)
+            keys = keys >> 32 << 32 | passages[keys & 0xFFFFFFFF]
+            keys, counts = np.unique(keys, return_counts=True)
+            is_exposing[block.indexes[keys[counts >= limits[keys & 0xFFFFFFFF]] >> 32]] = True
+        return is_exposing
+
+    def measure_public_shares(
+        self, mask: Mask, public: Iterable[Block], max_occurrence_count: int
+    ) -> NDArray[np.float32]:
+        """Return, per document, the share of its distinctive n-grams that are in `public`.
+
+        An n-gram is distinctive if the documents in `mask` have it at most `max_occurrence_count`
+        times. The share is NaN for other documents, and for those without such an n-gram.
+        """
+        token_count = self._spool.count_tokens(mask)
+        stride = min(_MAX_SHARE_STRIDE, token_count // (_NGRAMS_PER_SHARE * int(mask.sum()) or 1))
+        stride = max(1, stride, math.ceil(2 * token_count / _MAX_INDEX_SIZE))
+        hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
+        for block in self._spool.read_blocks(mask):
+            hashes, _, owners = self._hash_ngrams(block, stride)
+            hash_parts.append(hashes)
+            owner_parts.append(block.indexes[owners].astype(np.int32))
+        index, documents, starts = _sort_hashes(hash_parts, owner_parts)
+        counts = np.diff(starts, append=len(documents))
+        is_distinctive = (counts <= max_occurrence_count).repeat(counts)
+        is_public = self._mark_found(index, public, stride).repeat(counts)
+        shares = np.bincount(documents[is_distinctive & is_public], minlength=len(mask)).astype("f")
+        with np.errstate(invalid="ignore"):
+            shares /= np.bincount(documents[is_distinctive], minlength=len(mask))
+        return shares
+
+    def _index_passages(
+        self, blocks: Iterable[Block], stride: int
+    ) -> tuple[_Index, NDArray[np.int32]]:
+        """Return the index of the n-grams in `blocks`, and a passage that has each of them."""
+        hash_parts, passage_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
+        passage_count = 0
+        for block in blocks:
+            hashes, positions, _ = self._hash_ngrams(block, stride)
+            is_start = (block.tokens & ~UNSCORED_FLAG) == self._end_token
+            is_start[block.lengths.cumsum() - block.lengths] = True
+            numbers = passage_count + is_start.cumsum(dtype=np.int32)
+            hash_parts.append(hashes)
+            passage_parts.append(numbers[positions])
+            passage_count = int(numbers[-1])
+        index, passages, starts = _sort_hashes(hash_parts, passage_parts)
+        return index, passages[starts]
+
+    def _mark_found(self, index: _Index, blocks: Iterable[Block], stride: int) -> Mask:
+        is_found = np.zeros(len(index.hashes), np.bool_)
+        for block in blocks:
+            is_found[index.find_hashes(self._hash_ngrams(block, stride)[0])[1]] = True
+        return is_found
+
+    def _hash_ngrams(
+        self, block: Block, stride: int
+    ) -> tuple[Hashes, NDArray[np.int64], NDArray[np.int64]]:
+        """Return one in `stride` n-grams: their hashes, positions and documents in `block`."""
+        hashes = (block.tokens | UNSCORED_FLAG).astype(np.uint64) * np.uint64(_MULTIPLIER)
+        hashes ^= hashes >> np.uint64(29)
+        width = 1
+        while width < self._ngram_length:
+            hashes = hashes[:-width] * np.uint64(pow(_MULTIPLIER, width, 2**64)) + hashes[width:]
+            width *= 2
+        positions = np.flatnonzero(hashes <= np.uint64((2**64 - 1) // stride))
+        ends = block.lengths.cumsum()
+        owners = np.searchsorted(ends, positions, "right")
+        is_inside = positions + self._ngram_length <= ends[owners]
+        return hashes[positions[is_inside]], positions[is_inside], owners[is_inside]
+
+
+def _sort_hashes(
+    hash_parts: list[Hashes], label_parts: list[NDArray[np.int32]]
+) -> tuple[_Index, NDArray[np.int32], NDArray[np.int64]]:
+    """Return the index, the labels in its order, and where the labels of each hash start.
+
+    Both lists are emptied, to free their memory early.
+    """
+    hashes, labels = np.concatenate(hash_parts), np.concatenate(label_parts)
+    hash_parts.clear()
+    label_parts.clear()
+    labels = labels[hashes.argsort()]
+    hashes.sort()
+    is_first = np.ones(len(hashes), np.bool_)
+    is_first[1:] = hashes[1:] != hashes[:-1]
+    hashes = hashes[is_first]
+    return _Index(hashes), labels, np.flatnonzero(is_first)

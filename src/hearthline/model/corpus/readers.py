@@ -1,0 +1,170 @@
+"""Reads records. No reader infers types from text, and a bad record does not end its file."""
+
+import csv
+import json
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pyarrow
+
+from hearthline.model.corpus.documents import MAX_RECORD_LENGTH, InvalidRecordError
+from hearthline.model.corpus.sources import Source, get_suffix, open_text
+from hearthline.model.hub import access_hub
+from hearthline.protocol.errors import HearthlineError
+
+MAX_JSON_FILE_SIZE = 2**30  # of an array; JSON Lines are streamed
+
+_CSV_DELIMITERS = ",;\t|"
+_ROWS_PER_BATCH = 256
+_READ_SIZE = 2**20
+
+# A location such as "line 3", and the record there or the reason why it cannot be parsed.
+Records = Iterator[tuple[str, Any]]
+ColumnFilter = Callable[[str], bool]
+
+
+def read_records(source: Source, is_column_needed: ColumnFilter) -> Records:
+    """Yield the records of `source`. Columnar formats load only the needed columns."""
+    match source.format:
+        case "json":
+            return _read_json(source.path)
+        case "csv":
+            return _read_csv(source.path)
+        case "parquet":
+            return _number_rows(_read_parquet(source.path, is_column_needed))
+        case "arrow":
+            return _number_rows(_read_arrow(source.path, is_column_needed))
+    return _number_rows(_read_hub(source.path.as_posix(), is_column_needed))
+
+
+def read_lines(path: Path, errors: str = "strict") -> Iterator[str]:
+    """Yield the lines of `path`."""
+    with open_text(path, errors) as file:
+        for number, line in enumerate(iter(lambda: file.readline(MAX_RECORD_LENGTH + 1), ""), 1):
+            if len(line) > MAX_RECORD_LENGTH:
+                raise HearthlineError(
+                    f"{path}, line {number}: over {MAX_RECORD_LENGTH:,} characters; split the line"
+                )
+            yield line
+
+
+def _parse_json(text: str | bytes) -> Any:
+    try:
+        return json.loads(text, strict=False)
+    except (ValueError, RecursionError):
+        return InvalidRecordError("not one JSON object")
+
+
+def _read_json(path: Path) -> Records:
+    with open_text(path, "replace") as file:
+        lines = iter(lambda: file.readline(MAX_RECORD_LENGTH), "")
+        first_line = next(filter(None, map(str.strip, lines)), "")
+    # A wholly parsed file is one array, or objects that span several lines.
+    is_multiline = first_line == "{" or (first_line.endswith(",") and get_suffix(path) == ".json")
+    if first_line.startswith("[") or is_multiline:
+        for number, record in enumerate(_parse_json_file(path, first_line[0] == "["), 1):
+            yield f"record {number}", record
+        return
+    for number, line in enumerate(read_lines(path, "surrogateescape"), 1):
+        if content := line.lstrip("\ufeff").strip():  # concatenated files repeat the mark
+            yield f"line {number}", _parse_json(content)
+
+
+def _parse_json_file(path: Path, is_array: bool) -> Iterable[Any]:
+    data = bytearray()
+    with open_text(path) as file:
+        while chunk := file.read(_READ_SIZE):
+            data += chunk.encode()
+            if len(data) > MAX_JSON_FILE_SIZE:
+                raise HearthlineError(
+                    f"{path} has over {MAX_JSON_FILE_SIZE:,} bytes; save it as JSON Lines"
+                )
+    try:
+        if is_array:
+            items = msgspec.json.decode(data, type=list[msgspec.Raw])
+        else:
+            items = msgspec.json.Decoder(msgspec.Raw).decode_lines(data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise HearthlineError(f"{path}: {error}; expected an array of JSON objects") from error
+    return (_parse_json(bytes(item)) for item in items)
+
+
+def _read_csv(path: Path) -> Records:
+    csv.field_size_limit(MAX_RECORD_LENGTH)
+    header_line = next((line for line in read_lines(path) if line.strip()), "")
+    delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + _CSV_DELIMITERS, key=header_line.count)
+    has_padding = header_line.count(f"{delimiter} ") == header_line.count(delimiter) > 0
+    reader = csv.reader(
+        read_lines(path), delimiter=delimiter, skipinitialspace=has_padding, strict=True
+    )
+    rows = (row for row in reader if any(map(str.strip, row)) and row != ["sep=", ""])
+    try:
+        names = next(rows, [])
+        if repeated := [name for name in names if name and names.count(name) > 1]:
+            raise HearthlineError(f"{path} has several columns named {repeated[0]!r:.40}")
+        for row in rows:
+            if len(row) < len(names) or any(row[len(names) :]):
+                yield f"line {reader.line_num}", InvalidRecordError("not as many cells as columns")
+            elif row != names:  # concatenated files repeat the header
+                yield f"line {reader.line_num}", dict(zip(names, row, strict=False))
+    except csv.Error as error:  # after a stray quote, cells of other columns could be selected
+        raise HearthlineError(
+            f"{path}, line {reader.line_num}: invalid CSV ({error}); check the quotes before it"
+        ) from error
+
+
+def _read_parquet(path: Path, is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+    from pyarrow.parquet import ParquetFile
+
+    with ParquetFile(path, buffer_size=_READ_SIZE, pre_buffer=False) as file:
+        names = file.schema_arrow.names
+        columns = list(filter(is_column_needed, names)) or names
+        for batch in file.iter_batches(_ROWS_PER_BATCH, columns=columns):
+            yield from (dict.fromkeys(names) | row for row in batch.to_pylist())
+
+
+def _read_arrow(path: Path, is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+    with pyarrow.OSFile(str(path)) as file:
+        if file.read_at(6, 0) == b"ARROW1":
+            reader = pyarrow.ipc.open_file(file)
+            batches = map(reader.get_batch, range(reader.num_record_batches))
+        else:
+            file.seek(0)
+            batches = pyarrow.ipc.open_stream(file)
+        yield from _list_rows(batches, is_column_needed)
+
+
+def _read_hub(name: str, is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+    """Stream the data set `name`, which is OWNER/NAME[:CONFIGURATION[:SPLIT]]."""
+    repository, configuration, split = [*name.split(":"), "", ""][:3]
+    with access_hub(f"data path {name} does not exist, and reading it as a hub data set failed"):
+        import datasets  # takes 2 s
+
+        data_set = datasets.load_dataset(
+            repository, configuration or None, split=split or "train", streaming=True
+        )
+        yield from _list_rows(data_set.with_format("arrow").iter(_ROWS_PER_BATCH), is_column_needed)
+
+
+def _list_rows(tables: Iterable[Any], is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+    """Yield the rows of Arrow `tables`, with None in the columns that are not needed."""
+    for table in tables:
+        names = table.schema.names
+        selection = table.select(list(filter(is_column_needed, names)) or names)
+        for start in range(0, len(table), _ROWS_PER_BATCH):
+            for row in selection.slice(start, _ROWS_PER_BATCH).to_pylist():
+                yield dict.fromkeys(names) | row
+
+
+def _number_rows(rows: Iterable[dict[str, Any]]) -> Records:
+    for number, row in enumerate(rows, 1):
+        yield f"row {number}", {name: _remove_nulls(value) for name, value in row.items()}
+
+
+def _remove_nulls(value: Any) -> Any:
+    """Undo Arrow's padding of each nested object with the keys of all others in its column."""
+    if isinstance(value, dict):
+        return {key: _remove_nulls(item) for key, item in value.items() if item is not None}
+    return list(map(_remove_nulls, value)) if isinstance(value, list) else value

@@ -1,0 +1,236 @@
+"""Interprets a record's fields as plain text or as a conversation."""
+
+import json
+import re
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+from hearthline.model.corpus.documents import InvalidRecordError
+from hearthline.model.corpus.options import CorpusOptions
+
+Message = dict[str, Any]
+
+_CONVERSATION_LAYOUTS = (
+    ("messages",),
+    ("conversations",),
+    ("conversation",),
+    ("prompt", "completion"),
+    ("prompt", "response"),
+    ("instruction", "input", "output"),
+    ("instruction", "context", "response"),
+    ("question", "context", "answer"),
+    ("question", "response"),
+)
+_OPTIONAL_FIELDS = frozenset({"input", "context"})
+_ANSWER_FIELDS = frozenset(layout[-1] for layout in _CONVERSATION_LAYOUTS if len(layout) > 1)
+_CONTEXT_FIELDS = ("system", "system_prompt", "history", "tools")
+_ROLE_ALIASES = {
+    **dict.fromkeys(("gpt", "chatgpt", "bot", "model", "ai"), "assistant"),
+    **dict.fromkeys(("observation", "function", "function_response"), "tool"),
+    "human": "user",
+}
+_ENCODED_MESSAGES_PATTERN = re.compile(r"""\s*\[\s*\{\s*["'](role|content|from)["']""")
+_MAX_LISTED_FIELD_COUNT = 20
+
+
+class Conversation(NamedTuple):
+    """Messages and tool schemas in the form that chat templates take."""
+
+    messages: list[Message]
+    tools: list[Any] | None
+    needs_template: bool  # False if it was made from text fields
+
+
+class Layout(NamedTuple):
+    """The selected fields of a file's records."""
+
+    fields: tuple[str, ...]
+    has_answer: bool  # whether the last field answers the others
+
+
+def _normalize_name(name: str) -> str:
+    return name.strip().casefold()
+
+
+def _find_field(record: dict[str, Any], field: str) -> str | None:
+    """Return `field`, or else the only key of `record` that differs in case and padding."""
+    if field in record:
+        return field
+    matches = [name for name in record if _normalize_name(name) == _normalize_name(field)]
+    return matches[0] if len(matches) == 1 else None
+
+
+def _build_field_error(record: dict[str, Any], expected: str) -> InvalidRecordError:
+    names = [name[:40] for name in record][:_MAX_LISTED_FIELD_COUNT]
+    return InvalidRecordError(f"no field {expected}; select one of {names} with --field")
+
+
+class RecordConverter:
+    """Converts the records of one file. Without selected fields, its first record decides."""
+
+    def __init__(self, options: CorpusOptions) -> None:
+        self.used_fields: dict[str, None] = {}
+        self._layout = _build_layout(options.fields) if options.fields else None
+        if answer := options.answer_field:
+            self._layout = Layout(
+                (*(name for name in options.fields if name != answer), answer), True
+            )
+
+    def is_column_needed(self, name: str) -> bool:
+        """Return whether `convert_record` may read the field `name`."""
+        fields = self._layout.fields if self._layout else sum(_CONVERSATION_LAYOUTS, ("text",))
+        return _normalize_name(name) in (*map(_normalize_name, fields), *_CONTEXT_FIELDS)
+
+    def convert_record(self, record: Any) -> str | Conversation:
+        """Return the content of `record`, or raise InvalidRecordError."""
+        if isinstance(record, InvalidRecordError):
+            raise record
+        if not isinstance(record, dict):
+            raise InvalidRecordError(f"expected an object, got {type(record).__name__}")
+        layout = self._layout = self._layout or _detect_layout(record)
+        values = [self._read_selected_field(record, field) for field in layout.fields]
+        needs_template = any(isinstance(value, list) for value in values)
+        if not (needs_template or layout.has_answer) or not any(values):
+            return _join_texts(values)
+        if layout.has_answer:
+            messages = _build_prompt(values[:-1]) + _build_messages("assistant", values[-1])
+        else:
+            messages = _build_prompt(values)
+        return self._add_context(record, messages, needs_template)
+
+    def _read_field(self, record: dict[str, Any], field: str) -> Any:
+        name = _find_field(record, field)
+        if name is None or record[name] in (None, "", []):
+            return ""
+        self.used_fields[name] = None
+        return record[name]
+
+    def _read_selected_field(self, record: dict[str, Any], field: str) -> str | list[Any]:
+        value = self._read_field(record, field)
+        if _find_field(record, field) is None and field not in _OPTIONAL_FIELDS:
+            raise _build_field_error(record, repr(field))
+        if isinstance(value, str) and _ENCODED_MESSAGES_PATTERN.match(value):
+            value = _decode_json(value, f"field {field!r}")
+        if not isinstance(value, str | list):
+            raise InvalidRecordError(
+                f"field {field!r} has type {type(value).__name__}, expected text or messages"
+            )
+        return value
+
+    def _add_context(
+        self, record: dict[str, Any], messages: list[Message], needs_template: bool
+    ) -> Conversation:
+        """Add the system prompt, Alpaca history and tools that are beside the selected fields."""
+        if not needs_template and (history := self._read_field(record, "history")):
+            messages = _convert_history(_decode_json(history, "field 'history'")) + messages
+        if messages[0]["role"] != "system":
+            system = self._read_field(record, "system") or self._read_field(record, "system_prompt")
+            if system:
+                messages = [_convert_message({"role": "system", "content": system}), *messages]
+        tools = _decode_objects(self._read_field(record, "tools") or [], "field 'tools'")
+        return Conversation(messages, tools or None, needs_template or bool(tools))
+
+
+def _build_layout(fields: tuple[str, ...]) -> Layout:
+    return Layout(fields, len(fields) > 1 and _normalize_name(fields[-1]) in _ANSWER_FIELDS)
+
+
+def _detect_layout(record: dict[str, Any]) -> Layout:
+    """Prefer a conversation to the field `text` only if that is a rendering of it."""
+    text_field = _find_field(record, "text")
+    text = record[text_field] if text_field else None
+    for fields in _CONVERSATION_LAYOUTS:
+        if all(_find_field(record, field) for field in set(fields) - _OPTIONAL_FIELDS):
+            if not isinstance(text, str):
+                return _build_layout(fields)
+            content = RecordConverter(CorpusOptions(fields=fields)).convert_record(record)
+            if not isinstance(content, str) and content.messages[-1]["content"].strip() in text:
+                return _build_layout(fields)
+    if text_field is None:
+        raise _build_field_error(record, "'text' or 'messages'")
+    return _build_layout(("text",))
+
+
+def _join_texts(texts: Iterable[Any]) -> str:
+    return "\n\n".join(filter(None, texts)).replace("\r\n", "\n")
+
+
+def _build_prompt(values: list[str | list[Any]]) -> list[Message]:
+    if all(isinstance(value, str) for value in values):
+        if not (text := _join_texts(values)).strip():
+            raise InvalidRecordError("the prompt is blank")
+        return _build_messages("user", text)
+    return [message for value in values if value for message in _build_messages("user", value)]
+
+
+def _build_messages(role: str, value: str | list[Any]) -> list[Message]:
+    items = value if isinstance(value, list) else [{"role": role, "content": value}]
+    return list(map(_convert_message, items))
+
+
+def _convert_history(history: Any) -> list[Message]:
+    if not isinstance(history, list) or not all(
+        isinstance(pair, list) and len(pair) == 2 for pair in history
+    ):
+        raise InvalidRecordError("field 'history' is not a list of [prompt, answer] pairs")
+    return [
+        _convert_message({"role": role, "content": content})
+        for pair in history
+        for role, content in zip(("user", "assistant"), pair, strict=True)
+    ]
+
+
+def _convert_message(item: Any) -> Message:
+    """Convert a message of the Hugging Face, OpenAI or ShareGPT format to the first of these."""
+    item = _decode_json(item, "a message")
+    message = dict(item) if isinstance(item, dict) else {}
+    role = message.pop("role", None) or message.pop("from", None)
+    content = message.pop("content", None)
+    content = message.pop("value", None) if content is None else content
+    calls = message.pop("tool_calls", None) or message.pop("function_call", None)
+    if role == "function_call":
+        role, content, calls = "assistant", None, content
+    if isinstance(content, list):
+        content = "".join(map(_get_part_text, content))
+    if not (isinstance(role, str) and role.strip() and isinstance(content, str | None)) or (
+        content is None and not calls
+    ):
+        raise InvalidRecordError("a message needs 'role' and 'content' as text")
+    if calls:
+        message["tool_calls"] = list(map(_convert_call, _decode_objects(calls, "a tool call")))
+    role = _normalize_name(role)
+    return {"role": _ROLE_ALIASES.get(role, role), "content": _join_texts([content])} | message
+
+
+def _get_part_text(part: Any) -> str:
+    text = part.get("text") if isinstance(part, dict) else part
+    if not isinstance(text, str):
+        raise InvalidRecordError("a message has a part that is not text, such as an image")
+    return text
+
+
+def _convert_call(call: dict[str, Any]) -> dict[str, Any]:
+    function = call.get("function", call)
+    if not (isinstance(function, dict) and isinstance(function.get("name"), str)):
+        raise InvalidRecordError("a tool call has no function name")
+    arguments = _decode_json(function.get("arguments") or {}, "the arguments of a tool call")
+    outer = call if "function" in call else {}
+    return {"type": "function"} | outer | {"function": function | {"arguments": arguments}}
+
+
+def _decode_objects(value: Any, description: str) -> list[dict[str, Any]]:
+    value = _decode_json(value, description)
+    items = [
+        _decode_json(item, description) for item in (value if isinstance(value, list) else [value])
+    ]
+    if not all(isinstance(item, dict) for item in items):
+        raise InvalidRecordError(f"{description} is not a list of objects")
+    return items
+
+
+def _decode_json(value: Any, description: str) -> Any:
+    """Decode `value` if it is text, which is how CSV and many data sets store nested values."""
+    try:
+        return json.loads(value, strict=False) if isinstance(value, str) else value
+    except ValueError as error:
+        raise InvalidRecordError(f"{description} is text that is not valid JSON") from error

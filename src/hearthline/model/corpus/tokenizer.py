@@ -1,0 +1,103 @@
+"""Turns documents into stored tokens with the base model's tokenizer."""
+
+import bisect
+import itertools
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from transformers import AutoConfig, AutoTokenizer
+
+from hearthline.model.corpus.chat import ChatRenderer
+from hearthline.model.corpus.documents import Document, DocumentKind
+from hearthline.model.corpus.options import ExamplePart
+from hearthline.model.library_errors import explain_library_errors
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.tokens import UNSCORED_FLAG, split_tokens
+
+
+class CorpusTokenizer:
+    """The tokenizer in `base_directory`. `chat_template` replaces its own Jinja template."""
+
+    def __init__(self, base_directory: Path, chat_template: str | None = None) -> None:
+        options: dict[str, Any] = {"trust_remote_code": False, "local_files_only": True}
+        with explain_library_errors("cannot load the model's config.json"):
+            config = AutoConfig.from_pretrained(base_directory, **options).get_text_config()
+            self.embedding_count: int = config.vocab_size
+        self.max_sequence_length: int = getattr(config, "max_position_embeddings", 0) or 2**31
+        with explain_library_errors("cannot load the model's tokenizer"):
+            self._tokenizer: Any = AutoTokenizer.from_pretrained(base_directory, **options)
+            if not self._tokenizer.encode("a", add_special_tokens=False):
+                raise HearthlineError("the model has no tokenizer files; add tokenizer.json to it")
+        self.chat = ChatRenderer(self._tokenizer, chat_template)
+        bos_id = self._tokenizer.bos_token_id
+        self.end_token: int | None = self._tokenizer.eos_token_id
+        self._prefix = [bos_id] if self._tokenizer.encode("a")[0] == bos_id else []
+        self._suffix = [] if self.end_token is None else [self.end_token]
+        is_usable = self.end_token is not None and self.end_token < self.embedding_count
+        self.padding_token = UNSCORED_FLAG | (self._suffix[0] if is_usable else 0)
+        # `encode` has switched off any truncation and padding that tokenizer.json asks for.
+        self._backend = getattr(self._tokenizer, "backend_tokenizer", None)
+
+    def encode_documents(self, documents: Sequence[Document]) -> list[NDArray[np.int32]]:
+        """Return the tokens of each document. One thread at a time may call this."""
+        groups: dict[tuple[bool, bool], list[int]] = {}
+        for index, document in enumerate(documents):
+            key = document.has_special_tokens, document.kind != DocumentKind.TEXT
+            groups.setdefault(key, []).append(index)
+        results = {}
+        with explain_library_errors("the model's tokenizer failed"):
+            for (has_special_tokens, needs_offsets), indexes in groups.items():
+                texts = [documents[index].text for index in indexes]
+                encoded = self._encode_texts(texts, has_special_tokens, needs_offsets)
+                for index, (token_ids, offsets) in zip(indexes, encoded, strict=True):
+                    results[index] = self._build_tokens(documents[index], token_ids, offsets)
+        return [results[index] for index in range(len(documents))]
+
+    def describe_tokens(self, tokens: NDArray[np.int32]) -> list[ExamplePart]:
+        """Decode `tokens`, split where the loss starts or stops covering them."""
+        token_ids, is_target = split_tokens(tokens)
+        ends = [*(np.flatnonzero(np.diff(is_target)) + 1), len(tokens)]
+        prefixes = ["", *(self._tokenizer.decode(token_ids[:end].tolist()) for end in ends)]
+        return [
+            ExamplePart(text[len(previous) :], bool(is_target[end - 1]))
+            for end, (previous, text) in zip(ends, itertools.pairwise(prefixes), strict=True)
+        ]
+
+    def _encode_texts(
+        self, texts: list[str], has_special_tokens: bool, needs_offsets: bool
+    ) -> list[tuple[list[int], list[tuple[int, int]] | None]]:
+        if self._backend is None:
+            options = {"add_special_tokens": False, "split_special_tokens": not has_special_tokens}
+            return [
+                (self._tokenizer.encode(text, verbose=False, **options), None) for text in texts
+            ]
+        self._backend.encode_special_tokens = not has_special_tokens
+        encode = self._backend.encode_batch if needs_offsets else self._backend.encode_batch_fast
+        encodings = encode(texts, add_special_tokens=False)
+        return [(item.ids, item.offsets if needs_offsets else None) for item in encodings]
+
+    def _build_tokens(
+        self, document: Document, token_ids: list[int], offsets: list[tuple[int, int]] | None
+    ) -> NDArray[np.int32]:
+        prefix = self._prefix if document.is_first else []
+        tokens = np.array(prefix + token_ids + (self._suffix if document.is_last else []), np.int32)
+        if document.kind != DocumentKind.TEXT:
+            body = tokens[len(prefix) : len(prefix) + len(token_ids)]
+            body |= UNSCORED_FLAG
+            for span in document.scored_spans:
+                body[self._locate_tokens(document, span, offsets)] &= ~UNSCORED_FLAG
+        return tokens
+
+    def _locate_tokens(
+        self, document: Document, span: tuple[int, int], offsets: list[tuple[int, int]] | None
+    ) -> slice:
+        """Return the tokens that overlap the characters `span` of `document`."""
+        if offsets is None:
+            prefixes = [document.text[: span[0]].rstrip(" "), document.text[: span[1]]]
+            encoded = self._encode_texts(prefixes, document.has_special_tokens, False)
+            return slice(*(len(token_ids) for token_ids, _ in encoded))
+        start = bisect.bisect_right(offsets, span[0], key=lambda offset: offset[1])
+        return slice(start, bisect.bisect_left(offsets, span[1], key=lambda offset: offset[0]))

@@ -1,0 +1,182 @@
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hearthline.model.corpus import overlap
+from hearthline.model.corpus.builder import NoNewDocumentsError
+from hearthline.pool.held_out import decode_held_out_batch, read_held_out_batch
+from hearthline.pool.segments import (
+    mark_segment_withdrawn,
+    read_segment_records,
+    write_segment_record,
+)
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.tokens import split_tokens
+from tests.support.corpus import (
+    CHAT_TEMPLATE,
+    SegmentStore,
+    build_chat,
+    find_markers,
+    generate_texts,
+    load_tokenizer,
+)
+
+TEXTS, NEW_TEXTS = generate_texts(300), generate_texts(200, seed=1)
+
+
+@pytest.fixture
+def store(tmp_path):
+    return SegmentStore(tmp_path)
+
+
+def build_conversations(texts):
+    return [{"messages": build_chat(text)} for text in texts]
+
+
+def test_each_distinct_document_is_in_exactly_one_split(tmp_path):
+    store = SegmentStore(tmp_path, sequence_length=16)
+    texts = [f"document {index:06}" for index in range(400)]  # with its end token, one sequence
+    copies = [text.upper().replace(" ", " \u00a0") for text in texts]
+    built = store.add_texts(
+        texts + copies + texts, plan={"evaluation_batch_count": 1}, held_out_percent=20
+    )
+    training, held_out, evaluation = (
+        [bytes(row[:-1].tolist()).decode() for row in rows]
+        for rows in (
+            store.read_training(built.segment),
+            store.read_held_out(built.segment),
+            *built.evaluation_batches,
+        )
+    )
+    assert (len(training), len(held_out), store.report.duplicate_count) == (320, 76, 800)
+    assert sorted(training + held_out + evaluation) == texts
+    assert held_out != sorted(held_out)
+
+
+def test_split_depends_only_on_the_secret_and_the_data(tmp_path):
+    first, second, third = (
+        SegmentStore(tmp_path / str(index), secret=secret).add_texts(TEXTS).segment
+        for index, secret in enumerate((b"secret", b"secret", b"other"))
+    )
+    assert first == second and first.training != third.training
+
+
+@pytest.mark.parametrize(("forecast_batch_count", "expected_count"), [(0, 12), (20, 20), (99, 31)])
+def test_held_out_share_follows_the_forecast_within_limits(
+    store, forecast_batch_count, expected_count
+):
+    built = store.add_texts(TEXTS, plan={"forecast_batch_count": forecast_batch_count})
+    assert built.segment.held_out_batch_count == expected_count
+
+
+def test_too_little_data_is_refused(store):
+    with pytest.raises(HearthlineError, match="too little data: 5 distinct"):
+        store.add_texts(TEXTS[:5])
+
+
+def test_each_conversation_is_whole_and_alone_in_its_sequence(store):
+    records = [*build_conversations([*TEXTS, "long " * 200]), {"messages": build_chat("?")[:1]}]
+    built = store.add_records(records, plan={"is_length_fixed": False})
+    assert built.sequence_length == 144
+    assert [(item.count, item.reason) for item in store.report.omissions] == [
+        (1, "the conversation has no answer"),
+        (1, "the conversation has over 144 tokens"),
+    ]
+    assert store.report.list_lines()[-1].endswith("[assistant]>>>yes<|endoftext|><<<")
+    for row in (*store.read_training(built.segment), *store.read_held_out(built.segment)):
+        token_ids, is_target = split_tokens(row)
+        question = bytes(token_ids.tolist()).partition(b"\xff")[0]
+        assert question.decode().removeprefix("[user]") in TEXTS
+        assert bytes(token_ids[is_target].tolist()) == b"yes\xff"
+    with pytest.raises(NoNewDocumentsError):
+        store.add_records(records)
+
+
+def test_conversations_are_refused_rather_than_cut(store):
+    with pytest.raises(HearthlineError, match="do not fit in sequence_length 64"):
+        store.add_records(build_conversations(TEXTS))
+
+
+def test_token_without_an_embedding_is_refused_before_anything_is_written(store, monkeypatch):
+    monkeypatch.setattr(load_tokenizer(CHAT_TEMPLATE), "embedding_count", 200)
+    monkeypatch.setattr(load_tokenizer(CHAT_TEMPLATE), "_suffix", [])
+    with pytest.raises(HearthlineError, match=r"line 301: .*token 228 .*only 200 embeddings"):
+        store.add_texts([*TEXTS, "二"])
+    assert [path.name for path in store.path.iterdir()] == ["data.jsonl"]
+
+
+def test_near_duplicate_of_training_text_is_not_held_out(store):
+    segment = store.add_texts([*TEXTS, *(f"{text} (copy)" for text in TEXTS[:60])]).segment
+    assert not find_markers(store.read_held_out(segment)) & find_markers(
+        store.read_training(segment)
+    )
+
+
+def test_conversation_is_a_duplicate_under_another_template(store):
+    records = build_conversations(TEXTS)
+    store.add_records(records, "[1 May]" + CHAT_TEMPLATE, plan={"is_length_fixed": False})
+    with pytest.raises(NoNewDocumentsError):
+        store.add_records(records, "[2 May]" + CHAT_TEMPLATE)
+    assert store.report.duplicate_count == len(TEXTS)
+
+
+REPETITIONS = {
+    "equal": [{"text": text} for text in TEXTS],
+    "another field": [{"text": f"Title\n\n{text}"} for text in TEXTS],
+    "smaller unit": [{"text": text[:100]} for text in TEXTS],
+    "larger unit": [
+        {"text": "\n".join(TEXTS[start::30] + generate_texts(10, start + 2))} for start in range(30)
+    ],
+    "conversation": build_conversations(TEXTS),
+}
+
+
+@pytest.mark.parametrize("max_index_size", [2**25, 1000])
+@pytest.mark.parametrize("name", REPETITIONS)
+def test_addition_keeps_both_splits_apart(tmp_path, monkeypatch, name, max_index_size):
+    monkeypatch.setattr(overlap, "_MAX_INDEX_SIZE", max_index_size)
+    store = SegmentStore(tmp_path, sequence_length=512)
+    first = store.add_texts(TEXTS).segment
+    second = store.add_records(
+        [*REPETITIONS[name], *({"text": text} for text in NEW_TEXTS)], held_out_percent=1
+    ).segment
+    assert not find_markers(store.read_held_out(first)) & find_markers(store.read_training(second))
+    published = find_markers([store.read_training(second).ravel()])
+    assert sum(marker.startswith(b"#1x") for marker in published) > 0.75 * len(NEW_TEXTS)
+
+
+def test_held_out_text_is_protected_without_a_matching_fingerprint(store):
+    """Version 1 fingerprinted the rendered text, in which a template may have put the date."""
+    first = store.add_texts([f"[1 May][user]{text}[assistant]yes" for text in TEXTS]).segment
+    (record,) = read_segment_records(store.path, [first])
+    write_segment_record(store.path, replace(record, format_version=1))
+    with pytest.raises(NoNewDocumentsError):
+        store.add_texts([f"[2 May][user]{text}[assistant]yes" for text in TEXTS])
+
+
+def test_withdrawn_documents_can_be_added_again_but_not_held_out(store):
+    first = store.add_texts([*TEXTS, "bad"], held_out_percent=30).segment
+    mark_segment_withdrawn(store.path, first)
+    second = store.add_texts(TEXTS).segment
+    assert store.report.document_count == len(TEXTS)
+    assert not find_markers(store.read_held_out(second)) & find_markers(store.read_training(first))
+
+
+def test_modified_batch_is_rejected(store):
+    segment, spec = (
+        store.add_texts(TEXTS).segment,
+        SimpleNamespace(batch_sequence_count=4, sequence_length=64),
+    )
+    path = store.path / "held-out" / segment.held_out_digest
+    batch, other = (read_held_out_batch(path, spec, segment, 0, index) for index in (0, 1))
+    assert np.array_equal(
+        decode_held_out_batch(spec, [segment], batch), store.read_held_out(segment)[:4]
+    )
+    for change in ({"tokens": other.tokens}, {"batch_index": 1}, {"segment_index": -1}):
+        with pytest.raises(HearthlineError, match="invalid Merkle proof"):
+            decode_held_out_batch(spec, [segment], replace(batch, **change))
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(HearthlineError, match="corrupt"):
+        read_held_out_batch(path, spec, segment, 0, 0)

@@ -1,0 +1,141 @@
+import json
+
+import pyarrow.parquet
+import pytest
+
+from hearthline.model.corpus.documents import Document
+from hearthline.protocol.errors import HearthlineError
+from tests.support.corpus import (
+    CHAT_TEMPLATE,
+    build_chat,
+    load_documents,
+    load_tokenizer,
+    write_json_lines,
+)
+
+QUESTION, ANSWER = build_chat("Q", "A")
+SYSTEM = {"role": "system", "content": "S"}
+LAYOUTS = {
+    "messages": {"messages": [SYSTEM, QUESTION, ANSWER | {"role": " Assistant"}]},
+    "encoded": {"messages": json.dumps([SYSTEM, QUESTION, ANSWER])},
+    "parts": {
+        "messages": [SYSTEM, QUESTION | {"content": [{"type": "text", "text": "Q"}]}, ANSWER]
+    },
+    "sharegpt": {
+        "system": "S",
+        "conversations": [{"from": "human", "value": "Q"}, {"from": "gpt", "value": "A"}],
+    },
+    "message lists": {"prompt": [SYSTEM, QUESTION], "completion": [ANSWER]},
+    "completion": {"system": "S", "prompt": "Q", "completion": "A"},
+    "alpaca": {"system": "S", "instruction": "Q", "input": "", "output": "A", "text": "Q: A"},
+}
+
+
+def render_file(path, template=CHAT_TEMPLATE, **options):
+    """Return the tokenized documents, with the scored text in « » and `$` for the end token."""
+    tokenizer = load_tokenizer(template)
+    return [
+        "".join(
+            f"«{part.text}»" if part.is_scored else part.text
+            for part in tokenizer.describe_tokens(tokens)
+        ).replace("<|endoftext|>", "$")
+        for tokens in tokenizer.encode_documents(load_documents(path, template, **options)[0])
+    ]
+
+
+@pytest.fixture
+def render_record(tmp_path):
+    return lambda record, *arguments, **options: render_file(
+        write_json_lines(tmp_path / "data.jsonl", [record]), *arguments, **options
+    )[0]
+
+
+@pytest.mark.parametrize("name", LAYOUTS)
+def test_layouts_give_the_same_conversation_with_only_the_answer_scored(render_record, name):
+    assert render_record(LAYOUTS[name]) == "[system]S$[user]Q$[assistant]«A$»"
+
+
+def test_answers_are_found_although_their_text_repeats(render_record):
+    messages = [
+        *build_chat("yes", "yes"),
+        QUESTION,
+        ANSWER | {"weight": 0},
+        *build_chat("yes", "é"),
+    ]
+    assert render_record({"messages": messages}) == (
+        "[user]yes$[assistant]«yes$»[user]Q$[assistant]A$[user]yes$[assistant]«é$»"
+    )
+
+
+def test_template_may_rewrite_earlier_turns_and_need_no_special_token(render_record):
+    template = (
+        "{% for m in messages %}{{ m.role }}: "
+        "{{ m.content if loop.last else m.content.split('</think>')[-1] }}|{% endfor %}"
+    )
+    messages = [*build_chat("Q", "<think>a</think>A"), *build_chat("R", "<think>b</think>B")]
+    assert render_record({"messages": messages}, template) == (
+        "user: Q|assistant: «A|»user: R|assistant: «<think>b</think>B|$»"
+    )
+
+
+def test_tokenizer_without_offsets_gives_the_same_mask(render_record, monkeypatch):
+    monkeypatch.setattr(load_tokenizer(CHAT_TEMPLATE), "_backend", None)
+    assert render_record(LAYOUTS["messages"]) == "[system]S$[user]Q$[assistant]«A$»"
+
+
+def test_only_message_lists_need_a_template(render_record):
+    record = {"problem": "Q", "solution": "A"}
+    assert render_record(record, None, fields=("problem",), answer_field="solution") == "Q\n\n«A$»"
+    with pytest.raises(HearthlineError, match=r"data.jsonl, line 1: .*--chat-template"):
+        render_record(LAYOUTS["messages"], None)
+
+
+def test_unrelated_text_field_keeps_a_conversation_private(render_record):
+    assert render_record({"text": "public", "messages": [QUESTION, ANSWER]}) == "«public$»"
+
+
+def test_tools_and_calls_are_equal_in_json_and_parquet(tmp_path):
+    records = [
+        {
+            "tools": [{"name": name}],
+            "messages": [
+                QUESTION,
+                {
+                    "role": "assistant",
+                    "tool_calls": [{"function": {"name": name, "arguments": {key: 1}}}],
+                },
+                {"role": "tool", "content": "result"},
+                ANSWER,
+            ],
+        }
+        for name, key in (("f", "x"), ("g", "y"))
+    ]
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(records), tmp_path / "data.parquet")
+    texts = render_file(write_json_lines(tmp_path / "data.jsonl", records))
+    assert texts == render_file(tmp_path / "data.parquet")
+    assert texts[0] == (
+        '[tools][{"name": "f"}][user]Q$[assistant]«f({"x": 1})$»[tool]result$[assistant]«A$»'
+    )
+
+
+@pytest.mark.parametrize(
+    ("record", "reason"),
+    [
+        (LAYOUTS["messages"], "omits a message whose role is 'system'"),
+        ({"messages": [QUESTION, ANSWER], "tools": [{"name": "f"}]}, "omits the tools"),
+        ({"messages": [QUESTION, ANSWER | {"tool_calls": [{"name": "f"}]}]}, "omits an answer"),
+        ({"messages": build_chat("Q<|endoftext|>")}, "contains the special token"),
+        ({"prompt": "Q", "completion": " "}, "the answer is blank"),
+    ],
+)
+def test_conversation_that_would_lose_its_meaning_is_unusable(render_record, record, reason):
+    template = (
+        "{% for m in messages if m.role != 'system' %}{{ m.content }}<|endoftext|>{% endfor %}"
+    )
+    with pytest.raises(HearthlineError, match=reason):
+        render_record(record, template)
+
+
+def test_special_token_text_stays_text_in_plain_documents():
+    text = "a<|endoftext|>"
+    assert load_tokenizer().encode_documents([Document(text)])[0].tolist() == [*text.encode(), 255]

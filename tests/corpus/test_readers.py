@@ -1,0 +1,166 @@
+import bz2
+import gzip
+import json
+import lzma
+from pathlib import Path
+
+import pyarrow.feather
+import pyarrow.parquet
+import pytest
+
+from hearthline.model.corpus.documents import MAX_RECORD_LENGTH
+from hearthline.protocol.errors import HearthlineError
+from tests.support.corpus import load_documents, write_json_lines
+
+TEXTS = ["first,\nline", "zwölf\u2028二", "2020-01-02", "007"]
+RECORDS = [{"text": text, "editor": f"private {index}"} for index, text in enumerate(TEXTS)]
+JSON_LINES = "\n".join(json.dumps(record, ensure_ascii=False) for record in RECORDS)
+CSV = "editor;text\n" + "".join(f'private;"{text}"\n' for text in TEXTS)
+
+VALID_FILES = {
+    "clean.jsonl": JSON_LINES.encode(),
+    "WINDOWS.JSONL": JSON_LINES.replace("\n", "\r\n\r\n").encode("utf-8-sig"),
+    "utf16.jsonl": JSON_LINES.encode("utf-16"),
+    "case.ndjson": JSON_LINES.replace('"text"', '"Text"').encode(),
+    "blank.jsonl": JSON_LINES.encode() + b'\n{"text": null}\n{"text": " "}\n',
+    "array.json": json.dumps(RECORDS, indent=2).encode(),
+    "array.jsonl": json.dumps(RECORDS).encode(),
+    "objects.json": "\n".join(json.dumps(record, indent=2) for record in RECORDS).encode(),
+    "wiki_00": JSON_LINES.encode(),
+    "records.txt": JSON_LINES.encode(),
+    "array.bak": json.dumps(RECORDS, indent=2).encode(),
+    "part-0.gz": gzip.compress(JSON_LINES.encode()),
+    "lines.json.bz2": bz2.compress(JSON_LINES.encode()),
+    "lines.jsonl.xz": lzma.compress(JSON_LINES.encode()),
+    "lines.jsonl.zst": pyarrow.compress(JSON_LINES.encode(), "zstd", asbytes=True),
+    "comma.csv": CSV.replace(";", ",").encode(),
+    "semicolon.csv": (CSV + ";\n").replace("\n", "\r\n").encode("utf-8-sig"),
+    "tabs.tsv": CSV.replace(";", "\t").encode("utf-16"),
+}
+INVALID_FILES = {
+    "field.jsonl": (b'\n{"body": "x"}', r"line 2: no field 'text'.*\['body'\] with --field"),
+    "role.jsonl": (b'{"text": [{"role": " ", "content": "x"}]}', "'role' and 'content'"),
+    "type.jsonl": (b'{"text": 3}', "line 1: field 'text' has type int"),
+    "scalar.jsonl": (b'"x"', "line 1: expected an object"),
+    "nesting.jsonl": (b"[" * 100_000, "expected an array"),
+    "long.jsonl": (b"x" * (MAX_RECORD_LENGTH + 1), "line 1: over"),
+    "latin.txt": ("zwölf".encode("latin-1"), "not UTF-8"),
+    "binary": (b"PAR1\0\0", "not UTF-8"),
+    "truncated.txt.gz": (gzip.compress(b"text" * 9)[:-9], "ended before"),
+    "truncated.jsonl.zst": (VALID_FILES["lines.jsonl.zst"][:-9], "Truncated"),
+    "quote.csv": (b'text,editor\n"a,private\nb,private\n', "invalid CSV"),
+    "repr.csv": (b"messages\n\"[{'role': 'user'}]\"", "not valid JSON"),
+    "sheet.xlsx": (b"x", "convert .xlsx files"),
+    "corrupt.parquet": (b"not a Parquet file", "magic bytes"),
+}
+
+
+def read_texts(path, **options):
+    return [document.text for document in load_documents(path, **options)[0]]
+
+
+@pytest.mark.parametrize("name", VALID_FILES)
+def test_file_variants_give_the_same_documents(tmp_path, name):
+    (tmp_path / name).write_bytes(VALID_FILES[name])
+    assert read_texts(tmp_path / name) == read_texts(tmp_path, fields=("text",)) == TEXTS
+
+
+@pytest.mark.parametrize("name", INVALID_FILES)
+def test_invalid_file_is_named_with_the_cause(tmp_path, name):
+    content, message = INVALID_FILES[name]
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(HearthlineError, match=f"{name}.*{message}"):
+        read_texts(tmp_path / name)
+
+
+@pytest.mark.parametrize(
+    ("line", "reason"),
+    [
+        (b'{"text', "not one JSON object"),
+        (b'{"body": "x"}', "no field 'text'"),
+        (b'{"text": "\xe9"}', "not UTF-8"),
+        (b'{"text": "\\ud800"}', "not UTF-8"),
+    ],
+)
+def test_irregular_record_is_skipped_and_reported(tmp_path, line, reason):
+    (tmp_path / "data.jsonl").write_bytes(
+        JSON_LINES.encode().replace(b"\n", b"\n" + line + b"\n", 1)
+    )
+    documents, report = load_documents(tmp_path)
+    (omission,) = report.omissions
+    assert [document.text for document in documents] == TEXTS
+    assert reason in omission.reason and omission.first_location.endswith("data.jsonl, line 2")
+
+
+def test_field_option_never_publishes_a_whole_file(tmp_path):
+    (tmp_path / "table.txt").write_text(CSV)
+    with pytest.raises(HearthlineError, match=r"--field does not apply to .*table\.txt"):
+        read_texts(tmp_path, fields=("text",))
+
+
+@pytest.mark.parametrize(
+    ("name", "write_table"),
+    [("data.parquet", pyarrow.parquet.write_table), ("data.arrow", pyarrow.feather.write_feather)],
+)
+def test_columns_are_selected_and_joined(tmp_path, name, write_table):
+    write_table(pyarrow.table({"body": ["b", None], "Title": ["a", "c"]}), tmp_path / name)
+    assert read_texts(tmp_path, fields=("title", "body")) == ["a\n\nb", "c"]
+    with pytest.raises(HearthlineError, match=r"row 1: no field 'text'.*'body'"):
+        read_texts(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("text_unit", "expected"),
+    [("file", ["a\nb\n\nc"]), ("paragraph", ["a\nb", "c"]), ("line", ["a", "b", "c"])],
+)
+def test_text_unit_defines_a_document(tmp_path, text_unit, expected):
+    (tmp_path / "data.txt").write_bytes("\r\na\r\nb\r\n\r\nc\r\n\r\n".encode("utf-8-sig"))
+    assert read_texts(tmp_path / "data.txt", text_unit=text_unit) == expected
+
+
+def test_sections_of_a_long_text_do_not_depend_on_its_offset_or_format(tmp_path):
+    text = "\n".join(f"line number {index}" for index in range(20_000))
+    (tmp_path / "a.txt").write_text(text)
+    (tmp_path / "b.jsonl").write_text(json.dumps({"text": f"A new title\n{text}"}))
+    sections = read_texts(tmp_path / "a.txt")
+    assert len(sections) > 10
+    assert "".join(sections) == text
+    assert read_texts(tmp_path / "b.jsonl")[1:] == sections[1:]
+
+
+def test_data_set_directory_yields_only_training_records(tmp_path):
+    directory = tmp_path / "corpus"
+    for name in ("corpus/data/train", "corpus/data/test", "corpus/.git/x", "disk/part"):
+        write_json_lines(tmp_path / f"{name}.jsonl", [{"text": name}])
+    for name in ("README.md", "dataset_infos.json", "download.py"):
+        (directory / name).write_text("---\n")
+    (directory / "linked").symlink_to("../disk")
+    (directory / "cycle").symlink_to(".")
+    documents, report = load_documents(directory)
+    assert [document.text for document in documents] == ["corpus/data/train", "disk/part"]
+    assert sum(omission.count for omission in report.omissions) == 4
+    with pytest.raises(HearthlineError, match="missing does not exist"):
+        load_documents(tmp_path / "missing")
+
+
+def test_hub_name_and_saved_data_set_yield_the_training_split(tmp_path, monkeypatch):
+    import datasets
+
+    repository = tmp_path / "hub/owner/name"
+    write_json_lines(repository / "train.jsonl", [{"text": "training", "editor": "private"}])
+    write_json_lines(repository / "test.jsonl", [{"text": "testing", "editor": "private"}])
+    load_dataset = datasets.load_dataset
+
+    def load_local_repository(name, *arguments, **options):
+        return load_dataset(
+            str(tmp_path / "hub" / name), *arguments, cache_dir=tmp_path / "cache", **options
+        )
+
+    monkeypatch.setattr(datasets.config, "HF_HUB_OFFLINE", True)
+    monkeypatch.setattr(datasets, "load_dataset", load_local_repository)
+    assert read_texts(Path("owner/name")) == ["training"]
+    assert read_texts(Path("owner/name::test")) == ["testing"]
+    with pytest.raises(HearthlineError, match=r"^[^\n]*hub data set failed: Bad split[^\n]*$"):
+        read_texts(Path("owner/name::other"))
+    load_local_repository("owner/name").save_to_disk(tmp_path / "saved")
+    assert read_texts(tmp_path / "saved") == ["training"]
