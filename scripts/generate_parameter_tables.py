@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from hearthline.pool import config
+from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.toml_file import get_description
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringConfig
@@ -18,6 +19,7 @@ SECTIONS: dict[str, type[msgspec.Struct]] = {
     "[[storage]]": config.StorageConfig,
     "[tls]": config.TlsConfig,
     "[etcd]": config.EtcdConfig,
+    "[object_store]": ObjectStoreConfig,
     "[parameters]": Parameters,
     "[parameters.scoring]": ScoringConfig,
     "[parameters.training]": TrainingConfig,

@@ -127,6 +127,6 @@ def test_config_keeps_its_meaning_and_a_copy(history, tmp_path):
     config = read_config(path)
     assert (config.parameters.scoring, config.parameters.slash_percent) == (ScoringConfig(), 40)
     for _ in range(2):
-        assert upgrade_config(path, config.parameters) == {"min_z": 6}
+        assert upgrade_config(path, config.parameters) == {"max_ticket_bits": 0, "min_z": 6}
     assert read_config(path) == config and "min_z" not in path.read_text()
     assert (tmp_path / "pool.0.1.0.toml").read_text() == text

@@ -1,44 +1,34 @@
-"""Sizes a deployment: failure probabilities, load per node and time to finality."""
+"""Sizes a deployment: capacity, failure probabilities, load per node and the wait for pay."""
 
 import math
 
 import msgspec
 
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.committees.agreement import SPARE_PART_COUNT
-from hearthline.protocol.committees.assignment import compute_updates_per_validator
-from hearthline.protocol.committees.step_search import compute_step_part_count
+from hearthline.protocol.committees.audits import PLANNED_BUDGET_PERCENT, compute_audits_per_round
+from hearthline.protocol.committees.costs import compute_updates_per_validator, count_replay_tokens
+from hearthline.protocol.committees.draws import compute_committee_count
+from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.parameters import Parameters, compute_write_quorum
-from hearthline.protocol.sampling import compute_leaf_count
-from hearthline.protocol.scoring.measurements import ScoringRules
-from hearthline.protocol.scoring.reference import build_reference
-from hearthline.protocol.scoring.rules import compute_rules
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
+from hearthline.protocol.training.procedure import ScheduleState
+from hearthline.protocol.training.schedule import compute_procedure
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
-
-# Fitted to a pool with 5 coordinators on 4-core machines (journal/storm.md). The coordinators'
-# times are scaled by later measurements (journal/control-plane.md).
-DRAIN_S = 0.5  # from the reveal deadline to the seal
-LOG_HOP_S = 0.2  # from an answer, through the log, to the next task's validator
-REQUEST_S = 0.07  # of a download or upload, beside its transfer
-RELAY_HOP_COUNT = 3  # transfers from the holder of the mean to a validator
-REPORT_S = 0.185e-3  # of the coordinators' time
-MEASUREMENT_S = 3.4e-6  # of the coordinators' time, for each row of a report
-STATEMENT_S = 1.5e-5  # per waiting worker: 60 us at one of the 4 coordinators that do not write
-BUSIEST_NODE_FACTOR = 1.25  # the workers of the busiest storage node, relative to the mean
+BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
 
 
 class Deployment(msgspec.Struct, frozen=True, kw_only=True):
-    """The inputs of a plan. Timing assumptions about validators are in `parameters`."""
+    """The inputs of a plan. The speeds of validators and storage nodes are in `parameters`."""
 
     worker_count: int
     validator_count: int
-    storage_count: int
     update_size: int
+    storage_count: int | None = None  # None: as many as are needed
     hostile_share: float = 0.15
     silent_share: float = 0.05
-    storage_bytes_per_s: int = 1_250_000_000
     sequence_length: int = 128
     batch_sequence_count: int = 64
     parameters: Parameters = msgspec.field(default_factory=Parameters)
@@ -47,155 +37,105 @@ class Deployment(msgspec.Struct, frozen=True, kw_only=True):
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """What a deployment needs and delivers. Amounts are per round unless named otherwise."""
 
+    capacity: int
     leaf_count: int
     wrong_score_probability_per_task: float
     wrong_score_probability_per_round: float
     updates_per_validator: int
-    evaluations_per_validator: float
+    evaluations_per_validator: float  # audits included
     tokens_per_update: int
+    held_out_batch_count: int
+    newcomer_vesting_rounds: int  # from a key's first award until pay vests, among audited keys
+    launch_vesting_rounds: int  # the same for the last key, when all keys are new
     bytes_per_validator: int
     peak_bytes_per_s_per_validator: int
+    required_storage_node_count: int
     peak_bytes_per_s_per_storage_node: int
     stored_bytes_per_storage_node: int
     stored_bytes_per_day: int
-    deadline_to_final_s: float  # until a client holds the model and its reward
 
 
 def compute_plan(deployment: Deployment) -> Plan:
     """Return the plan of `deployment` under the reveal burst."""
     parameters, count = deployment.parameters, deployment.validator_count
-    if deployment.hostile_share + deployment.silent_share >= 0.5:
-        raise HearthlineError("the hostile and silent shares must sum to less than 0.5")
+    spec = _build_spec(deployment)
+    capacity = compute_capacity(spec, parameters, count)
+    _check_deployment(deployment, capacity)
     colluder_count = round(deployment.hostile_share * count)
     silent_count = round(deployment.silent_share * count)
-    seat_count = min(parameters.committee_size, count)
-    leaf_count = compute_leaf_count(count, seat_count, parameters.seats_per_validator)
+    leaf_count = compute_committee_count(parameters, count)
     leaf_risk = compute_leaf_risk(parameters, count, colluder_count, silent_count)
     vote_risk = compute_vote_risk(parameters, count, colluder_count)
-    part_count = compute_step_part_count(parameters, count, deployment.batch_sequence_count)
-    step_vote_count = (len(parameters.step_candidates) + 1) * part_count
+    procedure = compute_procedure(parameters, ScheduleState())
+    loss_count = len(procedure.step_candidates) + 2  # with step 0 and the evaluation set
+    vote_count = colluder_count + loss_count * MAX_STEP_PART_COUNT
 
-    update_count = compute_updates_per_validator(deployment.worker_count, count, seat_count)
-    rules = _compute_token_budgets(deployment, update_count)
+    evidence = plan_evidence(spec, parameters, count, deployment.worker_count)
     jury_share = min(parameters.jury_size, count) / count
-    token_count = rules.shared_token_count + (update_count + colluder_count * jury_share) * (
-        rules.tokens_per_update + rules.challenge_tokens_per_update
-    )
-    step_evaluation_count = math.ceil(step_vote_count * jury_share) / part_count
+    token_count = evidence.tokens_per_validator
+    token_count += round(colluder_count * jury_share * evidence.tokens_per_update)
+    replay_count = math.ceil(parameters.replays_per_validator * PLANNED_BUDGET_PERCENT / 100)
+    replay_tokens = replay_count * count_replay_tokens(spec, procedure.shard_sequence_count)
+    round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
+    replay_ms = replay_tokens / spec.batch_token_count * parameters.evaluation_time_ms
 
+    def count_vesting_rounds(audit_size: int) -> int:
+        audit_count = compute_audits_per_round(parameters, count, audit_size)
+        return math.ceil(deployment.worker_count / audit_count * max(1, replay_ms / round_ms))
+
+    update_count = compute_updates_per_validator(parameters, count, deployment.worker_count)
+    peak_share_per_s = 2 * BURST_SHARE / (parameters.reveal_window_ms / 4000)
+    validator_rate = update_count * deployment.update_size * peak_share_per_s
     round_size = deployment.worker_count * deployment.update_size
-    stored_size = round_size * min(parameters.replica_count, deployment.storage_count)
-    copy_count = compute_write_quorum(parameters.replica_count, deployment.storage_count) - 1
-    served_size = round_size * (seat_count + copy_count) / deployment.storage_count
-    download_size = update_count * deployment.update_size
-    burst_s = parameters.reveal_window_ms / 4000
-    peak_share_per_s = 2 * BURST_SHARE / burst_s
-
-    batch_token_count = deployment.sequence_length * deployment.batch_sequence_count
-    evaluation_s = parameters.evaluation_time_ms / 1000
-    bottleneck_s = max(
-        update_count * rules.tokens_per_update / batch_token_count * evaluation_s,
-        download_size / parameters.validator_bytes_per_s,
-        served_size / deployment.storage_bytes_per_s,
-    )
-    final_s = _estimate_final_s(
-        deployment, rules, leaf_count, part_count, _estimate_backlog_s(bottleneck_s, burst_s)
-    )
-    round_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000 + final_s
+    replica_count = min(parameters.replica_count, deployment.storage_count or math.inf)
+    receive_rate = replica_count * round_size * peak_share_per_s
+    send_rate = receive_rate * (1 - 1 / replica_count)
+    send_rate += count * min(validator_rate, parameters.validator_bytes_per_s)
+    storage_rate = BUSIEST_NODE_FACTOR * max(receive_rate, send_rate)
+    required_count = math.ceil(storage_rate / parameters.storage_bytes_per_s)
+    required_count = max(parameters.replica_count, required_count)
+    storage_count = deployment.storage_count or required_count
     return Plan(
+        capacity=capacity,
         leaf_count=leaf_count,
         wrong_score_probability_per_task=min(1, leaf_risk + vote_risk),
-        wrong_score_probability_per_round=1
-        - (1 - leaf_risk) ** leaf_count * (1 - vote_risk) ** (colluder_count + step_vote_count),
+        wrong_score_probability_per_round=(
+            1 - (1 - leaf_risk) ** leaf_count * (1 - vote_risk) ** vote_count
+        ),
         updates_per_validator=update_count,
-        evaluations_per_validator=token_count / batch_token_count + step_evaluation_count + 1,
-        tokens_per_update=rules.tokens_per_update,
-        bytes_per_validator=download_size,
-        peak_bytes_per_s_per_validator=round(download_size * peak_share_per_s),
-        peak_bytes_per_s_per_storage_node=round(served_size * peak_share_per_s),
-        stored_bytes_per_storage_node=stored_size // deployment.storage_count,
-        stored_bytes_per_day=round(stored_size * 86_400 / round_s),
-        deadline_to_final_s=final_s,
+        evaluations_per_validator=(
+            (token_count + replay_tokens) / spec.batch_token_count
+            + math.ceil(loss_count * jury_share)
+        ),
+        tokens_per_update=evidence.tokens_per_update,
+        held_out_batch_count=evidence.gradient_batch_count + 1,
+        newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size),
+        launch_vesting_rounds=count_vesting_rounds(parameters.first_audit_size),
+        bytes_per_validator=update_count * deployment.update_size,
+        peak_bytes_per_s_per_validator=round(validator_rate),
+        required_storage_node_count=required_count,
+        peak_bytes_per_s_per_storage_node=round(storage_rate / storage_count),
+        stored_bytes_per_storage_node=round(replica_count * round_size / storage_count),
+        stored_bytes_per_day=round(replica_count * round_size * 86_400_000 / round_ms),
     )
 
 
-def _compute_token_budgets(deployment: Deployment, update_count: int) -> ScoringRules:
-    """Return scoring rules whose token budgets, unlike their thresholds, need no reference."""
-    return compute_rules(
-        deployment.parameters.scoring,
-        build_reference(gain=1, divergence=1, max_update_norm=1, rounding_error=1),
-        sequence_length=deployment.sequence_length,
-        batch_sequence_count=deployment.batch_sequence_count,
-        shard_sequence_count=deployment.batch_sequence_count,
-        updates_per_validator=update_count,
-    )
+def _build_spec(deployment: Deployment) -> ModelSpec:
+    """Return a specification with only the batch shape, on which all token budgets depend."""
+    shape = (deployment.sequence_length, deployment.batch_sequence_count)
+    return ModelSpec("", {}, 0, 0, (), (), 0, *shape)
 
 
-def _estimate_backlog_s(work_s: float, burst_s: float) -> float:
-    """Return the work left at the deadline, when a whole round's updates take `work_s`."""
-    peak_load = 2 * BURST_SHARE * work_s / burst_s
-    burst_backlog_s = burst_s * max(0.0, peak_load - 1) ** 2 / (2 * peak_load)
-    return max(burst_backlog_s, work_s - 4 * burst_s)
-
-
-def _estimate_final_s(
-    deployment: Deployment, rules: ScoringRules, leaf_count: int, part_count: int, backlog_s: float
-) -> float:
-    """Return the length of the chain of dependent steps that follows the reveal deadline."""
-    parameters, count = deployment.parameters, deployment.validator_count
-    seat_count = min(parameters.committee_size, count)
-    writer_s = seat_count * (leaf_count * REPORT_S + deployment.worker_count * MEASUREMENT_S)
-    reported_s = scored_s = LOG_HOP_S + max(backlog_s, writer_s)
-    if deployment.hostile_share or deployment.silent_share:
-        # Grace starts at 1.25 times the time to nine tenths of the reports, or twice that to half.
-        can_withhold_tenth = deployment.hostile_share + deployment.silent_share > 0.1
-        grace_start_s = max(1.25 * reported_s, 2 * backlog_s * can_withhold_tenth)
-        scored_s = grace_start_s + _estimate_dispute_s(deployment, rules, leaf_count)
-
-    # Sums and models are twice the size of an update. The last leaves are inputs of the root.
-    level_count = math.ceil(math.log(leaf_count, parameters.merge_fan_in))
-    leaf_s = LOG_HOP_S + REQUEST_S + _estimate_transfer_s(deployment, 2)
-    inner_s = leaf_s + 2 * min(leaf_count, parameters.merge_fan_in) * _get_update_s(deployment)
-    merged_s = leaf_s + max(
-        scored_s + min(1, level_count) * inner_s, reported_s + level_count * inner_s
-    )
-
-    # Step 0 starts before the sums, and delays only validators that also have another step.
-    part_s = parameters.evaluation_time_ms / 1000 / part_count
-    seats_per_step = part_count * min(parameters.jury_size, count) / count
-    candidate_seats = len(parameters.step_candidates) * seats_per_step
-    mean_s = RELAY_HOP_COUNT * _estimate_transfer_s(deployment, 1)
-    chosen_s = LOG_HOP_S + max(
-        merged_s + mean_s + math.ceil(candidate_seats) * part_s,
-        scored_s + math.ceil(candidate_seats + seats_per_step) * part_s,
-    )
-    final_s = chosen_s + LOG_HOP_S + _estimate_transfer_s(deployment, 2)  # to a replica
-
-    # Workers fetch the mean after the voters, and compute the model when they have a statement.
-    node_size = deployment.worker_count * deployment.update_size / deployment.storage_count
-    served_s = BUSIEST_NODE_FACTOR * node_size / deployment.storage_bytes_per_s
-    fetched_s = merged_s + LOG_HOP_S + mean_s + max(served_s, _estimate_transfer_s(deployment, 1))
-    return DRAIN_S + max(final_s + deployment.worker_count * STATEMENT_S, fetched_s)
-
-
-def _estimate_dispute_s(deployment: Deployment, rules: ScoringRules, leaf_count: int) -> float:
-    """Return the time of the longest grace period, the spares beside it, and one late jury."""
-    parameters = deployment.parameters
-    batch_token_count = deployment.sequence_length * deployment.batch_sequence_count
-    evaluations = (rules.tokens_per_update + rules.challenge_tokens_per_update) / batch_token_count
-    measure_s = evaluations * parameters.evaluation_time_ms / 1000
-    jury_s = LOG_HOP_S + _estimate_transfer_s(deployment, 1) + measure_s
-    spare_update_count = math.ceil(deployment.worker_count / leaf_count / SPARE_PART_COUNT)
-    spare_s = jury_s + (spare_update_count - 1) * max(measure_s, _get_update_s(deployment))
-    grace_s = parameters.grace_ms / 1000
-    silent_count = parameters.committee_size - parameters.quorum_size
-    return max(silent_count * grace_s, spare_s + grace_s) + bool(deployment.hostile_share) * jury_s
-
-
-def _get_update_s(deployment: Deployment) -> float:
-    return deployment.update_size / deployment.parameters.validator_bytes_per_s
-
-
-def _estimate_transfer_s(deployment: Deployment, update_count: int) -> float:
-    """Return the time of one request that moves as many bytes as `update_count` updates."""
-    return REQUEST_S + update_count * _get_update_s(deployment)
+def _check_deployment(deployment: Deployment, capacity: int) -> None:
+    count, quorum_size = deployment.validator_count, deployment.parameters.quorum_size
+    if deployment.hostile_share + deployment.silent_share >= 0.5:
+        raise HearthlineError("the hostile and silent shares must sum to less than 0.5")
+    if count < quorum_size:
+        raise HearthlineError(
+            f"no round opens with {count} validators and quorum_size {quorum_size}"
+        )
+    if deployment.worker_count > capacity:
+        raise HearthlineError(
+            f"{count:,} validators admit {capacity:,} workers, not {deployment.worker_count:,}; "
+            "add validators, or raise max_workers or scoring.evaluation_budget"
+        )

@@ -56,7 +56,7 @@ def build_coordinator_config(name: str, url: str, *, is_replicated: bool) -> Coo
     return CoordinatorConfig(*fields)
 
 
-def _locate_parameter(name: str) -> list[str]:
+def locate_parameter(name: str) -> list[str]:
     """Return the path of the parameter `name`. Its table may be omitted if only one defines it."""
     path = name.removeprefix("parameters.").split(".")
     if len(path) > 1 or path[0] in Parameters.__struct_fields__:
@@ -75,7 +75,7 @@ def _locate_parameter(name: str) -> list[str]:
 def _assign_values(parameters: MutableMapping[str, Any], assignments: Iterable[str]) -> None:
     for assignment in assignments:
         name, separator, text = map(str.strip, assignment.partition("="))
-        *table_names, field_name = _locate_parameter(name)
+        *table_names, field_name = locate_parameter(name)
         if not separator or table_names not in ([], ["scoring"], ["training"]):
             raise HearthlineError(
                 f"{assignment!r} is not NAME=VALUE, scoring.NAME=VALUE or training.NAME=VALUE"

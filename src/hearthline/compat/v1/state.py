@@ -93,6 +93,7 @@ def load_state(machine_state: bytes) -> PoolState:
         **fields,
     )
     state.storage_health.set_nodes(state.storage_nodes)
+    _mark_skipped_rounds(state)
     return state
 
 
@@ -154,6 +155,13 @@ def _apply_entry(state: PoolState, entry: dict[str, Any]) -> None:
             state.next_round_number += skipped_count
             state.used_batch_count += skipped_count * _BATCHES_PER_ROUND
             state.status_version += skipped_count * _VERSIONS_PER_ROUND
+            _mark_skipped_rounds(state)
+
+
+def _mark_skipped_rounds(state: PoolState) -> None:
+    """Record the gap after the last final round. The upgrade adds the earlier gaps."""
+    if state.next_round_number > state.final_round_number + 1:
+        state.lost_rounds = ((state.final_round_number + 1, state.next_round_number - 1),)
 
 
 def _is_active(state: PoolState, stake: Stake) -> bool:

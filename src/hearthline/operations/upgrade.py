@@ -1,0 +1,135 @@
+"""Moves a paused version 1 pool to the current protocol version."""
+
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+
+from hearthline.client.assets import AssetCache
+from hearthline.model.calibration import calibrate_pool
+from hearthline.model.network import Network
+from hearthline.model.presets import ModelOptions
+from hearthline.operations.add_data import publish_row_trees
+from hearthline.operations.administration import Change, list_changes, set_paused
+from hearthline.operations.connection import Connection
+from hearthline.operations.init import fit_quorum_size
+from hearthline.operations.progress import ProgressReporter
+from hearthline.pool.config_editing import locate_parameter, override_parameters, upgrade_config
+from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.entries import UpgradeProtocol
+from hearthline.protocol.genesis import Configuration, count_training_sequences
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Status
+from hearthline.protocol.version import PROTOCOL_VERSION
+
+_SAMPLE_TOKEN_COUNT = 2**21
+_TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate")
+_GENERATED_VALIDATOR_COUNT = 3  # by `init` of release 0.1.0
+
+
+class UpgradeResult(msgspec.Struct, frozen=True):
+    """The parameters that an upgrade changed, and what the operator should know or do."""
+
+    protocol_version: int
+    changes: list[Change]
+    notes: list[str]
+
+
+async def upgrade_pool(
+    connection: Connection,
+    pool: PoolDirectory,
+    assignments: Sequence[str] = (),
+    report_line: Callable[[str], None] = lambda line: None,
+) -> UpgradeResult:
+    """Calibrate the pool, with the parameter `assignments`, and log its upgrade. It stays paused.
+
+    The log entry is the last step, so an interrupted upgrade can be repeated.
+    """
+    coordinator = connection.coordinator
+    if (await coordinator.get_status()).protocol_version == PROTOCOL_VERSION:
+        return UpgradeResult(PROTOCOL_VERSION, [], ["The pool is already upgraded; no changes."])
+    previous = await coordinator.get_parameters()
+    parameters = override_parameters(
+        await _fit_quorum(connection, previous, report_line), assignments
+    )
+    status = await set_paused(connection, True)
+    report_line("Publishing the hash trees of the training data")
+    row_trees = await publish_row_trees(connection, pool)
+    report_line("Calibrating with reference training runs")
+    names = {locate_parameter(text.partition("=")[0].strip())[-1] for text in assignments}
+    options = {name: getattr(parameters.training, name) for name in _TUNED_NAMES if name in names}
+    configuration = await _calibrate_current_model(
+        connection, pool, parameters, ModelOptions(**options), report_line
+    )
+    spent_amount, lost_rounds = await _summarize_history(connection, status)
+    dropped_values = upgrade_config(pool.config_path, configuration.parameters)
+    await connection.append_entry(
+        UpgradeProtocol(
+            PROTOCOL_VERSION,
+            configuration,
+            spent_amount,
+            row_trees=row_trees,
+            lost_rounds=lost_rounds,
+        )
+    )
+    round_count = (await coordinator.get_status()).remaining_round_count
+    notes = [f"{name} = {value} no longer exists." for name, value in dropped_values.items()]
+    notes += [
+        f"Rounds now use more held-out batches: the data lasts {round_count:,} rounds.",
+        "Upgraded. Review pool.toml, then run `hearthline pool resume`.",
+    ]
+    tables = msgspec.to_builtins([previous, configuration.parameters])
+    return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
+
+
+async def _fit_quorum(
+    connection: Connection, parameters: Parameters, report_line: Callable[[str], None]
+) -> Parameters:
+    """Record as `quorum_size` the majority that version 1 used implicitly in a small pool.
+
+    A pool that has shrunk to one or two validators keeps its quorum, and waits for more.
+    """
+    stakes = (await connection.coordinator.get_stakes()).values()
+    count = sum(
+        stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
+    )
+    if count < _GENERATED_VALIDATOR_COUNT:
+        return parameters
+    return fit_quorum_size(parameters, count, report_line)
+
+
+async def _calibrate_current_model(
+    connection: Connection,
+    pool: PoolDirectory,
+    parameters: Parameters,
+    options: ModelOptions,
+    report_line: Callable[[str], None],
+) -> Configuration:
+    assets = AssetCache(connection.storage, pool.genesis, pool.public_directory)
+    spec, segments = pool.genesis.model, await connection.coordinator.get_segments()
+    row_count = count_training_sequences(segments)
+    sample_size = min(row_count, _SAMPLE_TOKEN_COUNT // spec.sequence_length)
+    indexes = np.random.default_rng(0).choice(row_count, sample_size, replace=False)
+    return calibrate_pool(
+        Network(spec, await assets.fetch_base_directory()),
+        parameters,
+        adapter=await assets.fetch_adapter((await connection.coordinator.get_status()).model),
+        initial_adapter=await assets.fetch_adapter(pool.genesis.initial_model),
+        training_tokens=await assets.fetch_rows(segments, indexes),
+        training_sequence_count=row_count,
+        evaluation_tokens=await assets.fetch_evaluation_tokens(),
+        options=options,
+        report_progress=ProgressReporter("Calibrating", report_line).report_share,
+    )
+
+
+async def _summarize_history(
+    connection: Connection, status: Status
+) -> tuple[int, tuple[tuple[int, int], ...]]:
+    """Return the sum of all rewards, and the ranges of rounds that restores have skipped."""
+    headers = await connection.coordinator.get_headers(1, status.round_number)
+    numbers = [0, *(header.round_number for header in headers)]
+    gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
+    spent_amount = sum(header.worker_reward + header.validator_reward for header in headers)
+    return spent_amount, (*gaps, *status.lost_rounds)
