@@ -1,4 +1,4 @@
-"""Work for a pool with your own PEFT training loop.
+"""Work for a pool with your own PEFT training loop, wherever the pool allows one.
 
 Usage: python examples/custom_training_loop.py URL DIRECTORY [--rounds COUNT]
 """
@@ -7,25 +7,38 @@ import argparse
 import asyncio
 import logging
 
-import torch
+import hearthline.model  # noqa: F401  # pins the CPU kernels before any torch operation
 
-from hearthline.worker.api import join_pool
+# isort: split
+import torch
+from peft import PeftModel
+
+from hearthline.worker.api import TrainingRound, join_pool
+
+
+def train_with_adamw(model: PeftModel, training_round: TrainingRound, learning_rate: float) -> int:
+    """Train `model` on the round's shard, and return the number of trained sequences."""
+    optimizer = torch.optim.AdamW(model.parameters(), lr=learning_rate)
+    training_round.load_adapter(model)
+    with training_round.record_proof(model) as recorder:
+        for inputs in training_round.iterate_inputs():
+            model(**inputs).loss.backward()
+            optimizer.step()
+            optimizer.zero_grad()
+    return recorder.get_proof()
 
 
 async def train_rounds(url: str, directory: str, round_count: int) -> None:
     async with join_pool(url, directory) as worker:
         model = worker.load_peft_model()
         for _ in range(round_count):
-            optimizer = torch.optim.AdamW(model.parameters(), lr=worker.spec.learning_rate)
             training_round = await worker.wait_for_round()
-            training_round.load_adapter(model)
-            with training_round.record_proof(model) as recorder:
-                for batch in training_round.iterate_batches():
-                    model(input_ids=batch, labels=batch).loss.backward()
-                    optimizer.step()
-                    optimizer.zero_grad()
-            update = training_round.compute_update(model)
-            outcome = await worker.submit_update(training_round, update, recorder.get_proof())
+            if training_round.opening.procedure.mode == "open":
+                proof = train_with_adamw(model, training_round, worker.spec.learning_rate)
+                update = training_round.compute_update(model)
+            else:  # auditors repeat the pool's own procedure
+                update, proof = await worker.train_update(training_round)
+            outcome = await worker.submit_update(training_round, update, proof)
             print(f"round {outcome.round_number}: earned {outcome.reward}. {outcome.explanation}")
 
 

@@ -11,6 +11,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.tokens import Tokens
 from hearthline.protocol.training.procedure import ReplayTest, TrainingProcedure
 
+TOLERANCE_SHARE = 0.25
 _SEED = hash_tagged("replay-test")
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from hearthline.model.adapter import Adapter, quantize_update
+from hearthline.model.adapter import Adapter, compute_update_norm, quantize_update
 from hearthline.model.network import Network, limit_thread_count
 from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.records import RoundOpening
@@ -24,6 +24,12 @@ class TrainedUpdate(NamedTuple):
     values: NDArray[np.int16]
     state: NDArray[np.int16]  # of the optimizer; it cannot be derived from `values`
     sequence_count: int
+
+
+def measure_distance(values: NDArray[np.int16], expected: NDArray[np.int16]) -> float:
+    """Return the distance of `values` from `expected`, relative to the norm of `expected`."""
+    difference = np.subtract(values, expected, dtype=np.float32)
+    return float(np.linalg.norm(difference)) / max(1, compute_update_norm(expected))
 
 
 def count_public_sequences(procedure: TrainingProcedure) -> int:

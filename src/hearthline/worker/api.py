@@ -3,39 +3,51 @@
 import asyncio
 import logging
 import secrets
+import threading
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
+from msgspec.structs import asdict
 from numpy.typing import NDArray
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.hedging import compute_backoff_s
 from hearthline.client.models import ModelFollower
-from hearthline.client.retries import RETRY_DELAY_S, retry_request
+from hearthline.client.reservations import reserve_slot
 from hearthline.model.adapter import build_lora_config
-from hearthline.model.network import load_base_model
+from hearthline.model.network import Network, load_base_model
 from hearthline.pool.files import lock_directory
-from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
-from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import ModelSpec, count_training_sequences
 from hearthline.protocol.ledger.accounts import Account
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, RoundOpening, Status
-from hearthline.protocol.sampling import compute_shard
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ZeroReason
+from hearthline.protocol.shards import Shard, compute_shard_indexes
+from hearthline.worker.computation import UpdateBuilder
 from hearthline.worker.connection import PoolConnection, connect_pool
-from hearthline.worker.delivery import Delivery
-from hearthline.worker.round import TrainingRound
+from hearthline.worker.delivery import SubmissionSender
+from hearthline.worker.earnings import EarningsTracker
+from hearthline.worker.round import StepTimer, TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
-from hearthline.worker.submission import derive_shard_nonce, sign_submission
-from hearthline.worker.uplink import UplinkPlanner
+from hearthline.worker.submission import sign_submission
+from hearthline.worker.uplink import UplinkMonitor
 
 if TYPE_CHECKING:
     from peft import PeftModel
 
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
+
+_NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
+# The time for building an update's file, relative to its training time. Later rounds measure it.
+_INITIAL_FILE_TIME_RATIO = 1.0
+_FILE_TIME_SAFETY_FACTOR = 1.25
 
 _logger = logging.getLogger(__name__)
 
@@ -44,6 +56,12 @@ def compute_commit_margin_s(commit_window_ms: int) -> float:
     """Return the time reserved for the commit, which covers a coordinator failover."""
     window_s = commit_window_ms / 1000
     return min(window_s / 4, 2 + window_s / 50)
+
+
+class WorkerSpec(ModelSpec, frozen=True):
+    """The pool's model, and its `training.learning_rate` when the worker joined."""
+
+    learning_rate: float
 
 
 class Worker:
@@ -55,12 +73,15 @@ class Worker:
         directory: WorkerDirectory,
         assets: AssetCache,
         models: ModelFollower,
+        uplink: UplinkMonitor,
+        earnings: EarningsTracker,
+        spec: WorkerSpec,
         base_directory: Path,
-        uplink: UplinkPlanner,
+        device: str,
     ) -> None:
         self.key = get_public_key(directory.signing_key)
-        self.pool_id = connection.pool_id
-        self.spec = connection.genesis.model
+        self.pool_id = connection.pool.pool_id
+        self.spec = spec
         self.base_directory = base_directory  # a Hugging Face directory with verified files
         self._connection = connection
         self._coordinator = connection.coordinator
@@ -68,9 +89,17 @@ class Worker:
         self._assets = assets
         self._models = models
         self._uplink = uplink
+        self._earnings = earnings
+        self._builder = UpdateBuilder(Network(spec, base_directory, device=device))
         self._last_round_number = 0
         self._last_step = 0  # of the round of the last submission
-        self._save_duration_s = 0.0
+        self._training_start_s = 0.0
+        self._file_time_ratio = _INITIAL_FILE_TIME_RATIO
+
+    @property
+    def earnings(self) -> Account:
+        """This key's totals after the last round that the worker followed; needs no request."""
+        return self._earnings.account
 
     def load_peft_model(self) -> "PeftModel":
         """Return the base model in float32, without dropout, with the pool's adapter layers."""
@@ -83,52 +112,84 @@ class Worker:
 
     async def get_account(self) -> Account:
         """Return this key's balance and its latest ledger entries."""
-        return await retry_request(lambda: self._coordinator.get_account(self.key))
+        return await self._coordinator.get_account(self.key)
 
     async def wait_for_round(self) -> TrainingRound:
-        """Return the next round that leaves time to train and to upload, and none twice."""
+        """Reserve a slot in the next round that leaves time to train and to upload."""
         await self.resume_submission()
+        retry_count = 0
         while True:
             number = (await self._wait_for_commit_phase()).round_number
             try:
-                training_round = await self._fetch_round(number)
+                result = await self._fetch_round(number)
             except RefusedError as error:
-                _logger.warning("round %d: cannot fetch the model or data: %s", number, error)
-                await asyncio.sleep(RETRY_DELAY_S)
-                await self._connection.get_status()
-                continue
+                if error.code not in _NO_SLOT_CODES:
+                    _logger.warning("round %d: cannot start; retrying: %s", number, error)
+                    await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
+                    await self._connection.get_status()
+                    continue
+                result = f"it has no slot for this key ({error})"
             self._last_round_number = number
-            if training_round is None:
-                _logger.warning("round %d: skipped, because the uplink is too slow", number)
-            elif time.monotonic() >= training_round.stop_time_s:
-                _logger.info("round %d: skipped, because its commit deadline is too close", number)
-            else:
-                return training_round
+            if isinstance(result, TrainingRound):
+                self._training_start_s = time.monotonic()
+                return result
+            _logger.warning("round %d: skipped, because %s", number, result)
+            if statement := await self._connection.wait_for_statement(number, self.key):
+                await self._earnings.follow_statement(number, statement)
+
+    async def train_update(
+        self,
+        training_round: TrainingRound,
+        should_stop: Callable[[int], bool] = lambda sequence_count: False,
+    ) -> tuple[NDArray[np.int16], int]:
+        """Run the pool's procedure until time runs out; return the update and its sequence count.
+
+        After each step, `should_stop` receives the count so far, on the training thread.
+        """
+        opening, tokens = training_round.opening, training_round.tokens
+        timer, cancellation = StepTimer(training_round.stop_time_s), threading.Event()
+        count = 0
+
+        def finish_step() -> bool:
+            nonlocal count
+            count = min(len(tokens), count + opening.procedure.training_batch_size)
+            is_finished = should_stop(count) or not timer.finish_step()
+            return (is_finished and count >= MIN_SEQUENCE_COUNT) or cancellation.is_set()
+
+        read_rows = self._assets.build_row_reader(opening.data)
+        try:
+            update = await asyncio.to_thread(
+                self._builder.train_update, training_round, tokens, read_rows, finish_step
+            )
+        finally:
+            cancellation.set()
+        return update.values, update.sequence_count
 
     async def submit_update(
-        self, training_round: TrainingRound, values: NDArray[np.int16], proof: NDArray[np.uint8]
+        self, training_round: TrainingRound, update: NDArray[np.int16], proof: int
     ) -> RoundOutcome:
-        """Commit to the update, reveal it, and return its outcome when the round is final."""
+        """Commit to `update`, reveal it, and return its outcome when the round is final.
+
+        `proof` is the number of sequences that it was trained on, from the start of the shard.
+        """
         start_s = time.monotonic()
-        self._check_update(values, proof)
+        self._check_update(training_round, update, proof)
         if pending := self._directory.load_pending(self.pool_id):
             raise HearthlineError(
                 f"the submission of round {pending.round_number} is pending; call resume_submission"
             )
-        data = encode_update(self.spec, values, proof)
-        messages = sign_submission(
-            self._directory.signing_key,
-            self.pool_id,
-            training_round.opening,
-            data,
-            len(proof),
-            shard_nonce=self._derive_shard_nonce(training_round.opening),
-            salt=secrets.token_hex(32),
+        opening, signing_key = training_round.opening, self._directory.signing_key
+        read_rows = self._assets.build_row_reader(opening.data)
+        data = await asyncio.to_thread(
+            self._builder.build_file, training_round, update, proof, read_rows
         )
+        salt = secrets.token_hex(32)
+        messages = sign_submission(signing_key, self.pool_id, opening, data, proof, salt=salt)
         pending = PendingSubmission(self.pool_id, messages, data)
         self._directory.save_pending(pending)
-        self._save_duration_s = time.monotonic() - start_s
-        self._models.start_prefetch(training_round.opening)
+        ratio = (time.monotonic() - start_s) / max(1e-3, start_s - self._training_start_s)
+        self._file_time_ratio = _FILE_TIME_SAFETY_FACTOR * ratio
+        self._models.start_prefetch(opening)
         return await self._deliver_submission(pending)
 
     async def resume_submission(self) -> RoundOutcome | None:
@@ -139,31 +200,42 @@ class Worker:
         _logger.info("round %d: resuming the saved submission", pending.round_number)
         return await self._deliver_submission(pending)
 
-    def _derive_shard_nonce(self, opening: RoundOpening) -> int:
-        return derive_shard_nonce(self._directory.signing_key, self.pool_id, opening.shard_seed)
-
-    def _check_update(self, values: NDArray[np.int16], proof: NDArray[np.uint8]) -> None:
-        spec = self.spec
-        if values.dtype != np.int16 or values.shape != (spec.value_count,):
-            raise HearthlineError(
-                f"values is {values.dtype} with shape {values.shape}, "
-                f"expected int16 with shape ({spec.value_count},); use compute_update"
+    async def check_machine(self, parameters: Parameters) -> None:
+        """Raise unless this machine reproduces the pool's training, if `parameters` need that."""
+        if not self._builder.needs_machine_check(parameters):
+            return
+        # A version 1 pool has no known answer until it is upgraded, and opens no round before.
+        test = self._connection.pool.replay_test or (await self._coordinator.get_pool()).replay_test
+        if test is not None:
+            adapter = await self._assets.fetch_adapter(self._connection.pool.genesis.initial_model)
+            tokens = await self._assets.fetch_evaluation_tokens()
+            await asyncio.to_thread(
+                self._builder.check_machine, test, adapter, tokens, parameters.audit_tolerance
             )
-        is_shape_valid = proof.shape[1:] == (spec.sequence_length,) and (
-            1 <= len(proof) <= spec.shard_sequence_count
-        )
-        if proof.dtype != np.uint8 or not is_shape_valid:
+            _logger.info("this machine reproduces the pool's training")
+
+    def _check_update(
+        self, training_round: TrainingRound, update: NDArray[np.int16], proof: int
+    ) -> None:
+        if update.dtype != np.int16 or update.shape != (self.spec.value_count,):
             raise HearthlineError(
-                f"proof is {proof.dtype} with shape {proof.shape}, expected uint8 with 1 to "
-                f"{spec.shard_sequence_count} rows of {spec.sequence_length}; "
+                f"update is {update.dtype} with shape {update.shape}, "
+                f"expected int16 with shape ({self.spec.value_count},); use compute_update"
+            )
+        max_count = len(training_round.tokens)
+        min_count = min(MIN_SEQUENCE_COUNT, max_count)
+        if not isinstance(proof, int) or not min_count <= proof <= max_count:
+            raise HearthlineError(
+                f"proof is {proof!r}, expected a sequence count from {min_count} to {max_count}; "
                 "record only the first pass over the shard"
             )
 
     async def _deliver_submission(self, pending: PendingSubmission) -> RoundOutcome:
-        delivery = Delivery(self._connection, self._directory.signing_key, pending)
-        outcome = await delivery.run_until_final()
-        self._last_step = delivery.header.step if delivery.header else 0
+        outcome, statement = await SubmissionSender(self._connection, pending).run_until_final()
+        self._last_step = outcome.header.step if outcome.header else 0
         self._directory.record_outcome(outcome)
+        if statement is not None:
+            await self._earnings.follow_statement(pending.round_number, statement)
         if outcome.zero_reason == ZeroReason.NOT_REVEALED:
             self._uplink.forget_rate()
         return outcome
@@ -172,38 +244,42 @@ class Worker:
         # The last statement's status saves a request; `_fetch_round` checks that it is current.
         status = self._coordinator.latest_status or await self._connection.get_status()
         logged_cause = None
-        while status.phase is not Phase.COMMIT or status.round_number <= self._last_round_number:
+        while True:
+            await self._earnings.follow_status(status)
+            if status.phase is Phase.COMMIT and status.round_number > self._last_round_number:
+                return status
             is_open = status.phase is not Phase.FINAL
             cause = f"round {status.round_number} to end" if is_open else status.waiting_for
             if cause and cause != logged_cause:
                 _logger.info("waiting for %s", logged_cause := cause)
             status = await self._connection.get_status(status.version)
-        return status
 
-    async def _fetch_round(self, round_number: int) -> TrainingRound | None:
+    async def _fetch_round(self, round_number: int) -> TrainingRound | str:
+        """Return the round with a reserved shard, or the reason to skip it."""
         opening = await self._coordinator.get_worker_opening(round_number)
-        sequence_count = await self._uplink.plan_sequence_count(opening.parameters.reveal_window_ms)
-        if not sequence_count:
-            return None
-        training_set = await self._assets.fetch_training_set(opening.data)
+        await self.check_machine(opening.parameters)
+        if not await self._uplink.can_upload_update(opening.parameters):
+            return "the uplink is too slow"
+        signing_key = self._directory.signing_key
+        seed = await reserve_slot(self._coordinator, signing_key, self.pool_id, opening)
         adapter = await self._models.fetch_adapter(opening.model, self._last_step)
-        indexes = compute_shard(
-            opening.shard_seed,
-            self.key,
-            self._derive_shard_nonce(opening),
-            sequence_count,
-            training_set.sequence_count,
-        )
+        shard = Shard(self.key, seed, opening.procedure.shard_sequence_count)
+        indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
+        tokens = await self._assets.fetch_rows(opening.data, indexes)
+        tokens.flags.writeable = False  # the check before a submission relies on them
+        training_time_s = await self._measure_time_left_s(opening) / (1 + self._file_time_ratio)
+        if training_time_s <= 0:
+            return "its commit deadline is too close"
+        stop_time_s = time.monotonic() + training_time_s
+        return TrainingRound(self.spec, opening, self.key, adapter, tokens, stop_time_s)
+
+    async def _measure_time_left_s(self, opening: RoundOpening) -> float:
+        """Return the time until the commit of the round of `opening` must be sent."""
         status = await self._connection.get_status()
-        is_current = (status.round_number, status.phase) == (round_number, Phase.COMMIT)
-        remaining_ms = (
-            status.commit_deadline_ms - self._coordinator.get_pool_time_ms() if is_current else 0
-        )
-        margin_s = compute_commit_margin_s(opening.parameters.commit_window_ms)
-        margin_s += min(margin_s, self._save_duration_s)
-        stop_time_s = time.monotonic() + remaining_ms / 1000 - margin_s
-        shard = training_set.get_sequences(indexes)
-        return TrainingRound(self.spec, opening, self.key, adapter, shard, stop_time_s)
+        if (status.round_number, status.phase) != (opening.round_number, Phase.COMMIT):
+            return 0.0
+        remaining_s = (status.commit_deadline_ms - self._coordinator.get_pool_time_ms()) / 1000
+        return remaining_s - compute_commit_margin_s(opening.parameters.commit_window_ms)
 
 
 @asynccontextmanager
@@ -213,27 +289,37 @@ async def join_pool(
     *,
     cache_directory: Path | None = None,
     pool_id: Digest | None = None,
+    device: str = "cpu",
 ) -> AsyncIterator[Worker]:
     """Join the pool at `urls` with the key in `directory`, which is created on first use.
 
     The base model is downloaded into `cache_directory` and checked against the pool's genesis
-    record. With `pool_id`, any other pool is refused.
+    record. With `pool_id`, any other pool is refused. The library's passes run on `device`.
     """
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
         async with connect_pool(urls, pool_id) as connection:
-            spec = connection.genesis.model
+            pool, coordinator, storage = connection.pool, connection.coordinator, connection.storage
+            pin_pool_id(state.path, pool.pool_id)
+            _logger.info("joined pool %s", pool.pool_id)
+            status = await connection.get_status()  # names the storage nodes that are down
+            account = await coordinator.get_account(get_public_key(state.signing_key))
+            earnings = EarningsTracker(coordinator, account, status)
+            parameters = await coordinator.get_parameters()
+            learning_rate = parameters.training.learning_rate
+            spec = WorkerSpec(**asdict(pool.genesis.model), learning_rate=learning_rate)
+            uplink = UplinkMonitor(storage, spec)
+            await uplink.can_upload_update(parameters)
             size_mb = sum(blob.size for blob in spec.base_files.values()) / 1e6
-            _logger.info("joined pool %s", connection.pool_id)
-            uplink = UplinkPlanner(connection.storage, spec)
-            await connection.get_status()  # names the storage nodes that are down
-            parameters = await retry_request(connection.coordinator.get_parameters)
-            await uplink.plan_sequence_count(parameters.reveal_window_ms)
             _logger.info("fetching and verifying the base model %s (%.1f MB)", spec.name, size_mb)
-            assets = AssetCache(connection.storage, connection.genesis, cache_directory)
-            base_directory = await retry_request(assets.fetch_base_directory)
-            models = ModelFollower(connection.storage, spec)
+            assets = AssetCache(storage, pool.genesis, cache_directory)
+            base_directory = await assets.fetch_base_directory()
+            models = ModelFollower(storage, spec)
+            worker = Worker(
+                connection, state, assets, models, uplink, earnings, spec, base_directory, device
+            )
+            await worker.check_machine(parameters)
             try:
-                yield Worker(connection, state, assets, models, base_directory, uplink)
+                yield worker
             finally:
                 models.cancel_prefetch()

@@ -2,10 +2,13 @@
 
 import logging
 import time
+from collections.abc import Callable
 
 from prometheus_client import Counter, Gauge
 
+from hearthline.protocol.ledger.accounts import Account
 from hearthline.service import METRICS_REGISTRY, create_application
+from hearthline.worker.earnings import describe_account
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import RoundOutcome
 
@@ -22,15 +25,18 @@ class WorkerMonitor:
         self._next_log_time_s = 0.0
         self.application = create_application("worker", lambda: self._health)
         registry = self.application[METRICS_REGISTRY]
-        self._round_number, self._sequence_count, self._reward, self._balance = (
-            Gauge(f"hearthline_worker_{name}", description, registry=registry)
+        self._gauges = {
+            name: Gauge(f"hearthline_worker_{name}", description, registry=registry)
             for name, description in (
                 ("round_number", "The latest round that this worker trained for."),
                 ("trained_sequences", "Sequences trained in that round."),
                 ("last_reward", "Reward of the latest final submission."),
-                ("balance", "Sum of all rewards of this key."),
+                ("balance", "Pending and vested rewards of this key."),
+                ("pending", "Rewards that await an audit."),
+                ("vested", "Rewards that settlements pay."),
+                ("forfeited", "Rewards that failed audits took back."),
             )
-        )
+        }
         self._outcomes = Counter(
             "hearthline_worker_rounds", "Submissions by outcome.", ["outcome"], registry=registry
         )
@@ -39,9 +45,12 @@ class WorkerMonitor:
         """Set the `activity` field of /healthz."""
         self._health["activity"] = activity
 
-    def record_balance(self, balance: int) -> None:
-        """Set the balance gauge."""
-        self._balance.set(balance)
+    def track_earnings(self, get_account: Callable[[], Account]) -> None:
+        """Serve the totals that `get_account` returns at each request."""
+        self._gauges["balance"].set_function(lambda: get_account().balance)
+        self._gauges["pending"].set_function(lambda: get_account().pending)
+        self._gauges["vested"].set_function(lambda: get_account().vested)
+        self._gauges["forfeited"].set_function(lambda: get_account().forfeited)
 
     def record_progress(
         self, training_round: TrainingRound, sequence_count: int, *, is_finished: bool = False
@@ -49,8 +58,8 @@ class WorkerMonitor:
         """Record that `sequence_count` sequences are trained; log it at most every 10 s."""
         self.record_activity("submitting" if is_finished else "training")
         self._health["round_number"] = training_round.number
-        self._round_number.set(training_round.number)
-        self._sequence_count.set(sequence_count)
+        self._gauges["round_number"].set(training_round.number)
+        self._gauges["trained_sequences"].set(sequence_count)
         now_s = time.monotonic()
         if is_finished or sequence_count == 0 or now_s >= self._next_log_time_s:
             self._next_log_time_s = now_s + _PROGRESS_INTERVAL_S
@@ -58,26 +67,26 @@ class WorkerMonitor:
                 "round %d: trained %d of %d sequences, %.0f s left",
                 training_round.number,
                 sequence_count,
-                len(training_round.shard),
+                len(training_round.tokens),
                 max(0.0, training_round.stop_time_s - now_s),
             )
 
-    def record_outcome(self, outcome: RoundOutcome, balance: int) -> None:
-        """Record what a submission earned, and the key's `balance` after it."""
-        self._reward.set(outcome.reward)
-        self.record_balance(balance)
+    def record_outcome(self, outcome: RoundOutcome, account: Account) -> None:
+        """Record what a submission earned, and the key's `account` after it."""
+        self._gauges["last_reward"].set(outcome.reward)
         self._outcomes.labels(outcome.zero_reason or "paid").inc()
         _logger.log(
             logging.WARNING if outcome.zero_reason else logging.INFO,
-            "round %d: earned %s, balance %s. %s",
+            "round %d: earned %s, %s. %s",
             outcome.round_number,
             f"0 ({outcome.zero_reason})" if outcome.zero_reason else f"{outcome.reward:,}",
-            f"{balance:,}",
+            describe_account(account),
             outcome.explanation,
             extra={
                 "round_number": outcome.round_number,
                 "reward": outcome.reward,
                 "zero_reason": outcome.zero_reason,
-                "balance": balance,
+                "balance": account.balance,
+                "pending": account.pending,
             },
         )

@@ -8,8 +8,10 @@ import msgspec
 
 from hearthline.pool.files import write_atomically
 from hearthline.pool.keys import load_or_create_key
-from hearthline.protocol.crypto import Digest, Signed
+from hearthline.protocol.crypto import Digest, Signature, Signed
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Receipt
+from hearthline.protocol.records import RoundHeader
 from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.worker.submission import SignedSubmission
 
@@ -22,7 +24,7 @@ class PendingSubmission(msgspec.Struct, frozen=True):
     pool_id: Digest
     messages: SignedSubmission
     data: bytes
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
 
     @property
     def round_number(self) -> int:
@@ -33,14 +35,17 @@ class PendingSubmission(msgspec.Struct, frozen=True):
 class RoundOutcome(msgspec.Struct, frozen=True, kw_only=True):
     """What one submission earned and, if that is nothing, why."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     round_number: int
     sequence_count: int
-    reward: int
+    reward: int  # pending until a transfer of this or a later round settles it
     zero_reason: str | None  # a ZeroReason, an ErrorCode or "no_payout"
     explanation: str
     measurement: Measurement | None
     receipts: tuple[Signed[Receipt], ...]  # the pool's signed acknowledgements
+    transfers: tuple[Transfer, ...] = ()  # what vested or was forfeited in this round, and why
+    header: RoundHeader | None = None  # None if a restore skipped the round
+    header_signature: Signature | None = None
 
 
 class WorkerDirectory:

@@ -37,6 +37,7 @@ class TrainingProcedure(msgspec.Struct, frozen=True, kw_only=True):
     learning_rate: float
     step_candidates: tuple[int, ...]
     momentum: int
+    update_scale: float = 1.0  # an update is the change of the adapter times this
 
 
 class ReplayTest(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,77 @@
+"""A worker's model computations, and the checks that keep it from forfeiting by accident."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.model.adapter import Adapter
+from hearthline.model.network import Network
+from hearthline.model.replay_test import TOLERANCE_SHARE, check_replay_test
+from hearthline.model.training import RowReader, TrainedUpdate, Trainer, measure_distance
+from hearthline.model.updates import build_update_file
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.training.procedure import ReplayTest
+from hearthline.worker.round import TrainingRound
+
+
+class UpdateBuilder:
+    """Trains updates and builds their files. Its methods block, so call them in a thread."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._checked_tolerance = float("inf")
+        self._last_result: tuple[TrainingRound, TrainedUpdate] | None = None
+
+    def needs_machine_check(self, parameters: Parameters) -> bool:
+        """Return whether `parameters` demand more than `check_machine` has proved."""
+        is_replayed = parameters.training.mode == "replayed"
+        return is_replayed and parameters.audit_tolerance < self._checked_tolerance
+
+    def check_machine(
+        self, test: ReplayTest, adapter: Adapter, tokens: Tokens, tolerance: float
+    ) -> None:
+        """Raise unless this machine reproduces the pool's known answer."""
+        check_replay_test(self._network, test, adapter, tokens, tolerance)
+        self._checked_tolerance = tolerance
+
+    def train_update(
+        self,
+        training_round: TrainingRound,
+        tokens: Tokens,
+        read_rows: RowReader,
+        should_stop: Callable[[], bool] | None = None,
+    ) -> TrainedUpdate:
+        """Run the round's procedure on `tokens`."""
+        trainer = Trainer(self._network, training_round.opening, training_round.adapter, read_rows)
+        update = trainer.train_shard(tokens, should_stop)
+        self._last_result = training_round, update._replace(values=update.values.copy())
+        return update
+
+    def build_file(
+        self,
+        training_round: TrainingRound,
+        values: NDArray[np.int16],
+        sequence_count: int,
+        read_rows: RowReader,
+    ) -> bytes:
+        """Return the update file of `values`, or raise if an audit would refuse them."""
+        tokens, opening = training_round.tokens[:sequence_count], training_round.opening
+        if opening.procedure.mode == "replayed":
+            last = self._last_result
+            if last and last[0] is training_round and last[1].sequence_count == sequence_count:
+                expected = last[1]
+            else:
+                expected = self.train_update(training_round, tokens, read_rows)
+            distance = measure_distance(values, expected.values)
+            max_distance = TOLERANCE_SHARE * opening.parameters.audit_tolerance
+            if distance > max_distance:
+                raise HearthlineError(
+                    f"the update was not submitted, because an audit would forfeit this key's "
+                    f"pending pay: its relative distance from the pool's procedure on "
+                    f"{sequence_count} sequences is {distance:.3g} (maximum {max_distance:.3g}). "
+                    "Use worker.train_update; other optimizers need a pool with open training"
+                )
+        return build_update_file(self._network, training_round.adapter, values, tokens)
