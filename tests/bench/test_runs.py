@@ -118,7 +118,7 @@ def test_killed_machine_resumes_and_outputs_merge(tmp_path, start_bench):
     report = wait_for_report(process, tmp_path, ExitCode.OK)
     assert exit_codes == [0, 0, 0]
     assert report["rounds"][0]["held_out_loss_drop"] > 0
-    assert report["rounds"][0]["recomputed_update_count"] == 2
+    assert report["rounds"][0]["recomputed_update_count"] == 2 + 3  # with the references
     assert [summary["validators"]["colluding"]["count"] for summary in report["rounds"]] == [1, 1]
     assert list(report["machines"][0]["roles"]) == ["coordinator"]
 

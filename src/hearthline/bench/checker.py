@@ -66,14 +66,13 @@ def _check_completeness(history: History) -> Iterator[Violation]:
     scenario = history.plan.scenario
     for failure in history.select_events(Failure):
         yield Violation("run/failure", failure.message)
-    generator_count = sum(len(machine.generators) for machine in history.plan.machines)
     key_count = scenario.workers + REFERENCE_COUNT
     expected_counts: dict[type[Event], int] = {
         CommitAttempt: scenario.workers,
         ResultRead: key_count,
         ValidatorOutcome: scenario.validators,
         Verification: 1,
-        Recomputation: generator_count,
+        Recomputation: 1,
     }
     for round_number in range(1, scenario.rounds + 1):
         if round_number not in history.final_rounds:
@@ -129,7 +128,7 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
             subject = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{subject} was refused or never sent")
-        if commit.label in (*UNPAID_LABELS, *TAMPERINGS):
+        if commit.label in TAMPERINGS or (commit.label in UNPAID_LABELS and final.has_shard_test):
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
 

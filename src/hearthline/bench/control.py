@@ -112,7 +112,7 @@ class RunControl:
     async def _read_barrier(self, barrier: Barrier, machine_index: int) -> int | None:
         key = get_public_key(self._plan.derive_key("barrier", barrier, machine_index))
         address = (await self._watcher.coordinator.get_account(key)).payout_address
-        return None if address is None else int(address)
+        return None if address is None else int(address.address)
 
     async def _append_entries(self, entries: Sequence[OperatorEntry]) -> None:
         pool = self._context.pool

@@ -99,6 +99,7 @@ class FinalRound(_Event, frozen=True):
     header: RoundHeader
     published_deadline_ms: int  # the reveal deadline in the opening
     elapsed_ms: int
+    has_shard_test: bool = True  # `ScoringRules.min_excess` was set
 
 
 class RoundFetch(_Event, frozen=True):

@@ -16,7 +16,6 @@ from hearthline.bench.events import NOT_TRAINED, HeaderRead
 from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.recomputation import recompute_measurements
 from hearthline.bench.results import fetch_result, fetch_update
 from hearthline.bench.schedule import compute_reveal_schedule
 from hearthline.bench.tampering import DEFAULT_TAMPERING_MIX, TAMPERINGS, SubmissionPlan
@@ -34,22 +33,24 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.network import Network, set_thread_count
-from hearthline.model.training import train_update
+from hearthline.model.training import ProcedureTrainer, count_public_sequences
+from hearthline.model.updates import build_update_file
 from hearthline.pool.files import write_atomically
 from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase, RoundOpening
-from hearthline.protocol.sampling import compute_shard
+from hearthline.protocol.training.procedure import ScheduleState
+from hearthline.protocol.training.schedule import compute_procedure
 
 _PAST_ROUND_COUNT = 2
 _PAST_UPDATE_COUNT = 8
-_SHARED_WORK_UPDATE_COUNT = 3  # allowance for work that attackers do once for all their keys
+_SHARED_WORK_UPDATE_COUNT = 5  # allowance for work that attackers do once for all their keys
 
 
 async def run_generator(context: MachineContext, generator_index: int) -> None:
-    """Run one load generator through every round, then check its keys' results."""
+    """Run one load generator through every round, then read its keys' balances."""
     genesis = context.pool.genesis
     set_thread_count(1)
     async with (
@@ -66,7 +67,7 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
         for round_number in range(1, context.plan.scenario.rounds + 1):
             await generator.run_round(round_number)
         await asyncio.sleep(context.check_delay_s)
-        await generator.check_results()
+        await generator.record_balances()
 
 
 class LoadGenerator:
@@ -89,6 +90,7 @@ class LoadGenerator:
         self._plan = plan = context.plan
         self._spec = context.pool.genesis.model
         self._recorder = Recorder(context)
+        self._assets = AssetCache(watcher.storage, context.pool.genesis, context.cache_directory)
         self._models = ModelFollower(watcher.storage, self._spec)
         self._past_rounds: list[PastRound] = []
         self._previous_adapter: NDArray[np.float32] | None = None
@@ -96,26 +98,31 @@ class LoadGenerator:
         behaviors = [HONEST] * plan.honest_worker_count
         behaviors += assign_behaviors(mix, plan.scenario.attacker_count)
         create_worker = partial(HostedWorker, context, watcher, self._recorder, session)
-        workers = [create_worker(i, behaviors[i]) for i in plan.get_worker_indexes(index)]
-        self._workers = {worker.key: worker for worker in workers}
+        self._workers = [create_worker(i, behaviors[i]) for i in plan.get_worker_indexes(index)]
 
     def estimate_training_ms(self, adapter: NDArray[np.float32]) -> int:
         """Train one update, and return the time that all keys would need at that rate."""
-        seed = key = next(iter(self._workers))
-        sequence_counts = (self._spec.shard_sequence_count, self._training_set.sequence_count)
-        tokens = self._training_set.get_sequences(compute_shard(seed, key, 0, *sequence_counts))
-        max_norm = self._context.pool.genesis.reference.max_update_norm
-        train_update(self._network, adapter, tokens[:1], seed, key, max_norm)  # lazy imports
+        network = self._network
+        procedure = compute_procedure(self._context.pool.config.parameters, ScheduleState())
+        tokens, public_tokens = (
+            self._training_set.get_sequences(np.arange(count) % self._training_set.sequence_count)
+            for count in (procedure.shard_sequence_count, count_public_sequences(procedure))
+        )
+        network.compute_gradient(adapter, tokens[:1])  # lazy imports
         start_s = time.monotonic()
-        train_update(self._network, adapter, tokens, seed, key, max_norm)
+        trainer = ProcedureTrainer(network, procedure, adapter, public_tokens)
+        shared_s = time.monotonic() - start_s
+        build_update_file(network, adapter, trainer.train_shard(tokens).values, tokens)
+        update_s = time.monotonic() - start_s - shared_s
         update_count = len(self._workers) + _SHARED_WORK_UPDATE_COUNT * self._has_attackers()
-        return round((time.monotonic() - start_s) * 1000 * update_count)
+        return round(1000 * (shared_s + update_s * update_count))
 
     async def run_round(self, round_number: int) -> None:
         """Take every key through one round."""
         await self._watcher.wait_for_phase(round_number, Phase.COMMIT)
         opening = await self._watcher.coordinator.get_opening(round_number)
         shard_seeds = await self._reserve_slots(opening)
+        workers = {worker.key: worker for worker in self._workers}
         context = await self._build_behavior_context(opening, shard_seeds)
         submissions = self._generate_submissions(context)
         window_ms = opening.parameters.reveal_window_ms
@@ -128,7 +135,7 @@ class LoadGenerator:
             worker: HostedWorker, submission_plan: SubmissionPlan | None
         ) -> None:
             models = None
-            if worker.key == next(iter(self._workers)):
+            if worker is self._workers[0]:
                 models = self._models
             elif self._plan.scenario.fetch_model_per_key:
                 models = ModelFollower(self._watcher.storage, self._spec, held_model)
@@ -143,44 +150,32 @@ class LoadGenerator:
             while not self._watcher.has_reached(round_number, Phase.REVEAL) and (
                 submission := await asyncio.to_thread(next, submissions, None)
             ):
-                worker = self._workers[submission.key]
-                submission_plan = self._plan_submission(opening, submission, victim)
+                worker = workers[submission.key]
+                submission_plan = self._plan_submission(worker, opening, submission, victim)
                 victim = submission_plan if worker.behavior == HONEST else victim
                 predecessor = commits.get(submission.commit_after or "")
-                commit = self._send_commit(submission, submission_plan, predecessor)
+                commit = self._send_commit(worker, submission, submission_plan, predecessor)
                 commits[worker.key] = tasks.create_task(commit)
                 tasks.create_task(finish_round(worker, submission_plan))
-            for worker in [self._workers[key] for key in self._workers.keys() - commits.keys()]:
+            for worker in [workers[key] for key in workers.keys() - commits.keys()]:
                 if worker.key in shard_seeds:
                     worker.record_missing_commit(round_number, NOT_TRAINED)
                 tasks.create_task(finish_round(worker, None))
         for header_read in header_reads:
             self._recorder.record_event(header_read)
 
-    async def check_results(self) -> None:
-        """Read every key's balance, and recompute `audit_fraction` of their measurements."""
-        for worker in self._workers.values():
+    async def record_balances(self) -> None:
+        """Read every key's balance."""
+        for worker in self._workers:
             await worker.record_balance()
-        scenario, rng = self._plan.scenario, self._plan.create_rng("audit", self._index)
-        for number in range(1, scenario.rounds + 1):
-            results = [
-                worker.results[number]
-                for worker in self._workers.values()
-                if number in worker.results and rng.random() < scenario.audit_fraction
-            ]
-            self._recorder.record_event(
-                await recompute_measurements(
-                    self._watcher, self._spec, self._network, self._training_set, number, results
-                )
-            )
 
     def _has_attackers(self) -> bool:
-        return any(_get_training_behavior(worker) != HONEST for worker in self._workers.values())
+        return any(_get_training_behavior(worker) != HONEST for worker in self._workers)
 
     async def _reserve_slots(self, opening: RoundOpening) -> dict[PublicKey, Seed]:
-        requests = (worker.reserve_slot(opening) for worker in self._workers.values())
+        requests = (worker.reserve_slot(opening) for worker in self._workers)
         seeds = zip(self._workers, await asyncio.gather(*requests), strict=True)
-        return {key: seed for key, seed in seeds if seed is not None}
+        return {worker.key: seed for worker, seed in seeds if seed is not None}
 
     async def _build_behavior_context(
         self, opening: RoundOpening, shard_seeds: dict[PublicKey, Seed]
@@ -191,12 +186,14 @@ class LoadGenerator:
             del self._past_rounds[:-_PAST_ROUND_COUNT]
         adapter = await self._models.fetch_adapter(opening.model)
         self._previous_adapter = adapter
+        velocity_blob = opening.velocity if self._has_attackers() else None
         return BehaviorContext(
             network=self._network,
             spec=self._spec,
             opening=opening,
             adapter=adapter,
-            training_set=self._training_set,
+            velocity=await self._assets.fetch_velocity(velocity_blob),
+            read_rows=self._training_set.get_sequences,
             keys=(),
             shard_seeds=shard_seeds,
             rng=self._plan.create_rng("behavior", self._index, opening.round_number),
@@ -218,14 +215,17 @@ class LoadGenerator:
         return updates
 
     def _generate_submissions(self, context: BehaviorContext) -> Iterator[Submission]:
-        for name, workers in groupby(self._workers.values(), _get_training_behavior):
+        for name, workers in groupby(self._workers, _get_training_behavior):
             if keys := [worker.key for worker in workers if worker.key in context.shard_seeds]:
                 yield from load_behavior(name)(replace(context, keys=keys))
 
     def _plan_submission(
-        self, opening: RoundOpening, submission: Submission, victim: SubmissionPlan | None
+        self,
+        worker: HostedWorker,
+        opening: RoundOpening,
+        submission: Submission,
+        victim: SubmissionPlan | None,
     ) -> SubmissionPlan:
-        worker = self._workers[submission.key]
         submission_plan = SubmissionPlan(
             worker.signing_key,
             self._context.pool.pool_id,
@@ -242,13 +242,13 @@ class LoadGenerator:
 
     async def _send_commit(
         self,
+        worker: HostedWorker,
         submission: Submission,
         submission_plan: SubmissionPlan,
         predecessor: asyncio.Task[Receipt | None] | None,
     ) -> Receipt | None:
         if predecessor is not None:
             await predecessor
-        worker = self._workers[submission.key]
         label = worker.behavior if worker.behavior in TAMPERINGS else submission.label
         return await worker.send_commit(submission_plan, label)
 

@@ -23,19 +23,19 @@ from hearthline.bench.results import summarize_statement
 from hearthline.bench.schedule import BURST_SHARE, compute_last_send_margin_ms
 from hearthline.bench.tampering import SubmissionPlan
 from hearthline.bench.watcher import PoolWatcher
+from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.sessions import read_response
 from hearthline.client.storage_transport import MESSAGE_HEADER
-from hearthline.protocol.crypto import Seed, Signed, get_public_key
+from hearthline.protocol.crypto import PublicKey, Seed, Signed, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import (
     Phase,
     RoundHeader,
     RoundOpening,
-    UpdateResult,
     compute_header_digest,
 )
 
@@ -60,7 +60,7 @@ class HostedWorker:
         self.behavior = behavior
         self.signing_key = context.plan.derive_key("worker", index)
         self.key = get_public_key(self.signing_key)
-        self.results: dict[int, UpdateResult] = {}  # by round number
+        self._previous_keys: list[PublicKey] = []  # whose rewards may still be pending
         self._context = context
         self._watcher = watcher
         self._recorder = recorder
@@ -71,6 +71,11 @@ class HostedWorker:
 
     async def reserve_slot(self, opening: RoundOpening) -> Seed | None:
         """Return the key's shard seed, or record why it has none."""
+        if self.behavior in ROTATING_BEHAVIORS and opening.round_number > 1:
+            self._previous_keys.append(self.key)
+            labels = ("worker", self.index, opening.round_number)
+            self.signing_key = self._context.plan.derive_key(*labels)
+            self.key = get_public_key(self.signing_key)
         pool_id = self._context.pool.pool_id
         try:
             return await reserve_slot(self._client, self.signing_key, pool_id, opening)
@@ -156,8 +161,11 @@ class HostedWorker:
             self._fetch_model(models, opening, header) if models else asyncio.sleep(0),
             self._fetch_next_opening(opening),
         )
-        if statement.result is not None:
-            self.results[header.round_number] = statement.result
+        for key in self._previous_keys:
+            transfers = (await self._client.wait_for_statement(header.round_number, key)).transfers
+            statement = msgspec.structs.replace(
+                statement, transfers=statement.transfers + transfers
+            )
         self._recorder.record_event(summarize_statement(header.round_number, self.index, statement))
         self._recorder.record_event(RoundFetch(header.round_number, result_ms, *durations_ms))
         source = f"a worker on machine {self._context.machine_index}"
@@ -169,8 +177,10 @@ class HostedWorker:
         client = CoordinatorClient(
             self._client.urls[1:] or self._client.urls, session=self._session
         )
-        account = await client.get_account(self.key)
-        self._recorder.record_event(BalanceRead(self.index, account.vested, account.pending))
+        accounts = [await client.get_account(key) for key in (self.key, *self._previous_keys)]
+        vested = sum(account.vested for account in accounts)
+        pending = sum(account.pending for account in accounts)
+        self._recorder.record_event(BalanceRead(self.index, vested, pending))
 
     async def _fetch_model(
         self, models: ModelFollower, opening: RoundOpening, header: RoundHeader

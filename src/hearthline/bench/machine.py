@@ -21,7 +21,7 @@ from hearthline.local.signals import run_until_signal
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase, RoundHeader, Status
-from hearthline.service.application import raise_open_file_limit
+from hearthline.service.connections import raise_open_file_limit
 
 _POLL_INTERVAL_S = 0.2
 _SAMPLE_INTERVAL_S = 1.0

@@ -49,6 +49,11 @@ def prepare_run(
             secret=None if hosts else bytes(plan.derive_key("pool-secret")),
             evaluation_time_ms=scenario.parameters.get("evaluation_time_ms"),
             model_options=_build_model_options(scenario),
+            fixed_parameters=[
+                "quorum_size",
+                *scenario.parameters,
+                *scenario.parameters.get("scoring", ()),
+            ],
             report_progress=report_message,
         )
         _check_pool_limits(scenario, pool, report_message)

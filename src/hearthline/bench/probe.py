@@ -65,7 +65,9 @@ async def _measure_finality(
         fetch_result(watcher.coordinator, round_number, opening.parameters.reference_workers[0]),
     )
     elapsed_ms = watcher.measure_since_deadline_ms(opening)
-    return FinalRound(header, opening.deadlines.reveal_deadline_ms, elapsed_ms)
+    rules = (await watcher.coordinator.get_challenge(round_number)).rules
+    deadline_ms = opening.deadlines.reveal_deadline_ms
+    return FinalRound(header, deadline_ms, elapsed_ms, rules.min_excess is not None)
 
 
 @dataclass

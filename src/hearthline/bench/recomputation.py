@@ -1,29 +1,29 @@
 """Checks that run after the last round: `verify`, and recomputed measurements."""
 
 import asyncio
-from collections.abc import Sequence
+
+import numpy as np
 
 from hearthline.bench.events import Recomputation, ValidatorOutcome, Verification
 from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_update
 from hearthline.bench.watcher import PoolWatcher, watch_pool
-from hearthline.client.models import ModelFollower
+from hearthline.client.assets import AssetCache
 from hearthline.model.network import Network
-from hearthline.model.scorer import RoundScorer
+from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.pool.training_set import TrainingSet
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.records import UpdateResult
+from hearthline.protocol.records import RoundBody
 from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.shards import Shard, derive_shard_seed
 
 _MAX_PROBLEM_COUNT = 20  # per event, which bounds the size of the output
 
 
 async def run_verifier(context: MachineContext, round_number: int) -> None:
-    """Record the round's validator statements, and whether its record reproduces its model."""
+    """Record the round's validator statements, and whether its record can be reproduced."""
     recorder = Recorder(context)
     keys = context.plan.derive_validator_keys(round_number)
     async with watch_pool(context) as watcher:
@@ -33,53 +33,77 @@ async def run_verifier(context: MachineContext, round_number: int) -> None:
             recorder.record_event(
                 ValidatorOutcome(round_number, keys.index(result.key), *statement)
             )
-        pool = await watcher.coordinator.get_pool()
-        verifier = RoundVerifier(pool, watcher.coordinator, watcher.storage)
-        verification = await verifier.verify_round(round_number)
+        verifier = RoundVerifier(watcher.pool, watcher.coordinator, watcher.storage)
+        verification, recomputation = await asyncio.gather(
+            verifier.verify_round(round_number),
+            _recompute_measurements(context, watcher, record.body),
+        )
         problems = verification.problems[:_MAX_PROBLEM_COUNT]
         recorder.record_event(Verification(round_number, problems, record.diagnostics.timeline_ms))
+        recorder.record_event(recomputation)
 
 
-async def recompute_measurements(
-    watcher: PoolWatcher,
-    spec: ModelSpec,
-    network: Network,
-    training_set: TrainingSet,
-    round_number: int,
-    results: Sequence[UpdateResult],
+async def _recompute_measurements(
+    context: MachineContext, watcher: PoolWatcher, body: RoundBody
 ) -> Recomputation:
-    """Download the updates of `results`, measure them, and compare with the record."""
-    if not any(result.measurement for result in results):
+    """Download `audit_fraction` of the updates, measure them, and compare with the record."""
+    round_number, rules = body.opening.round_number, body.challenge.rules
+    rng = context.plan.create_rng("recomputation", round_number)
+    sample = [
+        (result.commit, result.reveal, result.measurement)
+        for result in body.updates
+        if result.reveal and result.measurement
+        if rng.random() < context.plan.scenario.audit_fraction
+    ]
+    if not sample:
         return Recomputation(round_number, 0, 0.0, [])
-    opening = await watcher.coordinator.get_opening(round_number)
-    challenge = await watcher.coordinator.get_challenge(round_number)
-    batch = await watcher.coordinator.get_batch(round_number, "score")
-    adapter = await ModelFollower(watcher.storage, spec).fetch_adapter(opening.model)
-    tokens = decode_held_out_batch(spec, opening.data, batch)
-    scorer = await asyncio.to_thread(
-        RoundScorer, network, adapter, tokens, challenge, opening.shard_seed, training_set
-    )
+    scorer = await _build_scorer(context, watcher, body)
+    # These two are exact for one pooled gradient, but the recomputed one may round differently.
+    gain_tolerance = rules.row_tolerance.error
+    tolerances = rules.tolerance._replace(gain=gain_tolerance, excess=gain_tolerance)
     update_count, max_ratio, errors = 0, 0.0, []
-    for result in results:
-        if result.reveal is None or result.measurement is None:
-            continue
+    for commit, reveal, recorded in sample:
         try:
-            data = await fetch_update(watcher.storage, result.reveal)
+            data = await fetch_update(watcher.storage, reveal)
         except RefusedError as error:
-            errors.append(f"the update of {result.commit.key} cannot be fetched: {error}")
+            errors.append(f"the update of {commit.key} cannot be fetched: {error}")
             continue
-        commit = result.commit.body
-        update = (result.commit.key, commit.sequence_count, commit.shard_nonce, data)
-        (measurement,) = await asyncio.to_thread(scorer.measure_updates, [update])
+        seed = derive_shard_seed(body.seed, commit.key)
+        shard = Shard(commit.key, seed, commit.body.sequence_count)
+        measurement = await asyncio.to_thread(scorer.measure_update, shard, data)
         update_count += 1
-        rows = (Measurement._fields, result.measurement, measurement, challenge.rules.tolerance)
-        for field, recorded, expected, tolerance in zip(*rows, strict=True):
-            max_ratio = max(max_ratio, abs(recorded - expected) / max(1, tolerance))
-            if abs(recorded - expected) > tolerance:
+        rows = (Measurement._fields, recorded, measurement, tolerances)
+        for field, value, expected, tolerance in zip(*rows, strict=True):
+            max_ratio = max(max_ratio, abs(value - expected) / max(1, tolerance))
+            if abs(value - expected) > tolerance:
                 errors.append(
-                    f"{field} of {result.commit.key} is recorded as {recorded}, "
+                    f"{field} of {commit.key} is recorded as {value}, "
                     f"expected {expected} with tolerance {tolerance}"
                 )
     return Recomputation(
         round_number, update_count, round(max_ratio, 4), errors[:_MAX_PROBLEM_COUNT]
     )
+
+
+async def _build_scorer(
+    context: MachineContext, watcher: PoolWatcher, body: RoundBody
+) -> UpdateScorer:
+    """Recompute the pooled gradient from the disclosed batches, so that a false one shows."""
+    opening, spec = body.opening, context.pool.genesis.model
+    assets = AssetCache(watcher.storage, context.pool.genesis, context.cache_directory)
+    base_directory = await assets.fetch_base_directory()
+    adapter = await assets.fetch_adapter(opening.model)
+    batches = [
+        await watcher.coordinator.get_batch(opening.round_number, "score", index)
+        for index in range(len(body.score_batches))
+    ]
+
+    def create_scorer() -> UpdateScorer:
+        network, total = Network(spec, base_directory), np.zeros(spec.value_count, np.int32)
+        tokens = [decode_held_out_batch(spec, opening.data, batch) for batch in batches]
+        for batch_tokens in tokens:
+            total += compute_batch_gradient(network, adapter, batch_tokens, body.challenge.rules)
+        gradient = np.rint(total / len(tokens)).astype(np.int16)
+        return UpdateScorer(network, adapter, body.challenge, tokens[0], gradient)
+
+    return await asyncio.to_thread(create_scorer)

@@ -30,7 +30,7 @@ from hearthline.bench.events import (
 )
 from hearthline.bench.history import History
 from hearthline.bench.tampering import TAMPERINGS
-from hearthline.bench.workers.behavior import HONEST
+from hearthline.bench.workers.behavior import HONEST, UNPAID_LABELS
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
@@ -66,7 +66,7 @@ def _format_violations(violations: Iterable[Violation]) -> Iterator[str]:
 
 
 def _find_warnings(summary: Report) -> Iterator[str]:
-    """Name what broke no promise, but made the load lighter than the scenario's."""
+    """Name what broke no promise, but lost part of the load or of the checks."""
     for field, description in {
         "missed_commit_count": "keys had no commit acknowledged in the commit window",
         "timely_reveal_refused_count": "reveals sent in time were not acknowledged",
@@ -74,6 +74,13 @@ def _find_warnings(summary: Report) -> Iterator[str]:
     }.items():
         if summary[field]:
             yield f"round {summary['round_number']}: {summary[field]} {description}"
+    if not summary["has_shard_test"]:
+        labels = summary["labels"]
+        if count := sum(labels[label]["paid_count"] for label in labels.keys() & UNPAID_LABELS):
+            yield (
+                f"round {summary['round_number']}: the statistical shard test was off, so "
+                f"{count} attackers got rewards that only an audit takes back"
+            )
 
 
 def _compute_percentiles_s(durations_ms: Iterable[int | None]) -> dict[str, float | None]:
@@ -110,6 +117,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "accepted_count": header.accepted_count,
         "jury_count": header.jury_count,
         "commit_count": header.commit_count,
+        "has_shard_test": final.has_shard_test,
         "passed_audit_count": header.passed_audit_count,
         "failed_audit_count": header.failed_audit_count,
         **_summarize_submissions(history, final),

@@ -16,9 +16,10 @@ if TYPE_CHECKING:
     from hearthline.bench.report import Report
 
 HONEST_COUNT = 2  # beside the pool's three reference workers
-ATTACKERS = ("noise", "sign-flip", "replay", "stolen-commitment")
+ATTACKERS = ("noise", "sign-flip", "replay-disguised", "backdoor", "stolen-commitment")
 VALIDATOR_COUNT = 3
-SHARD_SEQUENCE_COUNT = 32  # half the stand-in's default: nine workers share as few as two cores
+REPLAYS_PER_VALIDATOR = 10  # every update is then audited in its own round
+SHARD_SEQUENCE_COUNT = 32  # half the stand-in's default: ten workers share as few as two cores
 
 
 def run_demo(
@@ -53,6 +54,7 @@ def run_demo(
         model=model,
         seed=seed,
         init={"shard_sequence_count": SHARD_SEQUENCE_COUNT} if model == "stand-in" else {},
+        parameters={"replays_per_validator": REPLAYS_PER_VALIDATOR},
         scoring="bounded",
         reveal_window_s=6.0,
         audit_fraction=0.0,
@@ -111,11 +113,12 @@ def _print_workers(rounds: "list[Report]") -> None:
     for kind in ("reference", "honest", *ATTACKERS):
         groups = [summary["behaviors"][kind] for summary in rounds if kind in summary["behaviors"]]
         totals = [
-            sum(group[name] for group in groups) for name in ("count", "paid_count", "reward")
+            sum(group[name] for group in groups)
+            for name in ("count", "paid_count", "reward", "vested")
         ]
         causes = {cause for group in groups for cause in group["refusals"] or group["zero_reasons"]}
         rows.append([kind, *totals, ", ".join(sorted(causes)) or None])
-    columns = ["Worker", "Updates", "Paid", "Reward", "Cause of zeros"]
+    columns = ["Worker", "Updates", "Paid", "Reward", "Vested", "Cause of zeros"]
     print_table(columns, rows, "Reward by kind of worker")
 
 
