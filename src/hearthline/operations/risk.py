@@ -2,26 +2,29 @@
 
 from math import comb
 
-from hearthline.protocol.committees.agreement import EXTRA_SPARE_COUNT, SPARE_PART_COUNT
-from hearthline.protocol.parameters import Parameters, compute_score_quorum
+from hearthline.protocol.committees.agreement import compute_quorum
+from hearthline.protocol.parameters import Parameters
 
 
 def compute_leaf_risk(
     parameters: Parameters, validator_count: int, colluder_count: int, silent_count: int
 ) -> float:
-    """Return the probability that a leaf locks an update on which no honest validator reported."""
-    size = min(parameters.committee_size, validator_count)
-    quorum = compute_score_quorum(parameters, validator_count)
-    hostile_spare_share = colluder_count / max(1, validator_count - silent_count)
-    risk = 0.0
-    for hostile_count in range(size + 1):
-        ways = comb(colluder_count, hostile_count) * comb(silent_count, size - hostile_count)
-        spare_count = quorum - hostile_count + EXTRA_SPARE_COUNT
-        if hostile_count >= quorum:
-            risk += ways
-        else:  # colluders must also hold every spare seat of one part
-            risk += ways * min(1.0, SPARE_PART_COUNT * hostile_spare_share**spare_count)
-    return risk / comb(validator_count, size)
+    """Return the probability that colluders reach a quorum before an honest validator is drawn.
+
+    Assignments are secret, so it does not matter who chooses the `silent_count` absent validators.
+    """
+    risk, probabilities = 0.0, [1.0]  # by colluder count, of draws without an honest validator
+    for drawn_count in range(min(validator_count, colluder_count + silent_count)):
+        previous, probabilities = probabilities, [0.0] * (len(probabilities) + 1)
+        for count, probability in enumerate(previous):
+            share = probability / (validator_count - drawn_count)
+            probabilities[count + 1] += share * max(0, colluder_count - count)
+            probabilities[count] += share * max(0, silent_count - (drawn_count - count))
+        if drawn_count + 1 >= min(parameters.committee_size, validator_count):
+            quorum = compute_quorum(parameters, drawn_count + 1)
+            risk += sum(probabilities[quorum:])
+            del probabilities[quorum:]
+    return risk
 
 
 def compute_vote_risk(parameters: Parameters, validator_count: int, colluder_count: int) -> float:

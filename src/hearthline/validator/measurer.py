@@ -1,135 +1,152 @@
-"""Measures updates as they are revealed, in batches, and at most once across restarts."""
+"""Measures and checks updates as they are revealed, at most once across restarts."""
 
 import asyncio
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from hearthline.model.scorer import RoundScorer
 from hearthline.protocol.arithmetic.tensors import Buffer
-from hearthline.protocol.committees.tasks import UpdateRevealed
-from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
+from hearthline.protocol.committees.votes import Row
+from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.records import RoundOpening
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.usage import append_line
 
-MAX_BATCH_SIZE = 3
+MAX_PREPARED_COUNT = 16  # updates whose training rows are being fetched, or wait for the model
+MAX_QUEUED_COUNT = 2  # on the model thread: it never idles, and other tasks wait for at most these
 
 
-class _SavedBatch(msgspec.Struct, frozen=True):
-    """One line of the measurement file. `checksum` also covers the round's identity."""
+class _SavedRow(msgspec.Struct, frozen=True):
+    """One line of the measurement file. `checksum` also covers the inputs of the measurement."""
 
-    measurements: dict[int, Measurement]
+    key: Digest
+    row: Row
     checksum: Digest
-    format_version: Literal[1] = 1
 
 
 class MeasurementFile:
-    """One round's measurements on disk. A damaged line is skipped and measured again."""
+    """The rows under one pooled gradient. A damaged line is skipped and measured again."""
 
-    def __init__(self, path: Path, seed_digest: Digest) -> None:
+    def __init__(self, path: Path, inputs_digest: Digest) -> None:
         self._path = path
-        self._seed_digest = seed_digest
+        self._inputs_digest = inputs_digest
 
-    def load_measurements(self) -> dict[int, Measurement]:
-        """Return this round's measurements by update index, and drop all other lines."""
+    def load_rows(self) -> dict[Digest, Row]:
+        """Return the valid rows by key, and drop all other lines."""
         self._path.touch()
-        measurements: dict[int, Measurement] = {}
+        rows: dict[Digest, Row] = {}
         for line in self._path.read_bytes().splitlines():
             try:
-                batch = msgspec.json.decode(line, type=_SavedBatch)
+                saved = msgspec.json.decode(line, type=_SavedRow)
             except (msgspec.DecodeError, UnicodeDecodeError):
                 continue
-            if batch.checksum == self._compute_checksum(batch.measurements):
-                measurements |= batch.measurements
-        self._path.unlink()
-        self.append_measurements(measurements)
-        return measurements
+            if saved == self._build_line(saved.key, saved.row):
+                rows[saved.key] = saved.row
+        self._path.write_bytes(b"")
+        for key, row in rows.items():
+            self.append_row(key, row)
+        return rows
 
-    def append_measurements(self, measurements: dict[int, Measurement]) -> None:
-        """Append `measurements`. They can be recomputed, so the file is not fsynced."""
-        batch = _SavedBatch(measurements, self._compute_checksum(measurements))
-        append_line(self._path, batch)
+    def append_row(self, key: Digest, row: Row) -> None:
+        """Append `row`. It can be recomputed, so the file is not fsynced."""
+        append_line(self._path, self._build_line(key, row))
 
-    def _compute_checksum(self, measurements: dict[int, Measurement]) -> Digest:
-        return hash_tagged("saved-measurements", self._seed_digest, measurements)
+    def _build_line(self, key: Digest, row: Row) -> _SavedRow:
+        return _SavedRow(key, row, hash_tagged("saved-row", self._inputs_digest, key, row))
 
 
 class Measurer:
-    """A pipeline from revealed updates, through downloads, to the model thread."""
+    """A pipeline from revealed updates, through downloads, to the model thread.
+
+    It serves one pooled gradient. Downloads start before that gradient exists.
+    """
 
     def __init__(
-        self, context: ValidatorContext, downloads: Downloads, seed_digest: Digest
+        self,
+        context: ValidatorContext,
+        opening: RoundOpening,
+        downloads: Downloads,
+        group: asyncio.TaskGroup,
     ) -> None:
         self._context = context
+        self._opening = opening
         self._downloads = downloads
-        self._file = MeasurementFile(context.directory / "measurements.jsonl", seed_digest)
-        self._measurements = self._file.load_measurements()
-        self._measured = asyncio.Condition()
-        self._downloads_by_index: dict[int, asyncio.Task[None]] = {}
-        self._downloaded: dict[int, tuple[PublicKey, int, int, Buffer]] = {}
-        self._unprepared_leaves: list[tuple[tuple[PublicKey, int, int], ...]] = []
-        self._urgent_indexes: set[int] = set()
-        self._has_work = asyncio.Event()
+        self._group = group
+        self._scorer: asyncio.Future[tuple[RoundScorer, MeasurementFile]] = asyncio.Future()
+        self._saved_rows: dict[Digest, Row] = {}
+        self._rows: dict[int, asyncio.Task[Row]] = {}  # by update index
+        self._preparation_slots = asyncio.Semaphore(MAX_PREPARED_COUNT)
+        self._model_slots = asyncio.Semaphore(MAX_QUEUED_COUNT)
 
-    def add_leaf(self, commitments: tuple[tuple[PublicKey, int, int], ...]) -> None:
-        """Queue the shard challenges of a leaf, which need no update."""
-        self._unprepared_leaves.append(commitments)
-        self._has_work.set()
+    @property
+    def has_scorer(self) -> bool:
+        """Whether `set_scorer` has been called."""
+        return self._scorer.done()
 
-    def add_update(self, update: UpdateRevealed, group: asyncio.TaskGroup) -> None:
-        """Download and measure `update`, unless that has been started already."""
-        index = update.update_index
-        if index not in self._measurements and index not in self._downloads_by_index:
-            self._downloads_by_index[index] = group.create_task(self._download_update(update))
+    def load_file(self, scoring: ScoringStarted) -> MeasurementFile:
+        """Load the rows that an earlier process measured with the inputs of `scoring`."""
+        inputs_digest = hash_tagged(
+            "saved-inputs", self._opening, scoring.gradient.digest, scoring.batch
+        )
+        file = MeasurementFile(self._context.directory / "measurements.jsonl", inputs_digest)
+        self._saved_rows = file.load_rows()
+        return file
 
-    def prioritize_update(self, update_index: int) -> None:
-        """Download and measure one update ahead of the backlog."""
-        self._urgent_indexes.add(update_index)
+    def set_scorer(self, scorer: RoundScorer, file: MeasurementFile) -> None:
+        """Start measuring with `scorer`, and save the rows in `file`."""
+        self._scorer.set_result((scorer, file))
+
+    def add_update(self, update: UpdateRevealed) -> "asyncio.Task[Row]":
+        """Return the task that yields the measurement and the row check of `update`."""
+        if update.update_index not in self._rows:
+            self._rows[update.update_index] = self._group.create_task(self._score_update(update))
+        return self._rows[update.update_index]
 
     def cancel_updates(self, update_indexes: Iterable[int]) -> None:
-        """Stop work on updates that no task needs any more."""
+        """Stop the unfinished work on updates that no task needs any more."""
         for index in update_indexes:
-            if download := self._downloads_by_index.pop(index, None):
-                download.cancel()
-            self._downloaded.pop(index, None)
+            if index in self._rows and self._rows[index].cancel():
+                del self._rows[index]
 
-    async def wait_for_measurements(self, update_indexes: tuple[int, ...]) -> list[Measurement]:
-        """Return the measurements of updates that were passed to `add_update`."""
-        required = set(update_indexes)
-        async with self._measured:
-            await self._measured.wait_for(lambda: self._measurements.keys() >= required)
-        return [self._measurements[index] for index in update_indexes]
+    async def measure_update(self, update: UpdateRevealed) -> Row:
+        """Return the measurement of `update`, ahead of the backlog."""
+        data = await self._downloads.fetch_update(update.blob, is_high_priority=True)
+        scorer, _ = await asyncio.shield(self._scorer)
+        return await self._context.threads.run_task(scorer.measure_update, update.shard, data)
 
-    async def run_scorer(self, scorer: RoundScorer) -> None:
-        """Feed the model thread until cancelled."""
-        while True:
-            if self._unprepared_leaves:
-                leaf = list(self._unprepared_leaves.pop())
-                await self._context.run_model(scorer.prepare_challenges, leaf)
-            elif self._downloaded:
-                await self._measure_batch(scorer)
-            else:
-                self._has_work.clear()
-                await self._has_work.wait()
+    async def check_rows(self, update: UpdateRevealed) -> Row:
+        """Return the row check of `update`, ahead of the backlog."""
+        scorer, _ = await asyncio.shield(self._scorer)
+        arguments = (update.shard, await self._fetch_inputs(scorer, update), update.check_seed)
+        return await self._context.threads.run_task(scorer.check_rows, *arguments)
 
-    async def _download_update(self, update: UpdateRevealed) -> None:
-        is_urgent = update.update_index in self._urgent_indexes
-        data = await self._downloads.fetch_update(update.blob, is_urgent=is_urgent)
-        shard = (update.worker, update.sequence_count, update.shard_nonce)
-        self._downloaded[update.update_index] = (*shard, data)
-        self._has_work.set()
+    async def _fetch_inputs(self, scorer: RoundScorer, update: UpdateRevealed) -> Buffer:
+        """Return the update file. Its rows are cached, so the model thread awaits no request."""
+        data = await self._downloads.fetch_update(update.blob, is_high_priority=True)
+        indexes = await asyncio.to_thread(scorer.select_rows, update.shard, data, update.check_seed)
+        if indexes:
+            await self._context.assets.fetch_rows(self._opening.data, indexes)
+        return data
 
-    async def _measure_batch(self, scorer: RoundScorer) -> None:
-        indexes = list(self._downloaded.keys() & self._urgent_indexes or self._downloaded)
-        del indexes[MAX_BATCH_SIZE:]
-        updates = [self._downloaded.pop(index) for index in indexes]
-        results = await self._context.run_model(scorer.measure_updates, updates)
-        measurements = dict(zip(indexes, results, strict=True))
-        self._file.append_measurements(measurements)
-        self._measurements |= measurements
-        async with self._measured:
-            self._measured.notify_all()
+    async def _score_update(self, update: UpdateRevealed) -> Row:
+        shard, seed = update.shard, update.check_seed
+        key = hash_tagged("saved-update", shard, update.blob.digest, seed)
+        if key not in self._saved_rows:
+            await self._downloads.fetch_update(update.blob)
+        scorer, file = await asyncio.shield(self._scorer)
+        if key in self._saved_rows:
+            return self._saved_rows[key]
+
+        def compute_row(data: Buffer) -> Row:
+            return (*scorer.measure_update(shard, data), *scorer.check_rows(shard, data, seed))
+
+        async with self._preparation_slots:
+            data = await self._fetch_inputs(scorer, update)
+            async with self._model_slots:
+                row = await self._context.threads.run_task(compute_row, data)
+        file.append_row(key, row)
+        return row

@@ -2,26 +2,31 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.retries import RETRY_DELAY_S, wait_for_pool
+from hearthline.client.retries import wait_for_pool
 from hearthline.client.storage import StorageClient
 from hearthline.model.network import Network, set_thread_count
 from hearthline.pool.files import lock_directory
-from hearthline.pool.keys import load_or_create_key
+from hearthline.pool.keys import load_or_create_key, pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
-from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.records import Phase, Status
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
+from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
+from hearthline.validator.threads import ModelThreads
 from hearthline.validator.usage import UsageRecorder
+
+RESTART_DELAY_S = 1.0
+UPGRADE_POLL_INTERVAL_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -32,15 +37,16 @@ async def run_validator(
     *,
     cache_directory: Path | None = None,
     pool_id: Digest | None = None,
-    evaluation_floor_s: float = 0.0,
+    device: str = "cpu",
     thread_count: int = 1,
     listen: str | None = None,
     round_class: type[ValidatorRound] = ValidatorRound,
+    network_class: type[Network] = Network,
 ) -> None:
     """Validate for the pool at `urls` until cancelled, with the key and state in `directory`.
 
-    With `pool_id`, any other pool is refused. `listen` ("host:port") serves health and metrics.
-    `evaluation_floor_s` pads each evaluation, to emulate a larger model in benchmarks.
+    The key signs only for `pool_id`, by default the first pool that it joins. `listen`
+    ("host:port") serves health and metrics.
     """
     signing_key = load_or_create_key(directory / "key")
     key = get_public_key(signing_key)
@@ -48,73 +54,80 @@ async def run_validator(
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         pool, known_urls = await wait_for_pool(urls, pool_id)
-        coordinator = await stack.enter_async_context(CoordinatorClient(known_urls))
-        storage = await stack.enter_async_context(StorageClient(pool.storage_nodes))
+        pin_pool_id(directory, pool.pool_id)
+        while pool.replay_test is None:
+            _logger.info("waiting for the operator to run `hearthline pool upgrade`")
+            await asyncio.sleep(UPGRADE_POLL_INTERVAL_S)
+            pool, known_urls = await wait_for_pool(urls, pool.pool_id)
+        coordinator = await stack.enter_async_context(
+            CoordinatorClient(known_urls, role="validator", pool=pool)
+        )
+        storage = await stack.enter_async_context(StorageClient(pool.storage_nodes, timeout_s=None))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())
-        stack.callback(asyncio.create_task(follower.follow_status()).cancel)
+        stack.callback(follower.task.cancel)
         assets = AssetCache(storage, pool.genesis, cache_directory)
         base_directory = await assets.fetch_base_directory()
         set_thread_count(thread_count)
-        network = Network(pool.genesis.model, base_directory, evaluation_floor_s=evaluation_floor_s)
-        model_thread = stack.enter_context(
-            ThreadPoolExecutor(1, initializer=set_thread_count, initargs=(thread_count,))
-        )
+        network = network_class(pool.genesis.model, base_directory, device=device)
+        follower.threads = threads = ModelThreads(network, thread_count)
+        stack.callback(threads.close)
         context = ValidatorContext(
-            pool, signing_key, key, directory, coordinator, storage, assets, network, model_thread
+            pool, signing_key, key, directory, coordinator, storage, assets, threads
         )
         await run_preflight(context)
         application = create_application("validator")
         recorder = UsageRecorder(context, application[METRICS_REGISTRY])
         if listen is not None:
             await stack.enter_async_context(serve_application(application, listen, None))
-        await _serve_rounds(context, follower, recorder, round_class)
+        auditor = Auditor(context)
+        stack.push_async_callback(auditor.close)
+        await _serve_rounds(
+            context, follower, recorder, functools.partial(round_class, context, auditor)
+        )
 
 
 class _StatusFollower:
-    """Keeps the latest status, and the storage client's view of which nodes are up."""
+    """Keeps the latest status, tells the storage client which nodes are up, and pauses replays."""
 
     def __init__(
         self, coordinator: CoordinatorClient, storage: StorageClient, status: Status
     ) -> None:
-        self._coordinator = coordinator
-        self._storage = storage
+        self.threads: ModelThreads | None = None
+        self.task = asyncio.create_task(self._follow_status(coordinator, storage))
+        self.task.add_done_callback(lambda _: self._changed.set())
         self._status = status
-        self._changed = asyncio.Condition()
-
-    async def follow_status(self) -> None:
-        while True:
-            try:
-                self._status = await self._coordinator.get_status(self._status.version)
-                await self._storage.follow_status(self._status, self._coordinator)
-            except RefusedError as error:
-                _logger.warning("cannot read the pool's status: %s", error)
-                await asyncio.sleep(RETRY_DELAY_S)
-            async with self._changed:
-                self._changed.notify_all()
+        self._changed = asyncio.Event()
+        self._are_replays_paused = False
 
     async def wait_for_open_round(self, after_round_number: int) -> int:
-        async with self._changed:
-            while self._status.round_number <= after_round_number or self._is_phase(Phase.FINAL):
-                await self._changed.wait()
+        while self._status.round_number <= after_round_number or self._status.phase is Phase.FINAL:
+            if self.task.done():
+                self.task.result()  # raises, for example if the pool has been upgraded
+            self._changed.clear()
+            await self._changed.wait()
         return self._status.round_number
 
-    async def wait_for_commit_close(self, round_number: int) -> None:
-        async with self._changed:
-            while self._status.round_number == round_number and self._is_phase(Phase.COMMIT):
-                await self._changed.wait()
-
-    def has_commits(self, round_number: int) -> bool:
-        return self._status.round_number == round_number and self._status.commit_count > 0
-
-    def _is_phase(self, phase: Phase) -> bool:
-        return self._status.phase is phase
+    async def _follow_status(self, coordinator: CoordinatorClient, storage: StorageClient) -> None:
+        while True:
+            try:
+                self._status = await coordinator.get_status(self._status.version)
+                await storage.follow_status(self._status, coordinator)
+            except RefusedError as error:
+                _logger.warning("cannot read the pool's status: %s", error)
+                await asyncio.sleep(RESTART_DELAY_S)
+            self._changed.set()
+            # After the seal, sums and transfers need the processor even while the model is idle.
+            is_sealed = self._status.phase in (Phase.SCORE, Phase.MERGE)
+            if self.threads is not None:
+                self.threads.change_pause_count(is_sealed - self._are_replays_paused)
+                self._are_replays_paused = is_sealed
 
 
 async def _serve_rounds(
     context: ValidatorContext,
     follower: _StatusFollower,
     recorder: UsageRecorder,
-    round_class: type[ValidatorRound],
+    create_round: Callable[[RoundOpening], ValidatorRound],
 ) -> None:
     served_number = 0
     while True:
@@ -123,16 +136,13 @@ async def _serve_rounds(
             opening = await context.coordinator.get_opening(number)
             if context.key in opening.validators:
                 with recorder.record_round(number):
-                    adapter = await context.assets.fetch_adapter(opening.model)
-                    velocity = await context.assets.fetch_velocity(opening.velocity)
-                    await context.assets.fetch_training_set(opening.data)
-                    await follower.wait_for_commit_close(number)
-                    if follower.has_commits(number):
-                        await round_class(context, opening, adapter, velocity).run_until_final()
+                    await create_round(opening).run_until_final()
                 _logger.info("served round %d", number)
             else:
                 _logger.info("key %s has no active stake in round %d", context.key, number)
             served_number = number
         except* (RefusedError, OSError) as errors:
             _logger.warning("restarting round %d after: %s", number, errors.exceptions[0])
-            await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(RESTART_DELAY_S)
+        except* HearthlineError as errors:
+            raise errors.exceptions[0] from None

@@ -4,6 +4,7 @@ import logging
 import time
 
 from hearthline.client.accounts import warn_about_missing_address
+from hearthline.model.replay_test import check_replay_test
 from hearthline.model.self_test import check_self_test
 from hearthline.validator.context import ValidatorContext
 
@@ -15,15 +16,22 @@ _logger = logging.getLogger(__name__)
 
 async def run_preflight(context: ValidatorContext) -> None:
     """Raise HearthlineError on wrong numerics, which risk stake; log slowness, which costs pay."""
-    genesis, network = context.pool.genesis, context.network
+    genesis, network = context.pool.genesis, context.threads.network
     parameters = await context.coordinator.get_parameters()
     warn_about_missing_address(await context.coordinator.get_account(context.key))
     adapter = await context.assets.fetch_adapter(genesis.initial_model)
     tokens = await context.assets.fetch_evaluation_tokens()
-    await context.run_model(check_self_test, network, adapter, tokens, genesis)
+    await context.threads.run_task(
+        check_self_test, network, adapter, tokens, context.pool.self_test
+    )
+    replay_test, tolerance = context.pool.replay_test, parameters.audit_tolerance
+    assert replay_test is not None
+    await context.threads.run_replay(
+        lambda copy: check_replay_test(copy, replay_test, adapter, tokens, tolerance)
+    )
 
     started = time.monotonic()
-    await context.run_model(network.compute_loss, adapter, tokens)
+    await context.threads.run_task(network.compute_loss, adapter, tokens)
     evaluation_ms = round(1000 * (time.monotonic() - started))
     started = time.monotonic()
     await context.storage.fetch_blob(genesis.initial_model, is_popular=True)

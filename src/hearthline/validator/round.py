@@ -2,72 +2,69 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Sequence
-from typing import Any
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import Any, TypeVar, TypeVarTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.model.scorer import RoundScorer
+from hearthline.model.adapter import Adapter
+from hearthline.model.scorer import RoundScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step, compute_weighted_sum
-from hearthline.protocol.arithmetic.tensors import (
-    build_update_header,
-    decode_mean,
-    decode_sum,
-    decode_update,
-    encode_sum,
-)
+from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.tensors import build_update_header, decode_mean
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.crypto import compute_digest, sign_message
-from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
+from hearthline.protocol.committees.costs import compute_updates_per_validator
+from hearthline.protocol.committees.messages import Report, encode_rows
+from hearthline.protocol.committees.subjects import FeedState, Subjects, build_claim
+from hearthline.protocol.committees.votes import Row
+from hearthline.protocol.crypto import Digest, sign_message
+from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.messages import Report, SumClaim, encode_rows
-from hearthline.protocol.records import BatchPurpose, RoundOpening
+from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
+from hearthline.protocol.tokens import Tokens
+from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
-from hearthline.validator.measurer import Measurer
+from hearthline.validator.measurer import MeasurementFile, Measurer
+from hearthline.validator.sums import SumValues, compute_sum
 
-ReportRows = Sequence[tuple[int, ...]]
-SumValues = NDArray[np.signedinteger[Any]]
-_StepInputs = tuple[NDArray[np.int32] | None, NDArray[np.int32]]  # the direction and the batch
+ResultT = TypeVar("ResultT")
+ArgumentTs = TypeVarTuple("ArgumentTs")
+
+# Training files below this share of a round's updates cost less whole than row by row.
+WHOLE_TRAINING_SET_DIVISOR = 4
 
 _logger = logging.getLogger(__name__)
 
 
 class ValidatorRound:
-    """Runs from the close of commits until the round is final."""
+    """Runs from the opening until the round is final."""
 
-    def __init__(
-        self,
-        context: ValidatorContext,
-        opening: RoundOpening,
-        adapter: NDArray[np.float32],
-        velocity: NDArray[np.int32] | None,
-    ) -> None:
+    def __init__(self, context: ValidatorContext, auditor: Auditor, opening: RoundOpening) -> None:
         self.context = context
         self.opening = opening
         self.spec = context.pool.genesis.model
-        self._adapter = adapter
-        self._velocity = velocity
-        self._initial_token_count = context.network.token_count
-        self._downloads = Downloads(context.storage, context.directory)
-        self._measurer = Measurer(context, self._downloads, opening.seed_digest)
+        self.feed = FeedState()
+        self.downloads = Downloads(context.storage, context.directory)
+        self._auditor = auditor
+        self._initial_token_count = context.threads.token_count
         self._group = asyncio.TaskGroup()
+        self._measurer = Measurer(context, opening, self.downloads, self._group)
+        self._scorer_task: asyncio.Task[None] | None = None
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
-        self._updates: dict[int, tasks.UpdateRevealed] = {}
-        self._step_inputs: dict[BlobRef | None, asyncio.Task[_StepInputs]] = {}
+        self._shared_calls: dict[tuple[object, ...], asyncio.Task[Any]] = {}
 
     async def run_until_final(self) -> None:
         """Process the feed from its start, which also resumes a round after a restart."""
-        context, cursor = self.context, 0
+        context, number, cursor = self.context, self.opening.round_number, 0
+        self._auditor.start_round(self.opening)
         try:
             async with self._group:
-                self._group.create_task(self.run_scorer())
+                if self.opening.capacity:
+                    self._group.create_task(self._call_once(self._fetch_model))
                 while True:
-                    feed = await context.coordinator.get_feed(
-                        self.opening.round_number, context.key, cursor
-                    )
+                    feed = await context.coordinator.get_feed(number, context.signing_key, cursor)
                     if feed.is_finished:
                         raise _RoundFinishedError
                     cursor += len(feed.events)
@@ -76,137 +73,202 @@ class ValidatorRound:
         except* _RoundFinishedError:
             pass
         finally:
-            self._downloads.close()
-
-    async def run_scorer(self) -> None:
-        """Run the passes that all updates share, then measure updates until cancelled."""
-        context = self.context
-        challenge, tokens, training_set = await asyncio.gather(
-            context.coordinator.get_challenge(self.opening.round_number),
-            self._fetch_batch("score"),
-            context.assets.fetch_training_set(self.opening.data),
-        )
-        scorer = await context.run_model(
-            RoundScorer,
-            context.network,
-            self._adapter,
-            tokens,
-            challenge,
-            self.opening.shard_seed,
-            training_set,
-        )
-        await self._measurer.run_scorer(scorer)
+            await asyncio.to_thread(self.downloads.close)
 
     def process_event(self, event: tasks.Event) -> None:
         """Start or stop the work that `event` calls for."""
         match event:
-            case tasks.LeafAssigned():
-                self._measurer.add_leaf(event.commitments)
-                _, size = build_update_header(self.spec, self.spec.shard_sequence_count)
-                reservation = self._downloads.reserve_buffers(len(event.commitments), size)
-                self._group.create_task(reservation)
+            case tasks.ScoringStarted():
+                self._start_scoring(event)
             case tasks.UpdateRevealed():
-                self._updates[event.update_index] = event
-                self._measurer.add_update(event, self._group)
+                self._measurer.add_update(event)
             case tasks.TaskClosed():
                 self._cancel_task(event.task_id)
             case _:
-                if isinstance(event, tasks.ScoreTask) and len(event.update_indexes) == 1:
-                    self._measurer.prioritize_update(event.update_indexes[0])  # a jury seat
                 self._cancel_task(event.task_id)  # a repeated task names new holders
-                if isinstance(event, tasks.ScoreTask):
-                    # A new attempt repeats no `UpdateRevealed`, and closed tasks cancel updates.
-                    for update in filter(None, map(self._updates.get, event.update_indexes)):
-                        self._measurer.add_update(update, self._group)
                 self._tasks[event.task_id] = event, self._group.create_task(self.answer_task(event))
+        self.feed.add_event(event)
 
     async def answer_task(self, task: tasks.Task) -> None:
         """Compute and submit the answer to `task`."""
+        if isinstance(task, tasks.UploadTask):
+            await self.submit_upload(task, await self.compute_upload(task))
+        elif rows := await self.compute_rows(task):
+            await self.submit_report(await self.build_report(task, rows))
+
+    async def compute_upload(self, task: tasks.UploadTask) -> SumValues:
+        """Return the sum or the gradient that `task` asks for."""
         if isinstance(task, tasks.SumTask):
-            await self.submit_sum(task, await self.compute_sum(task))
-        elif isinstance(task, tasks.ScoreTask):
-            await self.submit_report(task.task_id, await self.compute_scores(task))
-        else:
-            await self.submit_report(task.task_id, [(await self.compute_loss(task),)])
-
-    async def compute_scores(self, task: tasks.ScoreTask) -> ReportRows:
-        """Return one measurement per update of `task`."""
-        return await self._measurer.wait_for_measurements(task.update_indexes)
-
-    async def compute_sum(self, task: tasks.SumTask) -> SumValues:
-        """Return the weighted sum of the inputs of `task`."""
-        inputs: list[SumValues]
-        if task.level == 0:
-            blobs = await asyncio.gather(*map(self._downloads.fetch_update, task.inputs))
-            pairs = zip(task.sequence_counts, blobs, strict=True)
-            inputs = [decode_update(self.spec, count, data)[0] for count, data in pairs]
-        else:
-            blobs = await asyncio.gather(*map(self._downloads.fetch_blob, task.inputs))
-            inputs = [decode_sum(self.spec, data) for data in blobs]
-        terms = list(zip(inputs, task.weights, strict=True))
-        return await asyncio.to_thread(compute_weighted_sum, self.spec.value_count, terms)
-
-    async def compute_loss(self, task: tasks.StepTask | tasks.EvaluationTask) -> int:
-        """Return the loss that `task` asks for."""
-        adapter = self._adapter
-        if isinstance(task, tasks.EvaluationTask):
-            tokens = await self.context.assets.fetch_evaluation_tokens()
-        else:
-            if task.mean not in self._step_inputs:
-                fetch = self._group.create_task(self._fetch_step_inputs(task.mean))
-                self._step_inputs[task.mean] = fetch
-            direction, batch = await asyncio.shield(self._step_inputs[task.mean])
-            tokens = np.split(batch, task.part_count)[task.part_index]
-            if direction is not None:
-                adapter = apply_step(self.spec, adapter, direction, task.step)
-        return await self.context.run_model(self.context.network.compute_loss, adapter, tokens)
-
-    async def submit_report(self, task_id: int, rows: ReportRows) -> None:
-        """Sign and submit `rows` as the answer to `task_id`."""
-        context = self.context
-        token_count = context.network.token_count - self._initial_token_count
-        report = Report(self.opening.round_number, task_id, encode_rows(rows), token_count)
-        message = sign_message(context.signing_key, context.pool.pool_id, report)
-        await _log_refusal(task_id, context.coordinator.submit_report(message))
-
-    async def submit_sum(self, task: tasks.SumTask, values: SumValues) -> None:
-        """Sign and upload `values` as the answer to `task`."""
-        context, data = self.context, encode_sum(values)
-        claim = SumClaim(
-            self.opening.round_number, task.task_id, compute_digest(data), len(data), task.divisor
+            return await compute_sum(self.spec, self.downloads, task)
+        adapter, _ = await self._call_once(self._fetch_model)
+        tokens = await self._call_once(self._fetch_batch, task.batch, task.batch_index)
+        rules, threads = (await self.fetch_challenge()).rules, self.context.threads
+        return await threads.run_task(
+            compute_batch_gradient, threads.network, adapter, tokens, rules
         )
+
+    async def compute_rows(self, task: tasks.ReportTask) -> Sequence[Row]:
+        """Return the rows that `task` asks for, or none if an audit's inputs are gone."""
+        measurer = self._measurer
+        match task:
+            case tasks.ScoreTask():
+                return await asyncio.gather(*map(measurer.add_update, self.feed.list_updates(task)))
+            case tasks.MeasureTask():
+                return await asyncio.gather(*map(measurer.measure_update, task.updates))
+            case tasks.RowTask():
+                return await asyncio.gather(*map(measurer.check_rows, task.updates))
+            case tasks.AuditTask():
+                try:
+                    return [await self._auditor.replay_shard(task)]
+                except RefusedError as error:
+                    _logger.warning("cannot audit round %d: %s", task.round_number, error)
+                    return []
+        return [(await self._compute_loss(task),)]
+
+    async def build_report(self, task: tasks.ReportTask, rows: Sequence[Row]) -> Report:
+        """Return `rows` as the answer to `task`."""
+        token_count = self.context.threads.token_count - self._initial_token_count
+        subject, values = await self._compute_subject(task), encode_rows(rows)
+        return Report(self.opening.round_number, task.task_id, subject, values, token_count)
+
+    async def submit_report(self, report: Report) -> None:
+        """Sign and submit `report`."""
+        context = self.context
+        message = sign_message(context.signing_key, context.pool.pool_id, report)
+        await _log_refusal(report.task_id, context.coordinator.submit_report(message))
+
+    async def submit_upload(self, task: tasks.UploadTask, values: SumValues) -> None:
+        """Sign and upload `values` as the answer to `task`."""
+        context, subject = self.context, await self._compute_subject(task)
+        data, digest = await asyncio.to_thread(_encode_upload, values)
+        claim = build_claim(self.spec, self.opening.round_number, task, subject, digest, len(data))
         message = sign_message(context.signing_key, context.pool.pool_id, claim)
         await _log_refusal(task.task_id, context.storage.upload_sum(message, data))
 
-    async def _fetch_batch(self, purpose: BatchPurpose) -> NDArray[np.int32]:
-        batch = await self.context.coordinator.get_batch(self.opening.round_number, purpose)
+    async def fetch_challenge(self) -> RoundChallenge:
+        """Return the round's challenge. Any task other than an audit implies that it exists."""
+        get_challenge = self.context.coordinator.get_challenge
+        return await self._call_once(get_challenge, self.opening.round_number)
+
+    async def _call_once(
+        self,
+        function: Callable[[*ArgumentTs], Coroutine[Any, Any, ResultT]],
+        *arguments: *ArgumentTs,
+    ) -> ResultT:
+        """Return the result of the round's only call of `function` with `arguments`."""
+        key = (function, *arguments)
+        if key not in self._shared_calls:
+            self._shared_calls[key] = self._group.create_task(function(*arguments))
+        result: ResultT = await asyncio.shield(self._shared_calls[key])
+        return result
+
+    async def _compute_subject(self, task: tasks.Task) -> Digest:
+        is_audit = isinstance(task, tasks.AuditTask)
+        subjects = None if is_audit else await self._call_once(self._build_subjects)
+        return self.feed.compute_subject(subjects, task)
+
+    async def _build_subjects(self) -> Subjects:
+        return Subjects(self.opening, await self.fetch_challenge())
+
+    async def _fetch_model(self) -> tuple[Adapter, NDArray[np.int32] | None]:
+        assets, opening = self.context.assets, self.opening
+        return await assets.fetch_adapter(opening.model), await assets.fetch_velocity(
+            opening.velocity
+        )
+
+    async def _fetch_batch(self, batch_id: BatchId, score_index: int | None) -> Tokens:
+        """Return the score batch with `score_index`, else the step batch."""
+        batch = await self.context.coordinator.get_batch(
+            self.opening.round_number, "step" if score_index is None else "score", score_index or 0
+        )
+        if (actual_id := (batch.segment_index, batch.batch_index)) != batch_id:
+            raise RefusedError(ErrorCode.MALFORMED, f"got batch {actual_id}, expected {batch_id}")
         return decode_held_out_batch(self.spec, self.opening.data, batch)
 
-    async def _fetch_step_inputs(self, mean: BlobRef | None) -> _StepInputs:
-        if mean is None:
-            return None, await self._fetch_batch("step")
-        data, tokens = await asyncio.gather(
-            self._downloads.fetch_blob(mean, is_popular=True), self._fetch_batch("step")
+    async def _fetch_direction(self, mean: BlobRef) -> NDArray[np.int32]:
+        values = decode_mean(self.spec, await self.downloads.fetch_blob(mean, is_popular=True))
+        _, velocity = await self._call_once(self._fetch_model)
+        momentum = self.opening.procedure.momentum
+        return (await asyncio.to_thread(apply_momentum, values, velocity, momentum))[0]
+
+    async def _compute_loss(self, task: tasks.StepTask | tasks.EvaluationTask) -> int:
+        (adapter, _), threads = await self._call_once(self._fetch_model), self.context.threads
+        if isinstance(task, tasks.EvaluationTask):
+            tokens = await self.context.assets.fetch_evaluation_tokens()
+        else:
+            batch = self._group.create_task(self._call_once(self._fetch_batch, task.batch, None))
+            if task.mean is not None:
+                direction = await self._call_once(self._fetch_direction, task.mean)
+                adapter = await asyncio.to_thread(
+                    apply_step, self.spec, adapter, direction, task.step
+                )
+            tokens = np.split(await batch, task.part_count)[task.part_index]
+        return await threads.run_task(threads.network.compute_loss, adapter, tokens)
+
+    async def _prepare_burst(self) -> None:
+        """Reserve memory and fetch small training files, for the share of the commitments."""
+        context, opening = self.context, self.opening
+        commit_count = (await context.coordinator.get_status()).commit_count
+        count = compute_updates_per_validator(
+            opening.parameters, len(opening.validators), commit_count
         )
-        momentum = self.opening.parameters.momentum
-        direction, _ = apply_momentum(decode_mean(self.spec, data), self._velocity, momentum)
-        return direction, tokens
+        _, size = build_update_header(self.spec, opening.procedure.shard_sequence_count)
+        await self.downloads.reserve_buffers(count, size)
+        training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
+        if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * size:
+            await context.assets.fetch_training_set(opening.data)
+
+    def _start_scoring(self, event: tasks.ScoringStarted) -> None:
+        previous = self.feed.scoring
+        if previous is None:
+            self._group.create_task(self._prepare_burst())
+        elif (previous.gradient.digest, previous.batch) != (event.gradient.digest, event.batch):
+            # No answer may combine rows from the old inputs with the subject of the new ones.
+            for task, _ in list(self._tasks.values()):
+                if isinstance(task, tasks.UpdateTask):
+                    self._cancel_task(task.task_id)
+            self._measurer.cancel_updates(self.feed.updates)
+            self._measurer = Measurer(self.context, self.opening, self.downloads, self._group)
+        if self._scorer_task is not None:
+            self._scorer_task.cancel()
+        if not self._measurer.has_scorer:
+            file = self._measurer.load_file(event)
+            self._scorer_task = self._group.create_task(self._build_scorer(event, file))
+
+    async def _build_scorer(self, event: tasks.ScoringStarted, file: MeasurementFile) -> None:
+        context, opening = self.context, self.opening
+        (adapter, _), challenge, tokens, data = await asyncio.gather(
+            self._call_once(self._fetch_model),
+            self.fetch_challenge(),
+            self._call_once(self._fetch_batch, event.batch, 0),
+            self.downloads.fetch_blob(event.gradient, is_popular=True),
+        )
+        gradient, read_rows = (
+            decode_mean(self.spec, data),
+            context.assets.build_row_reader(opening.data),
+        )
+        arguments = (opening, adapter, challenge, tokens, gradient, read_rows)
+        scorer = await context.threads.run_task(RoundScorer, context.threads.network, *arguments)
+        self._measurer.set_scorer(scorer, file)
 
     def _cancel_task(self, task_id: int) -> None:
         if task_id not in self._tasks:
             return
         task, coroutine_task = self._tasks.pop(task_id)
-        coroutine_task.cancel()
         if isinstance(task, tasks.ScoreTask):
-            unneeded = set(task.update_indexes)
-            for other, _ in self._tasks.values():
-                if isinstance(other, tasks.ScoreTask):
-                    unneeded.difference_update(other.update_indexes)
-            self._measurer.cancel_updates(unneeded)
+            self._measurer.cancel_updates(task.update_indexes)
+        elif isinstance(task, tasks.AuditTask):
+            self._auditor.cancel_replay(task)
+        coroutine_task.cancel()
 
 
 class _RoundFinishedError(Exception):
     """Cancels every task of the round's task group."""
+
+
+def _encode_upload(values: SumValues) -> tuple[bytes, Digest]:
+    data = encode_sum(values)
+    return data, compute_digest(data)
 
 
 async def _log_refusal(task_id: int, submission: Awaitable[object]) -> None:

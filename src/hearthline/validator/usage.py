@@ -49,16 +49,16 @@ class UsageRecorder:
     @contextlib.contextmanager
     def record_round(self, round_number: int) -> Iterator[None]:
         """Record the resources that the enclosed block uses."""
-        network, storage = self._context.network, self._context.storage
+        threads, storage = self._context.threads, self._context.storage
         token_count, byte_count, cpu_s = (
-            network.token_count,
+            threads.token_count,
             storage.byte_count,
             time.process_time(),
         )
         yield
         usage = Usage(
             round_number,
-            (network.token_count - token_count)
+            (threads.token_count - token_count)
             / self._context.pool.genesis.model.batch_token_count,
             storage.byte_count - byte_count,
             time.process_time() - cpu_s,

@@ -83,7 +83,8 @@ class CoalitionView:
     def set_commit_count(self, commit_count: int) -> None:
         """Derive the committees, which every task on updates needs."""
         parameters, validator_count = self._opening.parameters, len(self._opening.validators)
-        self._draws = Draws(self._round_seed, parameters, validator_count, commit_count)
+        if self._draws is None:
+            self._draws = Draws(self._round_seed, parameters, validator_count, commit_count)
 
     def choose_action(self, validator: int, task: tasks.Task, *, is_after_deadline: bool) -> Action:
         """Return the action of the member with index `validator` on `task`."""

@@ -1,6 +1,7 @@
 """Replay audits: votes on the sketches of a shard's training result. No round waits for one."""
 
 import functools
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
@@ -37,7 +38,10 @@ from hearthline.protocol.shards import Shard
 
 AUDIT_VALUE_COUNT = 2 * SKETCH_VALUE_COUNT  # the update's sketch, then the optimizer state's
 FAILURE_EXTRA_LEAD = 3  # beyond `first_audit_size`: 180 times less likely for 15% colluders
-PLANNED_BUDGET_PERCENT = 75  # the rest is for absent auditors, failures and conflicts
+IN_ROUND_BUDGET_PERCENT = 75  # at most; the rest is for absent auditors and conflicts
+# No further audit starts while validators have this many replays each to do. The budget then goes
+# to finishing audits, instead of to starting more than it can finish.
+MAX_QUEUE_LENGTH = 2
 # Bounds of the relative distance at which a replay is slashable. A guessed state is at about 1.
 _SLASHING_RANGE = (0.1, 0.5)
 
@@ -48,8 +52,8 @@ def compute_failure_lead(parameters: Parameters) -> int:
 
 
 def compute_audits_per_round(parameters: Parameters, validator_count: int, lead: int) -> int:
-    """Return how many audits that need `lead` a round opens."""
-    budget = parameters.replays_per_validator * validator_count * PLANNED_BUDGET_PERCENT // 100
+    """Return how many audits that need `lead` a round ends, if every auditor answers."""
+    budget = parameters.replays_per_validator * validator_count
     return max(1, budget // min(lead, validator_count // 2 + 1))
 
 
@@ -170,7 +174,7 @@ class Audits:
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self._registry = registry
         self._budget = _Budget(registry, seed)
-        self._planned_count = self._budget.total_count * PLANNED_BUDGET_PERCENT // 100
+        self._unstarted_audits: deque[Audit] = deque()
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
         self._in_round_audits: list[Audit] = []  # by update index
@@ -180,28 +184,49 @@ class Audits:
 
         Unfinished audits and one new audit precede the in-round audits, so that all pay vests.
         """
-        limit = self._planned_count - self._count_in_round_replays(expected_commit_count)
-        has_new_audit = False
+        total_count, planned_count, has_new_audit = self._budget.total_count, 0, False
+        in_round_count = self._count_in_round_replays(expected_commit_count)
+        limit = total_count - in_round_count * 100 // IN_ROUND_BUDGET_PERCENT
         for request in requests:
+            auditors = request.progress.auditors if request.progress else ()
+            report_count = sum(auditor.report is not None for auditor in auditors)
+            planned_count += max(1, self._count_replays(request.auditor_count) - report_count)
             if request.progress is None:
-                used_count = self._budget.used_count + self._count_replays(request.auditor_count)
-                if used_count > (limit if has_new_audit else self._budget.total_count):
+                if planned_count > (limit if has_new_audit else total_count):
                     break
                 has_new_audit = True
-            self._open_audit(request.target.shard, request)
+            audit = Audit(self._registry, self._budget, request.target.shard, request)
+            self._audits.append(audit)
+            (self._open_audits if auditors else self._unstarted_audits).append(audit)
+        self.advance_audits()
         return len(self._audits)
 
     def open_in_round_audits(self, shards: Sequence[Shard]) -> None:
         """Audit all of `shards` if the budget and the reveal window allow it, else none."""
-        remaining_count = self._budget.total_count - self._budget.used_count
-        if 0 < self._count_in_round_replays(len(shards)) <= remaining_count:
-            self._in_round_audits = [self._open_audit(shard, None) for shard in shards]
+        budget = self._budget
+        if 0 < self._count_in_round_replays(len(shards)) <= budget.total_count - budget.used_count:
+            self._in_round_audits = [Audit(self._registry, budget, item, None) for item in shards]
+            self._audits += self._in_round_audits
+            self._open_audits += self._in_round_audits
+            self._unstarted_audits.clear()
 
     def advance_audits(self) -> None:
-        """Count the new replays."""
+        """Count the new replays, and start further audits while the queues are short."""
+        registry = self._registry
         self._open_audits = [
             audit for audit in self._open_audits if not audit.advance_vote() and audit.is_open
         ]
+        if not self._unstarted_audits or not self._unstarted_audits[0].has_budget:
+            return
+        lengths = Counter(validator for audit in self._open_audits for validator in audit.awaited)
+        # The queues of absent validators never shrink, so only half of all must have room.
+        rooms = sorted(MAX_QUEUE_LENGTH - lengths[index] for index in range(len(registry.keys)))
+        end_count = self._budget.used_count + rooms[len(rooms) // 2] * len(rooms)
+        while self._unstarted_audits and self._budget.used_count < min(
+            end_count, self._budget.total_count
+        ):
+            self._open_audits.append(self._unstarted_audits.popleft())
+            self._open_audits[-1].advance_vote()
 
     def is_auditing(self, update_index: int) -> bool:
         """Return whether an update of this round has an open audit."""
@@ -246,12 +271,6 @@ class Audits:
         count = commit_count * self._count_replays(compute_failure_lead(parameters))
         token_count = count_replay_tokens(registry.spec, procedure.shard_sequence_count)
         work_ms = registry.costs.estimate_compute_ms(-(-count // len(registry.keys)) * token_count)
-        is_covered = count <= self._planned_count and work_ms <= parameters.reveal_window_ms
+        limit = self._budget.total_count * IN_ROUND_BUDGET_PERCENT // 100
+        is_covered = count <= limit and work_ms <= parameters.reveal_window_ms
         return count if is_covered and procedure.mode == "replayed" else 0
-
-    def _open_audit(self, shard: Shard, request: AuditRequest | None) -> Audit:
-        audit = Audit(self._registry, self._budget, shard, request)
-        audit.advance_vote()
-        self._audits.append(audit)
-        self._open_audits.append(audit)
-        return audit

@@ -31,7 +31,7 @@ class GradientVote(Vote):
         compute_ms = registry.costs.estimate_compute_ms(count_gradient_tokens(registry.spec))
         question = Question(
             description=f"the gradient of score batch {batch_index}",
-            build_task=functools.partial(GradientTask, batch=batch),
+            build_task=functools.partial(GradientTask, batch_index=batch_index, batch=batch),
             subject=context.subjects.compute_gradient_subject(batch),
             value_count=SKETCH_VALUE_COUNT,
             is_close=build_sketch_comparator(context.rules.gradient_tolerance),
@@ -39,7 +39,7 @@ class GradientVote(Vote):
         )
         order = context.draws.iterate_gradient_voters(batch_index, len(context.score_batches))
         super().__init__(registry, order, question)
-        self._task = GradientTask(self.task_id, batch)
+        self._task = GradientTask(self.task_id, batch_index, batch)
         self.draw_missing(len(registry.keys))
 
     def get_required_lead(self, cluster: list[int]) -> int:

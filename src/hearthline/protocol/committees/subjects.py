@@ -88,7 +88,7 @@ class FeedState:
         if isinstance(event, tasks.ScoringStarted):
             self.scoring = event
         elif isinstance(event, tasks.UpdateRevealed):
-            self.updates[event.update_index] = event
+            self.updates.setdefault(event.update_index, event)  # work on the first has begun
 
     def list_updates(self, task: tasks.UpdateTask) -> list[tasks.UpdateRevealed]:
         """Return the updates of `task`, one for each row of its report."""

@@ -33,6 +33,7 @@ class GradientTask(_Event, frozen=True):
     """Upload the gradient of held-out `batch` as a sum."""
 
     task_id: int
+    batch_index: int  # among the round's score batches
     batch: BatchId
 
 

@@ -1,0 +1,86 @@
+"""Replays shards for audits. A replay that outlasts its round continues in the next."""
+
+import asyncio
+from collections import OrderedDict
+
+from hearthline.model.network import Network
+from hearthline.model.training import Trainer
+from hearthline.protocol.arithmetic.sketch import compute_sketch
+from hearthline.protocol.committees.tasks import AuditTask
+from hearthline.protocol.committees.votes import Row, join_sketches
+from hearthline.protocol.genesis import count_training_sequences
+from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.shards import Shard, compute_shard_indexes
+from hearthline.validator.context import ValidatorContext
+
+MAX_KEPT_REPLAY_COUNT = 64  # for audits whose report missed the end of a round
+
+
+class Auditor:
+    """Runs one replay at a time, and starts at most `replays_per_validator` in a round."""
+
+    def __init__(self, context: ValidatorContext) -> None:
+        self._context = context
+        self._replays: OrderedDict[tuple[int, Shard], asyncio.Task[Row]] = OrderedDict()
+        self._lock = asyncio.Lock()  # held from the start of a replay until its end
+        self._budget = asyncio.Semaphore(0)
+        self._round_number = 0
+        self._trainers: dict[int, Trainer] = {}  # of the last replay's round
+
+    def start_round(self, opening: RoundOpening) -> None:
+        """Renew the budget, unless the round is only being restarted."""
+        if opening.round_number != self._round_number:
+            self._round_number = opening.round_number
+            self._budget = asyncio.Semaphore(opening.parameters.replays_per_validator)
+
+    async def replay_shard(self, task: AuditTask) -> Row:
+        """Return the answer to `task`. Cancelling this call leaves a started replay running."""
+        key = (task.round_number, task.shard)
+        replay = self._replays.get(key)
+        if replay is None or (replay.done() and (replay.cancelled() or replay.exception())):
+            await self._lock.acquire()
+            try:
+                await self._budget.acquire()
+            except asyncio.CancelledError:
+                self._lock.release()
+                raise
+            replay = self._replays[key] = asyncio.create_task(self.compute_replay(*key))
+            replay.add_done_callback(lambda _: self._lock.release())
+            if len(self._replays) > MAX_KEPT_REPLAY_COUNT:
+                self._replays.popitem(last=False)
+        return await asyncio.shield(replay)
+
+    def cancel_replay(self, task: AuditTask) -> None:
+        """Stop the replay of `task`, whose audit has ended."""
+        if replay := self._replays.pop((task.round_number, task.shard), None):
+            replay.cancel()
+
+    async def close(self) -> None:
+        """Stop the running replay."""
+        for replay in self._replays.values():
+            replay.cancel()
+        await asyncio.gather(*self._replays.values(), return_exceptions=True)
+
+    async def compute_replay(self, round_number: int, shard: Shard) -> Row:
+        """Train `shard` with the model and procedure of `round_number`, and sketch the result."""
+        coordinator, assets = self._context.coordinator, self._context.assets
+        opening = await coordinator.get_worker_opening(round_number)
+        seed = (await coordinator.get_challenge(round_number)).seed
+        indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
+        tokens = await assets.fetch_rows(opening.data, indexes)
+        if round_number not in self._trainers:
+            self._trainers.clear()
+            adapter = await assets.fetch_adapter(opening.model)
+            read_rows = assets.build_row_reader(opening.data)
+            self._trainers[round_number] = await self._context.threads.run_replay(
+                lambda network: Trainer(network, opening, adapter, read_rows)
+            )
+        trainer = self._trainers[round_number]
+
+        def train_shard(_: Network) -> Row:
+            update = trainer.train_shard(tokens)
+            return join_sketches(
+                compute_sketch(seed, update.values), compute_sketch(seed, update.state)
+            )
+
+        return await self._context.threads.run_replay(train_shard)
