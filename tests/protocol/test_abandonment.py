@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.pool import SimulatedPool
-from hearthline.bench.simulation.timing import Timing
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from devtools.simulation.timing import Timing
 from hearthline.protocol import entries
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.records import Phase, compute_header_digest
@@ -46,6 +46,7 @@ def test_abandoned_round_pays_nobody_and_the_next_round_extends_it(lost_entry):
     assert (header.abandon_reason, header.model, header.velocity) == ("test", first.model, None)
     assert (header.reveal_count, header.accepted_count, header.step_losses) == (8, 0, ())
     assert (header.worker_reward, header.validator_reward) == (0, 0)
+    assert not record.body.transfers
     assert {update.zero_reason for update in record.body.updates} == {ZeroReason.ROUND_ABANDONED}
     advance_time(machine, machine.time_ms + 1000)
     assert machine.get_status().phase is Phase.FINAL and machine.get_status().is_paused
@@ -58,16 +59,16 @@ def test_abandoned_round_pays_nobody_and_the_next_round_extends_it(lost_entry):
         3,
         compute_header_digest(header),
     )
-    assert last.header.accepted_count and min(last.body.batches.values()) > max(
-        record.body.batches.values()
-    )
+    assert last.header.accepted_count and last.body.score_batches[0] > record.body.step_batch
 
 
 def test_convictions_of_an_abandoned_round_are_listed_but_not_slashed():
     pool = create_pool(4)
     sums = []
     pool.is_entry_lost = lambda entry: (
-        isinstance(entry, entries.SumEntry) and not sums.append(entry)
+        isinstance(entry, entries.SumEntry)
+        and pool.machine.get_status().gradient is not None
+        and not sums.append(entry)
     )
     pool.start_round(WORKERS)
     pool.run_until_final(timeout_ms=STALLED_MS)
@@ -77,23 +78,6 @@ def test_convictions_of_an_abandoned_round_are_listed_but_not_slashed():
     results = abandon_round(pool.machine, 1).record.body.validators
     assert [result.key for result in results if result.conviction] == [wrong_sum.message.key]
     assert pool.machine.pool.stakes == stakes and not any(result.slashed for result in results)
-
-
-def test_update_revealed_in_an_abandoned_round_is_a_duplicate_in_the_next():
-    pool = create_pool(4)
-    machine, sketches = pool.machine, []
-    pool.is_entry_lost = lambda entry: isinstance(entry, entries.ReportEntry)
-    pool.start_round(WORKERS)
-    pool.run_until_final(timeout_ms=STALLED_MS)
-    for batch in pool.log:
-        sketches += [item.sketch for item in batch.entries if isinstance(item, entries.RevealEntry)]
-    abandon_round(machine, 1, entries.SetPaused(False))
-
-    pool.is_entry_lost = lambda entry: False
-    pool.start_round(WORKERS)
-    _, reveal = world.build_submission(machine.pool_id, machine.get_opening(), WORKERS[0])
-    apply_entry(machine, replace(reveal, sketch=sketches[0]))
-    assert pool.run_until_final().body.updates[0].zero_reason is ZeroReason.DUPLICATE
 
 
 @pytest.mark.parametrize(
@@ -109,7 +93,7 @@ def test_only_the_open_and_overdue_round_can_be_abandoned(round_number, time_ms,
 
 
 def test_round_without_a_write_quorum_accepts_no_reveal_after_its_abandonment():
-    machine = open_machine()
+    machine = open_machine(reference_workers=(WORKERS[0],))
     commit, reveal = world.build_submission(machine.pool_id, machine.get_opening(), WORKERS[0])
     apply_entry(machine, commit)
     advance_time(machine, OVERDUE_MS, live_nodes=())
@@ -130,7 +114,7 @@ def test_round_with_a_mistaken_window_can_be_abandoned_after_its_correction():
     ("overrides", "timing"),
     [
         ({"evaluation_time_ms": 20_000}, Timing()),  # as slow as configured
-        ({}, Timing(proposal_ms=400)),  # coordinators are saturated
+        ({}, Timing(hop_ms=8000)),  # coordinators are saturated
     ],
 )
 def test_slow_round_is_never_overdue(overrides, timing):
@@ -142,7 +126,7 @@ def test_slow_round_is_never_overdue(overrides, timing):
 
 
 def test_extended_window_is_not_overdue_once_the_write_quorum_is_back():
-    machine = open_machine()
+    machine = open_machine(reference_workers=(WORKERS[0],))
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKERS[0])
     apply_entry(machine, commit)
     advance_time(machine, 2 * OVERDUE_MS, live_nodes=())

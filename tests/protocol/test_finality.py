@@ -1,27 +1,40 @@
-"""Worker results that are built ahead of finality."""
+"""What the signed header of a final round commits to."""
 
-from hearthline.bench.simulation import world
-from hearthline.protocol import machine as machine_module
-from hearthline.protocol.records import compute_body_digest
-from hearthline.protocol.rounds import finality
+import msgspec
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from hearthline.protocol.messages import HeaderStatement
+from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
 from tests.support.simulation import create_pool
 
 
-def test_results_built_during_the_step_search_give_the_same_record(monkeypatch):
-    records, late_build_counts = [], []
-    build_worker_results = finality.build_worker_results
+def test_pool_signs_the_header_whose_digests_cover_the_stored_bytes():
+    pool = create_pool(7)
+    pool.start_round(world.build_keys("worker", 8))
+    record = pool.run_until_final()
 
-    def record_late_build(round_):
-        late_build_counts[-1] += 1
-        return build_worker_results(round_)
+    def is_signed(header):
+        statement = HeaderStatement(1, compute_header_digest(header))
+        return is_header_signed(
+            pool.machine.pool_id, pool.genesis.pool_key, statement, record.signature
+        )
 
-    monkeypatch.setattr(finality, "build_worker_results", record_late_build)
-    for dispatch_ms in (0, 10**9):
-        monkeypatch.setattr(machine_module, "STEP_DISPATCH_MS", dispatch_ms)
-        late_build_counts.append(0)
-        pool = create_pool(7)
-        pool.start_round(world.build_keys("worker", 8))
-        records.append(pool.run_until_final())
-    assert late_build_counts == [0, 1]
-    assert records[0] == records[1] and records[0].header.accepted_count
-    assert compute_body_digest(records[0].body) == records[0].header.body_digest
+    assert is_signed(msgspec.Raw(msgspec.json.encode(record.header)))
+    assert not is_signed(replace(record.header, worker_reward=0))
+    stored_body = msgspec.Raw(msgspec.json.encode(record.body))
+    assert compute_body_digest(stored_body) == record.header.body_digest
+
+
+def test_round_seed_is_public_only_in_the_final_record():
+    pool = create_pool(7)
+    pool.start_round(world.build_keys("worker", 8))
+    machine = pool.machine
+    views = [
+        machine.get_opening(),
+        machine.get_challenge(),
+        machine.get_status(),
+        machine.get_tree_view(),
+    ]
+    views += [machine.get_feed(1, key, 0) for key in pool.validator_keys]
+    assert pool.run_until_final().body.seed.encode() not in msgspec.json.encode(views)

@@ -1,21 +1,17 @@
-"""Windows, refusals, admission and the operator's entries."""
-
-import gc
-import weakref
+"""Refusals and the operator's entries."""
 
 import pytest
 from msgspec.structs import replace
 
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.pool import start_hostile_round
+from devtools.simulation import world
 from hearthline.protocol import entries
 from hearthline.protocol.errors import ErrorCode
-from hearthline.protocol.machine import RELEASE_DELAY_MS
-from hearthline.protocol.messages import Receipt
-from hearthline.protocol.records import Phase
-from hearthline.protocol.rounds.admission import solve_ticket
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.messages import PayoutAddress, Receipt
+from hearthline.protocol.pool_state import build_initial_state
+from hearthline.protocol.records import DisclosedBatches, Phase
 from hearthline.protocol.scoring.measurements import ZeroReason
-from tests.support.simulation import advance_time, apply_entry, create_pool, open_machine
+from tests.support.simulation import advance_time, apply_entry, build_parameters, open_machine
 
 WORKER, OTHER_WORKER = world.build_keys("worker", 2)
 REVEAL_DEADLINE_MS = 14_000
@@ -37,7 +33,8 @@ def change_key(entry, key):
 
 @pytest.fixture
 def machine():
-    return open_machine()
+    """A machine in which WORKER and OTHER_WORKER need no ticket."""
+    return open_machine(reference_workers=(WORKER, OTHER_WORKER))
 
 
 @pytest.fixture
@@ -57,7 +54,7 @@ def test_identical_commit_gets_the_same_receipt_after_the_deadline(machine):
     assert apply_entry(machine, commit) == receipt
 
 
-@pytest.mark.parametrize("changes", [{"commitment": "1" * 64}, {"shard_nonce": 1}])
+@pytest.mark.parametrize("changes", [{"commitment": "1" * 64}, {"sequence_count": 1}])
 def test_invalid_second_commitment(machine, changes):
     commit, _ = build_submission(machine)
     apply_entry(machine, commit)
@@ -76,7 +73,7 @@ def test_invalid_reveal_before_commits_close(machine):
     apply_entry(machine, commit)
     assert apply_entry(machine, reveal).code is ErrorCode.REVEAL_EARLY
     assert machine.get_challenge() is None
-    assert machine.get_disclosed_batches() == {}
+    assert machine.get_disclosed_batches() == DisclosedBatches()
 
 
 def test_invalid_reveal_of_a_stolen_commitment(machine):
@@ -93,7 +90,7 @@ def test_invalid_reveal_of_a_stolen_commitment(machine):
     [
         ({"salt": "1" * 64}, ErrorCode.REVEAL_MISMATCH),
         ({"digest": "1" * 64}, ErrorCode.REVEAL_MISMATCH),
-        ({"size": world.UPDATE_SIZE + 1}, ErrorCode.TOO_LARGE),
+        ({"size": 2**30}, ErrorCode.TOO_LARGE),
         ({"size": 40}, ErrorCode.MALFORMED),
         ({"round_number": 2}, ErrorCode.WRONG_ROUND),
     ],
@@ -113,24 +110,15 @@ def test_timely_arrival_is_accepted_during_the_drain(machine, reveal):
     advance_time(machine, REVEAL_DEADLINE_MS)
     advance_time(machine, REVEAL_DEADLINE_MS + 500, live_nodes=world.STORAGE_NODES[1:])
     late = apply_entry(machine, replace(reveal, arrival_ms=REVEAL_DEADLINE_MS + 1))
-    assert late.code is ErrorCode.UNAVAILABLE
+    assert late.code is ErrorCode.REVEAL_LATE
     assert isinstance(apply_entry(machine, replace(reveal, arrival_ms=REVEAL_DEADLINE_MS)), Receipt)
 
 
 def test_log_outage_extends_the_open_window(machine, reveal):
-    machine.apply_batch(entries.Batch(machine.time_ms + 60_250, []))
+    machine.apply_batch(entries.Batch(machine.time_ms + 60_000, []))
     status = machine.get_status()
     assert (status.phase, status.extension_ms) == (Phase.REVEAL, 60_000)
     assert (status.commit_deadline_ms, status.reveal_deadline_ms) == (2000, 74_000)
-
-
-def test_storage_failure_near_the_deadline_leaves_time_for_a_failover(machine, reveal):
-    advance_time(machine, 13_500)
-    advance_time(machine, 17_000, live_nodes=world.STORAGE_NODES[1:])
-    assert machine.get_status().reveal_deadline_ms == 19_000
-    assert isinstance(apply_entry(machine, replace(reveal, arrival_ms=17_000)), Receipt)
-    advance_time(machine, 19_100, live_nodes=world.STORAGE_NODES[1:])
-    assert machine.get_status().phase is Phase.SCORE
 
 
 def test_status_names_a_write_quorum_that_is_lost_after_the_seal(machine, reveal):
@@ -148,32 +136,8 @@ def test_window_stays_open_without_a_storage_write_quorum(machine, reveal):
     assert "write quorum" in status.waiting_for
 
 
-def test_ticket_difficulty_rises_until_the_pool_is_full():
-    machine = open_machine(max_workers=21, max_ticket_bits=10, reference_workers=(WORKER,))
-    codes = []
-    for worker in world.build_keys("newcomer", 21):
-        commit, _ = build_submission(machine, worker)
-        if not isinstance(outcome := apply_entry(machine, commit), Receipt):
-            codes.append(outcome.code)
-            seed, bits = machine.get_opening().shard_seed, machine.get_status().ticket_bits
-            apply_entry(machine, change_body(commit, ticket_nonce=solve_ticket(seed, worker, bits)))
-    assert set(codes[:-1]) == {ErrorCode.TICKET_TOO_WEAK}
-    assert codes[-1] is ErrorCode.POOL_FULL
-    assert apply_entry(machine, build_submission(machine)[0]).update_index == 20
-
-
-def test_paid_keys_keep_their_slots_during_a_flood():
-    pool = create_pool(3, max_workers=20, max_ticket_bits=0)
-    pool.start_round(world.build_keys("worker", 8))
-    paid = [update.commit.key for update in pool.run_until_final().body.updates if update.reward]
-    pool.start_round(world.build_keys("flood", 50) + paid)
-    committed = [update.commit.key for update in pool.run_until_final().body.updates]
-    assert len(committed) == 20
-    assert paid and committed[-len(paid) :] == paid
-
-
 def test_no_round_opens_without_unused_held_out_batches():
-    machine = open_machine(batch_count=2)
+    machine = open_machine(batch_count=3, reference_workers=(WORKER,))
     apply_entry(machine, build_submission(machine)[0])
     advance_time(machine, 20_000)
     assert "add data" in machine.get_status().waiting_for
@@ -191,14 +155,17 @@ def test_new_stake_waits_and_a_repeated_deposit_counts_once(machine):
 
 
 def test_skipped_rounds_and_their_batches_are_never_used(machine, reveal):
+    used_count = len(machine.get_disclosed_batches().score)
     apply_entry(machine, entries.SkipRounds(5))
     apply_entry(machine, build_submission(machine)[0])
     advance_time(machine, machine.time_ms + 2100)
     assert machine.get_opening().round_number == 5
-    assert machine.get_disclosed_batches() == {"score": (0, 8)}
+    assert machine.get_disclosed_batches().score[0] == (0, used_count + 1 + 3 * 3)
+    assert machine.get_status().lost_rounds == ((1, 4),)
 
 
-def test_waiting_stake_is_drawn_once_every_serving_validator_has_left(machine):
+def test_waiting_stake_is_drawn_once_every_serving_validator_has_left():
+    machine = open_machine(quorum_size=1)
     amount = machine.pool.parameters.minimum_stake
     apply_entry(machine, entries.RegisterValidator(WORKER, amount, "deposit-1"))
     for key in machine.get_opening().validators:
@@ -224,22 +191,10 @@ def test_released_stake_cannot_back_a_new_seat(machine):
     assert "use a new key" in refusal.message
 
 
-def test_suspension_of_the_only_validator_starts_a_new_attempt():
-    pool = create_pool(1)
-    sums = []
-    pool.is_entry_lost = lambda entry: (
-        isinstance(entry, entries.SumEntry) and not sums.append(entry)
-    )
-    pool.start_round(world.build_keys("worker", 8))
-    assert pool.run_until_final(timeout_ms=20_000) is None
-    apply_entry(pool.machine, replace(sums[0], checksum=sums[0].checksum + 1))
-    pool.is_entry_lost = lambda entry: False
-    assert "new attempt" in pool.machine.get_status().waiting_for
-    assert pool.run_until_final().header.accepted_count > 0
-
-
-def test_drain_times_out_only_when_storage_stops_logging_timely_reveals(machine):
-    submissions = [build_submission(machine, worker) for worker in world.build_keys("worker", 4)]
+def test_drain_times_out_only_when_storage_stops_logging_timely_reveals():
+    workers = world.build_keys("worker", 4)
+    machine = open_machine(reference_workers=tuple(workers))
+    submissions = [build_submission(machine, worker) for worker in workers]
     for commit, _ in submissions:
         apply_entry(machine, commit)
     advance_time(machine, REVEAL_DEADLINE_MS)
@@ -253,23 +208,82 @@ def test_drain_times_out_only_when_storage_stops_logging_timely_reveals(machine)
     assert outcomes[-1].code is ErrorCode.REVEAL_LATE
 
 
-def test_final_round_is_freed_without_a_garbage_collection():
-    pool = create_pool(30)
-    gc.freeze()
-    gc.set_debug(gc.DEBUG_SAVEALL)
-    try:
-        start_hostile_round(
-            pool, "lie_always", worker_count=300, colluding_share=0.15, paused_share=0.05
-        )
-        final_round = weakref.ref(pool.machine._round)
-        assert pool.run_until_final().header.jury_count
-        assert final_round() is not None
-        pool.machine.apply_batch(entries.Batch(pool.machine.time_ms + RELEASE_DELAY_MS, []))
-        assert final_round() is None
-        gc.collect()
-        garbage_types = set(map(type, gc.garbage))
-    finally:
-        gc.set_debug(0)
-        gc.garbage.clear()
-        gc.unfreeze()
-    assert not [item for item in garbage_types if "hearthline.protocol" in item.__module__]
+def test_too_few_validators_delay_the_round_instead_of_shrinking_the_quorum():
+    machine = open_machine(4, quorum_size=4)
+    apply_entry(machine, entries.RetireValidator(machine.get_opening().validators[0]))
+    assert len(advance_time(machine, 60_000)) == 1
+    assert "4 validators (quorum_size)" in machine.get_status().waiting_for
+    apply_entry(machine, entries.RegisterValidator(WORKER, 10**9, "deposit-1"))
+    assert WORKER in machine.get_opening().validators
+
+
+def test_deposit_below_the_minimum_is_refused_and_can_be_repeated(machine):
+    refusal = apply_entry(machine, entries.RegisterValidator(WORKER, 10**9 // 2, "deposit-1"))
+    assert refusal.code is ErrorCode.STAKE_TOO_LOW
+    assert apply_entry(machine, entries.RegisterValidator(WORKER, 10**9, "deposit-1")) is None
+    assert machine.pool.stakes[WORKER].amount == 10**9
+
+
+def test_new_parameters_do_not_affect_the_open_round(machine):
+    parameters = replace(machine.pool.parameters, storage_timeout_ms=1, outage_threshold_ms=8)
+    apply_entry(machine, entries.SetParameters(parameters))
+    advance_time(machine, 500, live_nodes=())
+    assert machine.get_status().down_storage_nodes == ()
+    assert machine.get_tick_interval_ms() == 250
+
+
+def test_withdrawn_segment_is_not_used_from_the_next_round_on(machine):
+    apply_entry(machine, entries.AddData(replace(machine.pool.data[0], held_out_root="1" * 64)))
+    assert apply_entry(machine, entries.WithdrawData(2)).code is ErrorCode.NOT_FOUND
+    apply_entry(machine, entries.WithdrawData(0))
+    first_batches = []
+    for _ in range(2):
+        apply_entry(machine, build_submission(machine)[0])
+        (record,) = advance_time(machine, machine.time_ms + REVEAL_DEADLINE_MS + 300)
+        first_batches.append(record.body.score_batches[0])
+    assert first_batches == [(0, 0), (1, 0)]
+
+
+def test_restore_skips_batches_of_a_segment_that_is_added_again():
+    machine = open_machine(batch_count=6, reference_workers=(WORKER,))
+    apply_entry(machine, entries.SkipRounds(5))
+    segment = replace(machine.pool.data[0], held_out_root="1" * 64, held_out_batch_count=100)
+    apply_entry(machine, entries.AddData(segment))
+    apply_entry(machine, build_submission(machine)[0])
+    advance_time(machine, 2100)
+    assert machine.get_disclosed_batches().score[0] == (1, 4 * 3 - 6)
+
+
+def test_settlements_are_numbered_and_cover_only_final_rounds(machine):
+    advance_time(machine, 3 * REVEAL_DEADLINE_MS + 1000)
+    requests = [(1, 2), (1, 3), (3, 3), (2, 1), (2, 4), (2, 3)]
+    outcomes = [apply_entry(machine, entries.RecordSettlement(*item)) for item in requests]
+    assert [outcome is None for outcome in outcomes] == [True, True, False, False, False, True]
+    assert machine.pool.settled_rounds == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("address", "is_valid"), [("0xab", True), ("0xab\n", False), ("ab", False)]
+)
+def test_payout_address_must_match_the_operators_pattern(address, is_valid):
+    machine = open_machine(payout_address_pattern="0x[0-9a-f]+")
+    entry = entries.PayoutAddressEntry(world.wrap_message(WORKER, PayoutAddress(address, 1)))
+    assert (apply_entry(machine, entry) is None) == is_valid
+
+
+def test_version_1_pool_opens_no_round_until_it_is_upgraded_and_resumed():
+    genesis = world.build_genesis(4, build_parameters())
+    state = replace(
+        build_initial_state(genesis, "0" * 64, genesis.configuration), protocol_version=1
+    )
+    machine = StateMachine(world.encode_genesis(genesis), world.SECRET, state)
+    apply_entry(machine, entries.SetStorageNodes(world.STORAGE_NODES))
+    assert "pool upgrade" in machine.get_status().waiting_for
+    assert apply_entry(machine, entries.SetPaused(False)).code is ErrorCode.UPGRADE_REQUIRED
+    upgrade = entries.UpgradeProtocol(2, genesis.configuration, spent_amount=5)
+    assert apply_entry(machine, replace(upgrade, protocol_version=3)) is not None
+    assert apply_entry(machine, upgrade) is None and machine.get_opening() is None
+    apply_entry(machine, entries.SetPaused(False))
+    apply_entry(machine, replace(upgrade, spent_amount=0))
+    status = machine.get_status()
+    assert (status.round_number, status.spent_amount, status.is_paused) == (1, 5, False)

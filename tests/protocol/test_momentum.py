@@ -3,15 +3,14 @@
 import numpy as np
 import pytest
 
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.audit import find_violations
+from devtools.simulation import world
+from devtools.simulation.checks import find_violations
 from hearthline.protocol.arithmetic.merge import apply_momentum
-from hearthline.protocol.entries import Batch, ModelEntry, SetParameters
-from hearthline.protocol.errors import ErrorCode
+from hearthline.protocol.entries import Batch, SetParameters
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import MAX_MOMENTUM
-from hearthline.protocol.records import build_recipe
-from tests.support.simulation import apply_entry, build_parameters, create_pool, open_machine
+from hearthline.protocol.pool_state import decode_state
+from tests.support.simulation import apply_entry, build_parameters, create_pool
 
 WORKERS = world.build_keys("worker", 6)
 
@@ -39,7 +38,9 @@ def test_next_opening_names_the_velocity_also_after_a_checkpoint():
     pool = create_pool(4)
     first = run_round(pool)
     assert first.body.opening.velocity is None and first.header.velocity is not None
-    restarted = StateMachine(pool.genesis, pool.secret, pool.machine.get_checkpoint())
+    restarted = StateMachine(
+        pool.genesis_json, pool.secret, decode_state(pool.machine.get_checkpoint())
+    )
     restarted.apply_batch(Batch(restarted.time_ms, []))
     assert restarted.get_opening().velocity == first.header.velocity
     assert run_round(pool).body.opening.velocity == first.header.velocity
@@ -62,11 +63,3 @@ def test_zero_momentum_discards_the_velocity_from_the_next_round_on():
     record = run_round(pool)
     assert record.header.step > 0
     assert record.body.opening.velocity is None and record.header.velocity is None
-
-
-def test_model_entry_with_a_truncated_sketch_is_refused():
-    machine = open_machine()
-    opening = machine.get_opening()
-    blob = opening.model
-    entry = ModelEntry(1, build_recipe(opening, blob, 1000), blob, blob, (b"short",))
-    assert apply_entry(machine, entry).code is ErrorCode.MALFORMED

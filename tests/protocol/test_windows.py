@@ -1,28 +1,30 @@
-"""Deadline extensions in a pool with 201 storage nodes."""
+"""Deadline extensions in a pool with 9 storage nodes."""
 
 import pytest
+from hypothesis import given, settings, strategies
 
-from hearthline.bench.simulation import world
+from devtools.simulation import world
 from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
+from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Extension, ExtensionCause, Phase
 from tests.support.simulation import apply_entry, open_machine
 
-NAMES = [f"storage-{index}" for index in range(201)]
+(WORKER,) = world.build_keys("worker", 1)
+NAMES = [f"storage-{index}" for index in range(9)]
 COMMIT_DEADLINE_MS, DEADLINE_MS, FAILOVER_MS = 10_000, 22_000, 5000
 TICK_MS = 250
 
 
-@pytest.fixture
-def machine():
-    """A round without commits, which is final as soon as it is sealed."""
-    machine = open_machine(commit_window_ms=COMMIT_DEADLINE_MS)
+def open_round():
+    """Open a round without commits, which is final as soon as it is sealed."""
+    machine = open_machine(commit_window_ms=COMMIT_DEADLINE_MS, reference_workers=(WORKER,))
     apply_entry(machine, SetStorageNodes(tuple(StorageNode(name, "http://a") for name in NAMES)))
     return machine
 
 
 def run_until_final(machine, build_heartbeat=HeartbeatEntry, gaps_ms=None):
-    """Log `build_heartbeat(name, now_ms)` of each node in each batch, and return the header.
+    """Log `build_heartbeat(name, now_ms)` of each node in each batch, and return the record.
 
     `gaps_ms` maps the time of a batch to the delay of the next one.
     """
@@ -31,8 +33,9 @@ def run_until_final(machine, build_heartbeat=HeartbeatEntry, gaps_ms=None):
         heartbeats = [build_heartbeat(name, now_ms) for name in NAMES]
         if record := machine.apply_batch(Batch(now_ms, list(filter(None, heartbeats)))).record:
             header = record.header
-            assert header.timeline_ms["reveal_deadline"] == DEADLINE_MS + header.extension_ms
-            return header
+            assert record.body.opening.deadlines.reveal_deadline_ms == DEADLINE_MS
+            assert header.deadlines.reveal_deadline_ms == DEADLINE_MS + header.extension_ms
+            return record
         assert now_ms < 300_000
 
 
@@ -44,128 +47,89 @@ def silence_nodes(start_times_ms, duration_ms=10**9):
     return build_heartbeat
 
 
-def build_extension(cause, node, duration_ms, phase=Phase.REVEAL):
-    return Extension(phase, ExtensionCause(cause), node, duration_ms)
+@pytest.mark.parametrize("lead_ms", [8000, 5000, 2000, 500, 0])
+@pytest.mark.parametrize("gap_ms", [TICK_MS, 3000, FAILOVER_MS])
+def test_loss_of_the_leader_and_a_minority_of_storage_moves_no_deadline(lead_ms, gap_ms):
+    crash_ms = DEADLINE_MS - lead_ms
+    heartbeats = silence_nodes(dict.fromkeys(NAMES[:4], crash_ms))
+    assert run_until_final(open_round(), heartbeats, {crash_ms: gap_ms}).header.extensions == ()
 
 
-def test_successive_stalls_extend_the_window_by_the_one_that_overlaps_the_deadline(machine):
-    def build_heartbeat(name, now_ms):
-        end_ms = DEADLINE_MS - 2250 + 500 * NAMES.index(name)
-        if end_ms - 700 < now_ms < end_ms:
-            return None
-        return HeartbeatEntry(name, now_ms, stalls=((end_ms - 700, end_ms),) * (now_ms >= end_ms))
-
-    header = run_until_final(machine, build_heartbeat)
-    assert header.extensions == (
-        build_extension("storage_stall", "storage-4", 450),
-        build_extension("storage_stall", "storage-5", 250),
+def test_restarts_and_a_slow_log_move_no_deadline():
+    record = run_until_final(
+        open_round(),
+        lambda name, now_ms: HeartbeatEntry(name, now_ms, has_lost_uploads=True),
+        dict.fromkeys(range(0, 100_000, TICK_MS), 1500),
     )
-
-
-def test_stall_that_is_reported_late_extends_nothing(machine):
-    stalls = ((DEADLINE_MS - 4000, DEADLINE_MS - 3000),)
-    header = run_until_final(
-        machine,
-        lambda name, now_ms: HeartbeatEntry(name, now_ms, stalls=stalls * (now_ms > 21_500)),
-    )
-    assert header.extensions == ()
-
-
-def test_successive_silences_extend_the_window_by_one_failover(machine):
-    start_times_ms = {name: DEADLINE_MS - 1000 + 500 * index for index, name in enumerate(NAMES)}
-    header = run_until_final(machine, silence_nodes(start_times_ms, duration_ms=4000))
-    assert header.extensions == (build_extension("storage_down", "storage-0", FAILOVER_MS),)
-
-
-def test_earlier_failure_of_a_node_does_not_use_up_its_extension(machine):
-    earlier = silence_nodes({"storage-7": COMMIT_DEADLINE_MS}, duration_ms=4000)
-    later = silence_nodes({"storage-7": DEADLINE_MS - 500})
-    header = run_until_final(machine, lambda *key: earlier(*key) and later(*key))
-    assert header.extensions == (build_extension("storage_down", "storage-7", FAILOVER_MS),)
-
-
-def test_failover_counts_from_the_crash_of_a_node_with_a_backlog_of_timely_reveals(machine):
-    def build_heartbeat(name, now_ms):
-        if name != "storage-7":
-            return HeartbeatEntry(name, now_ms)
-        return HeartbeatEntry(name, DEADLINE_MS - 1) if now_ms <= DEADLINE_MS + 4000 else None
-
-    assert run_until_final(machine, build_heartbeat).extension_ms == 4000 + FAILOVER_MS
-
-
-@pytest.mark.parametrize(("lead_ms", "expected_ms"), [(6000, 0), (1000, 4000), (0, FAILOVER_MS)])
-def test_restart_leaves_time_for_a_failover(machine, lead_ms, expected_ms):
-    def build_heartbeat(name, now_ms):
-        return HeartbeatEntry(name, now_ms, has_lost_uploads=now_ms == DEADLINE_MS - lead_ms)
-
-    assert run_until_final(machine, build_heartbeat).extension_ms == expected_ms
-
-
-def test_node_outside_the_pool_extends_nothing(machine):
-    while machine.time_ms < DEADLINE_MS:
-        now_ms = machine.time_ms + TICK_MS
-        machine.apply_batch(Batch(now_ms, [HeartbeatEntry(name, now_ms) for name in NAMES]))
-    apply_entry(machine, HeartbeatEntry("unknown", 0, True, ((0, DEADLINE_MS),)))
-    assert machine.get_status().extensions == ()
-
-
-def test_short_log_gaps_far_from_a_deadline_extend_nothing(machine):
-    gaps_ms = dict.fromkeys([0, 1500, 3000, 4500, 11_000, 12_500, 14_000, 15_500], 1500)
-    assert run_until_final(machine, gaps_ms=gaps_ms).extensions == ()
-
-
-def test_log_that_always_stalls_extends_each_window_by_one_failover(machine):
-    header = run_until_final(machine, gaps_ms=dict.fromkeys(range(0, 100_000, TICK_MS), 1500))
-    assert header.extensions == (
-        build_extension("log_stall", None, FAILOVER_MS, Phase.COMMIT),
-        build_extension("log_stall", None, FAILOVER_MS),
-    )
-
-
-@pytest.mark.parametrize(("gap_ms", "expected_ms"), [(1500, 1250), (2500, 2250), (10_000, 5000)])
-def test_commit_can_be_retried_after_a_log_gap_across_the_deadline(machine, gap_ms, expected_ms):
-    while machine.time_ms < COMMIT_DEADLINE_MS - TICK_MS:
-        machine.apply_batch(Batch(machine.time_ms + TICK_MS, []))
-    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), "1" * 64)
-    (outcome,) = machine.apply_batch(Batch(machine.time_ms + gap_ms, [commit])).outcomes
-    status = machine.get_status()
-    assert outcome.update_index == 0
-    assert status.commit_deadline_ms - status.now_ms == expected_ms
-    assert status.reveal_deadline_ms - status.commit_deadline_ms == 12_000
-
-
-@pytest.mark.parametrize(("gap_ms", "expected_outage_ms"), [(2000, 0), (3000, 2750)])
-def test_crash_of_the_leader_and_a_storage_node_costs_one_failover(
-    machine, gap_ms, expected_outage_ms
-):
-    crash_ms = DEADLINE_MS - 2000
-    header = run_until_final(machine, silence_nodes({"storage-0": crash_ms}), {crash_ms: gap_ms})
-    assert header.extension_ms == expected_outage_ms + FAILOVER_MS
-
-
-def test_failover_time_follows_the_return_of_the_write_quorum(machine):
-    start_times_ms = dict.fromkeys(NAMES[1:], DEADLINE_MS - 500)
-    header = run_until_final(machine, silence_nodes(start_times_ms, duration_ms=20_000))
-    assert header.extension_ms == 19_500 + FAILOVER_MS
-    assert header.extensions[-1].cause is ExtensionCause.NO_WRITE_QUORUM
+    assert record.header.extensions == ()
 
 
 @pytest.mark.parametrize(
-    ("durations_ms", "expected_seal_ms"),
+    ("start_ms", "expected"),
     [
-        ([10**9], FAILOVER_MS + TICK_MS),
-        ([12_000, 15_000], 13_000),  # both return, and the seal waits for the second
-        ([8000, 10**9], 6000 + FAILOVER_MS + TICK_MS),
-        ([10**9, 10**9], FAILOVER_MS + 20_000 + TICK_MS),
+        (COMMIT_DEADLINE_MS - FAILOVER_MS, [(Phase.COMMIT, 30_000)]),
+        (COMMIT_DEADLINE_MS - 1000, [(Phase.REVEAL, 29_000)]),
+        (DEADLINE_MS - FAILOVER_MS, [(Phase.REVEAL, 30_000)]),
+        (DEADLINE_MS - FAILOVER_MS + TICK_MS, []),
     ],
 )
-def test_seal_waits_for_nodes_that_are_silent_together(machine, durations_ms, expected_seal_ms):
-    silences = [
-        silence_nodes({name: DEADLINE_MS - 2000}, duration_ms)
-        for name, duration_ms in zip(NAMES, durations_ms, strict=False)
+def test_log_outage_extends_only_a_window_whose_send_by_time_it_precedes(start_ms, expected):
+    header = run_until_final(open_round(), gaps_ms={start_ms: 30_000}).header
+    assert list(header.extensions) == [
+        Extension(phase, ExtensionCause.LOG_OUTAGE, duration_ms) for phase, duration_ms in expected
     ]
-    header = run_until_final(
-        machine, lambda *key: all(build(*key) for build in silences) and HeartbeatEntry(*key)
+
+
+@pytest.mark.parametrize(("lead_ms", "expected_ms"), [(FAILOVER_MS, 20_000), (4000, 0)])
+def test_storage_outage_extends_the_window_only_before_the_send_by_time(lead_ms, expected_ms):
+    start_times_ms = dict.fromkeys(NAMES[2:], DEADLINE_MS - lead_ms)
+    record = run_until_final(open_round(), silence_nodes(start_times_ms, duration_ms=20_000))
+    assert record.header.extension_ms == expected_ms
+
+
+def test_commit_is_late_after_a_log_gap_that_began_after_the_send_by_time():
+    machine = open_round()
+    while machine.time_ms < COMMIT_DEADLINE_MS - TICK_MS:
+        machine.apply_batch(Batch(machine.time_ms + TICK_MS, []))
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
+    (outcome,) = machine.apply_batch(Batch(machine.time_ms + 10_000, [commit])).outcomes
+    assert outcome.code is ErrorCode.COMMIT_LATE
+
+
+@pytest.mark.parametrize(
+    ("node_count", "duration_ms", "expected_seal_ms"),
+    [
+        (1, 10**9, 2750),
+        (2, 10**9, 2750),
+        (3, 8000, 7500),  # so many are awaited, and return
+        (3, 10**9, 20_500),
+    ],
+)
+def test_seal_waits_for_down_nodes_only_if_many_failed(node_count, duration_ms, expected_seal_ms):
+    heartbeats = silence_nodes(dict.fromkeys(NAMES[:node_count], DEADLINE_MS - 500), duration_ms)
+    timeline_ms = run_until_final(open_round(), heartbeats).diagnostics.timeline_ms
+    assert timeline_ms["sealed"] - DEADLINE_MS == expected_seal_ms
+
+
+@settings(deadline=None)
+@given(
+    strategies.lists(
+        strategies.tuples(
+            strategies.sampled_from([250, 900, 1500, 4000, 7000]),
+            strategies.booleans(),
+            strategies.integers(1, 8),
+        ),
+        max_size=30,
     )
-    assert header.extension_ms == FAILOVER_MS
-    assert header.timeline_ms["sealed"] - DEADLINE_MS == expected_seal_ms
+)
+def test_no_fault_reopens_a_closed_window(intervals):
+    machine = open_round()
+    for interval_ms, has_heartbeats, count in intervals:
+        for _ in range(count):
+            previous = machine.get_status()
+            heartbeats = [HeartbeatEntry(name, 0) for name in NAMES] * has_heartbeats
+            if machine.apply_batch(Batch(machine.time_ms + interval_ms, heartbeats)).record:
+                return
+            for name in ("commit_deadline_ms", "reveal_deadline_ms"):
+                if previous.now_ms > getattr(previous, name):
+                    assert getattr(machine.get_status(), name) == getattr(previous, name)

@@ -1,0 +1,142 @@
+"""Recorded logs with their expected digests, which fix the rules of a protocol version.
+
+Run `python -m devtools.recorded_logs` once per protocol version, and never for a released one.
+"""
+
+import lzma
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool, start_hostile_round
+from hearthline.protocol import entries
+from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.errors import Refusal
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundRecord, compute_header_digest
+from hearthline.protocol.version import PROTOCOL_VERSION
+
+DIRECTORY = Path(__file__).parents[1] / "tests" / "fixtures" / f"logs-{PROTOCOL_VERSION}"
+WORKERS = world.build_keys("worker", 30)
+
+
+class RecordedLog(msgspec.Struct, frozen=True):
+    """A pool's log, and for each final round the digests of its header and of its outcomes."""
+
+    genesis_json: bytes
+    secret: bytes
+    batches: list[entries.Batch]
+    digests: list[tuple[Digest, Digest]] = []
+
+
+def read_log(name: str) -> RecordedLog:
+    """Read the log of scenario `name`."""
+    data = lzma.decompress((DIRECTORY / f"{name}.msgpack.xz").read_bytes())
+    return msgspec.msgpack.decode(data, type=RecordedLog)
+
+
+def replay_log(log: RecordedLog) -> tuple[list[RoundRecord], list[tuple[Digest, Digest]]]:
+    """Return the records and the `RecordedLog.digests` that the installed rules give."""
+    machine, records, digests = StateMachine(log.genesis_json, log.secret), [], []
+    outcomes: list[object] = []
+    for batch in log.batches:
+        result = machine.apply_batch(batch)
+        outcomes += [item.code if isinstance(item, Refusal) else item for item in result.outcomes]
+        if record := result.record:
+            records.append(record)
+            digests.append(
+                (compute_header_digest(record.header), hash_tagged("outcomes", outcomes))
+            )
+            outcomes = []
+    return records, digests
+
+
+def _create_pool(validator_count: int, **overrides: Any) -> SimulatedPool:
+    parameters = Parameters(
+        commit_window_ms=4000,
+        reveal_window_ms=12_000,
+        evaluation_time_ms=100,
+        min_ticket_bits=2,
+        **overrides,
+    )
+    return SimulatedPool(validator_count, parameters)
+
+
+def _run_collusion() -> SimulatedPool:
+    """Colluders, paused validators, copies and false rows, with audits of earlier rounds."""
+    pool = _create_pool(20)
+    for seed, strategy in enumerate(["mixed", "lie_always", "mixed", "mixed"]):
+        start_hostile_round(
+            pool, strategy, worker_count=60, colluding_share=0.15, paused_share=0.05, seed=seed
+        )
+        pool.run_until_final()
+    return pool
+
+
+def _run_operations() -> SimulatedPool:
+    """A contested draw, an outage, an abandoned round, a restore, and open training."""
+    pool = _create_pool(7, max_workers=20)
+    pool.start_round(WORKERS, unrevealed=WORKERS[::4])
+    pool.down_storage_nodes.update(node.name for node in world.STORAGE_NODES[1:])
+    pool.run_until_final(6000)
+    pool.down_storage_nodes.clear()
+    pool.run_until_final()
+    pool.offline = set(pool.validator_keys)
+    pool.start_round(WORKERS)
+    pool.run_until_final(90_000)
+    pool.propose_entry(entries.AbandonRound(2, "no validator answers"))
+    pool.run_until_final()
+    pool.offline.clear()
+    parameters = pool.machine.pool.parameters
+    for entry in (
+        entries.SkipRounds(5),
+        entries.AddData(replace(pool.genesis.data, held_out_root="1" * 64)),
+        entries.WithdrawData(0),
+        entries.RecordSettlement(1, 2),
+        entries.RetireValidator(pool.validator_keys[0]),
+        entries.SetParameters(
+            replace(parameters, training=replace(parameters.training, mode="open"))
+        ),
+        entries.SetPaused(False),
+    ):
+        pool.propose_entry(entry)
+    pool.start_round(WORKERS)
+    pool.run_until_final()
+    return pool
+
+
+def _run_until_plateau() -> SimulatedPool:
+    """A small pool with in-round audits, whose schedule and reference run until it stops."""
+    pool = _create_pool(4, quorum_size=3, reference_workers=tuple(WORKERS[:2]))
+    while not pool.machine.get_status().stop_reason:
+        pool.start_round(WORKERS[:5], {WORKERS[4]: "copy"})
+        pool.run_until_final()
+    return pool
+
+
+SCENARIOS: dict[str, Callable[[], SimulatedPool]] = {
+    "collusion": _run_collusion,
+    "operations": _run_operations,
+    "plateau": _run_until_plateau,
+}
+
+
+def main() -> None:
+    """Record every scenario."""
+    DIRECTORY.mkdir(exist_ok=True)
+    for name, run_scenario in SCENARIOS.items():
+        pool = run_scenario()
+        log = RecordedLog(pool.genesis_json, pool.secret, pool.log)
+        log = replace(log, digests=replay_log(log)[1])
+        data = lzma.compress(msgspec.msgpack.encode(log))
+        (DIRECTORY / f"{name}.msgpack.xz").write_bytes(data)
+        print(f"{name}: {len(log.digests)} rounds, {len(data):,} bytes")
+
+
+if __name__ == "__main__":
+    main()

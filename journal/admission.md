@@ -1,0 +1,26 @@
+# Admission by a draw of tickets
+
+**Problem.** Version 1 gave slots to the first commits, half of them for free. A flooder filled 25,000
+slots for 297 CPU-seconds, and an honest worker learned of it only after training. A worker also chose its
+own shard nonce, so it could search for a shard that suited a copy.
+
+These options were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| First come, at a price that follows demand | The fastest solver wins every slot at any price that it can pay. |
+| A uniform lottery among tickets of one price | Every ticket needs a log entry: 10 cores make about 30,000 at the lowest price before the first adjustment. An attacker can also alternate, so that the price always lags. |
+| **The lowest ticket hashes win** | |
+
+The last is a lottery weighted by work that needs no correct price. A ticket below the cut-off is refused
+without an entry, so N tickets for S slots cost about S ln(N/S) entries. (An attacker that withholds its
+tickets and sends the worst first gets an entry for each; the published least difficulty, which follows
+the cut-off, bounds that from the next round on.) A newcomer with a tenth of the attacker's work wins with
+probability about 1 - exp(-S/10).
+
+**Established slots.** The first draft held a slot for 24 rounds after any award. One optimizer step per 24
+rounds would then have held a slot, so a flooder could have kept the whole pool. A shard now buys four
+rounds, in proportion to its trained part.
+
+An established key's reservation changes no state: its shard seed is a hash of the round seed and the
+key. That saves 20,000 log entries per round.

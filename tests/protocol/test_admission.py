@@ -1,0 +1,109 @@
+"""Reservations, the draw of open slots, and the slots of established keys."""
+
+import random
+
+from devtools.simulation import world
+from hearthline.protocol.entries import ReservationEntry
+from hearthline.protocol.errors import ErrorCode
+from hearthline.protocol.messages import Receipt, Reservation, Slot
+from hearthline.protocol.rounds.admission import compute_ticket, count_ticket_bits, solve_ticket
+from hearthline.protocol.shards import derive_shard_seed
+from tests.support.simulation import advance_time, apply_entry, create_pool, open_machine
+
+WORKERS = world.build_keys("worker", 200)
+
+
+def reserve_slot(machine, worker, nonce=0):
+    reservation = Reservation(machine.get_opening().round_number, nonce)
+    return apply_entry(machine, ReservationEntry(world.wrap_message(worker, reservation)))
+
+
+def commit_update(machine, worker):
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), worker)
+    return apply_entry(machine, commit)
+
+
+def close_draw(machine):
+    advance_time(machine, machine.get_status().draw_deadline_ms + 1)
+
+
+def finish_round(machine):
+    (record,) = advance_time(machine, machine.get_status().reveal_deadline_ms + 300)
+    return record
+
+
+def test_shard_is_assigned_after_the_draw_and_cannot_be_chosen():
+    machine, worker = open_machine(), WORKERS[0]
+    assert reserve_slot(machine, worker).shard_seed is None
+    assert commit_update(machine, worker).code is ErrorCode.NO_RESERVATION
+    close_draw(machine)
+    (shard_seed,) = {reserve_slot(machine, worker, nonce).shard_seed for nonce in range(5)}
+    assert isinstance(commit_update(machine, worker), Receipt)
+    assert reserve_slot(machine, WORKERS[1]).shard_seed not in (None, shard_seed)
+    assert derive_shard_seed(finish_round(machine).body.seed, worker) == shard_seed
+
+
+def test_every_open_slot_costs_a_ticket():
+    machine, worker = open_machine(min_ticket_bits=8), WORKERS[0]
+    seed = machine.get_opening().public_seed
+    weak_nonce = next(nonce for nonce in range(99) if count_ticket_bits(seed, worker, nonce) < 8)
+    assert reserve_slot(machine, worker, weak_nonce).code is ErrorCode.TICKET_TOO_WEAK
+    assert isinstance(reserve_slot(machine, worker, solve_ticket(seed, worker, 8)), Slot)
+
+
+def test_lowest_tickets_win_in_any_order_of_arrival():
+    for order_seed in range(3):
+        machine = open_machine(max_workers=10)
+        seed = machine.get_opening().public_seed
+        tickets = [(worker, nonce) for worker in WORKERS[:40] for nonce in range(5)]
+        random.Random(order_seed).shuffle(tickets)
+        for ticket in tickets:
+            reserve_slot(machine, *ticket)
+        close_draw(machine)
+        tickets.sort(key=lambda ticket, seed=seed: compute_ticket(seed, *ticket))
+        expected = list(dict(tickets))[:10]
+        winners = [key for key in WORKERS[:40] if isinstance(reserve_slot(machine, key), Slot)]
+        assert winners == sorted(expected)
+
+
+def test_newcomer_with_a_tenth_of_a_flooders_work_gets_in_and_the_price_follows_demand():
+    machine = open_machine(max_workers=20, draw_percent=50)
+    newcomer, admitted_count, prices = WORKERS[0], 0, []
+    for _ in range(12):
+        seed = machine.get_opening().public_seed
+        prices.append(machine.get_opening().ticket_bits)
+        for index in range(2000):
+            reserve_slot(machine, f"{index:064x}")
+        _, nonce = min((compute_ticket(seed, newcomer, nonce), nonce) for nonce in range(200))
+        reserve_slot(machine, newcomer, nonce)
+        close_draw(machine)
+        admitted_count += isinstance(reserve_slot(machine, newcomer, nonce), Slot)
+        finish_round(machine)
+    assert admitted_count >= 8
+    assert prices[0] == 0 and min(prices[1:]) >= 4
+    for _ in range(8):
+        finish_round(machine)
+    assert machine.get_opening().ticket_bits == 0
+
+
+def test_rewarded_keys_keep_their_slots_through_a_flood_and_an_absence():
+    pool, workers, flood = create_pool(7, max_workers=20), WORKERS[:8], WORKERS[8:]
+    pool.start_round(workers)
+    paid = [update.commit.key for update in pool.run_until_final().body.updates if update.reward]
+    for present in (paid[1:], paid):
+        pool.start_round(flood + present, unrevealed=flood)
+        committed = [update.commit.key for update in pool.run_until_final().body.updates]
+        assert committed[-len(present) :] == present
+        assert len(committed) == 20 - len(paid) + len(present)
+
+
+def test_slot_of_an_absent_key_expires():
+    pool = create_pool(7)
+    pool.start_round(WORKERS[:8])
+    key = next(update.commit.key for update in pool.run_until_final().body.updates if update.reward)
+    is_established = []
+    for _ in range(4):
+        pool.start_round(WORKERS[8:12])
+        pool.run_until_final()
+        is_established.append(key in pool.machine.pool.established.standings)
+    assert is_established == [True, True, True, False]

@@ -1,0 +1,114 @@
+"""Awards vest only through audits, and every unit of an award is accounted for."""
+
+from collections import Counter
+
+from devtools.simulation import world
+from devtools.vesting_study import CHEATING_STRATEGIES, Strategy, VestingStudy
+from hearthline.protocol.committees.records import AuditResult, AuditTarget
+from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.ledger.vesting import VestingLedger
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.pool_state import decode_state
+from hearthline.protocol.shards import Shard
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.simulation import create_pool
+
+WORKERS = world.build_keys("worker", 60)
+KEY, SEED = WORKERS[0], "0" * 64
+
+
+def build_target(round_number):
+    return AuditTarget(round_number, Shard(KEY, SEED, 1), b"")
+
+
+def add_awards(ledger, amounts_by_round, seed=SEED):
+    for number, amount in amounts_by_round.items():
+        ledger.settle_round(number, seed, [(build_target(number), amount)], [], [])
+
+
+def start_audit(ledger):
+    (request,) = ledger.build_requests([KEY], Parameters())
+    ledger.start_audits([KEY])
+    return request
+
+
+def run_audit(ledger, round_number, is_passed=True):
+    request = start_audit(ledger)
+    audits = [AuditResult(request.target, is_passed)]
+    (transfer,) = ledger.settle_round(round_number, SEED, [], audits, [])
+    return request.auditor_count, transfer.vested, transfer.forfeited
+
+
+def test_half_of_an_audited_amount_is_held_until_the_next_pass():
+    ledger = VestingLedger()
+    add_awards(ledger, {1: 100, 2: 101})
+    assert run_audit(ledger, 3) == (6, 101, 0)
+    add_awards(ledger, {4: 200, 5: 200})
+    assert run_audit(ledger, 6) == (2, 300, 0)
+    assert run_audit(ledger, 7) == (6, 200, 0)
+    assert ledger == VestingLedger()
+
+
+def test_small_held_amount_does_not_reduce_the_auditor_count():
+    ledger = VestingLedger()
+    add_awards(ledger, {1: 1, 2: 1})
+    run_audit(ledger, 3)
+    add_awards(ledger, {4: 500, 5: 500})
+    assert run_audit(ledger, 6, is_passed=False) == (6, 0, 1001)
+    assert ledger == VestingLedger()
+
+
+def test_award_after_the_disclosure_of_a_target_does_not_vest_with_it():
+    ledger = VestingLedger()
+    add_awards(ledger, {1: 1})
+    start_audit(ledger)
+    add_awards(ledger, {2: 10**6})
+    assert run_audit(ledger, 3) == (6, 1, 0)
+    assert start_audit(ledger).target.round_number == 2
+
+
+def test_targets_are_drawn_in_proportion_to_their_awards():
+    counts = Counter()
+    for index in range(2000):
+        ledger = VestingLedger()
+        add_awards(ledger, {1: 100, 2: 300}, hash_tagged("test", index))
+        counts[start_audit(ledger).target.round_number] += 1
+    assert 440 < counts[1] < 560
+
+
+def test_no_mixed_strategy_beats_honest_training():
+    strategies = CHEATING_STRATEGIES * 20 + [Strategy("honest")] * 400
+    result = VestingStudy(strategies, 60, Parameters(), seed=0).run_rounds(100)
+    assert result.compute_relative_pay("honest") == 1
+    assert result.compute_relative_pay("cheats in 50% of rounds") < 0.9
+    assert result.vested_amounts["cheats in 100% of rounds"] == 0
+    assert result.vested_amounts["cheats, new key every round"] == 0
+
+
+def test_all_honest_pay_and_no_other_vests_across_checkpoints():
+    pool, copiers = create_pool(12), dict.fromkeys(WORKERS[::6], "copy")
+    awarded, vested, forfeited = Counter(), Counter(), Counter()
+    for number in range(1, 40):
+        pool.start_round(WORKERS if number <= 3 else [], copiers)
+        body = pool.run_until_final().body
+        awarded.update({update.commit.key: update.reward for update in body.updates})
+        for transfer in body.transfers:
+            vested[transfer.key] += transfer.vested
+            forfeited[transfer.key] += transfer.forfeited
+        state = decode_state(pool.machine.get_checkpoint())
+        assert state == pool.machine.pool
+        pool.machine = StateMachine(pool.genesis_json, pool.secret, state)
+        assert state.vesting.pending_amount == awarded.total() - vested.total() - forfeited.total()
+        if not state.vesting.pending_amount:
+            break
+    assert forfeited.total() == sum(awarded[key] for key in copiers) > 0
+    assert all(vested[key] == (0 if key in copiers else awarded[key]) for key in WORKERS)
+
+
+def test_open_training_vests_at_once_without_audits():
+    pool = create_pool(7, training=TrainingConfig(mode="open"))
+    pool.start_round(WORKERS)
+    record = pool.run_until_final()
+    assert record.header.vested_amount == record.header.worker_reward > 0
+    assert not record.body.audits and not pool.machine.get_status().pending_amount
