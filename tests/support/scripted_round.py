@@ -1,15 +1,22 @@
 """One round of a LivePool in which a test sends every worker message itself."""
 
+import asyncio
+
 import numpy as np
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.reservations import reserve_slot
 from hearthline.model.network import Network
-from hearthline.model.training import train_update
-from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.model.training import Trainer
+from hearthline.model.updates import build_update_file
 from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.sampling import compute_shard
-from hearthline.worker.submission import derive_shard_nonce, sign_submission
+from hearthline.protocol.pool_state import build_initial_state
+from hearthline.protocol.rounds.round import build_opening
+from hearthline.protocol.scoring.reference import compute_next_reference
+from hearthline.protocol.shards import Shard, compute_shard_indexes, derive_shard_seed
+from hearthline.protocol.training.schedule import advance_schedule
+from hearthline.worker.submission import sign_submission
 from tests.support.live_pool import derive_key, derive_public_key
 
 
@@ -29,46 +36,62 @@ class ScriptedRound:
         self._live_pool = live_pool
 
     async def prepare_training(self):
-        status = await self.connection.get_status()
+        status = await self.connection.coordinator.get_status()
         assets = AssetCache(self.connection.storage, self.pool.genesis, self.pool.public_directory)
         self.number = status.round_number + 1
-        self.shard_seed = derive_seed(self.pool.secret, "shard", self.number)
+        self.round_seed = derive_seed(self.pool.secret, "round", self.number)
+        self.opening = await self.predict_opening()
         self.adapter = await assets.fetch_adapter(status.model)
         self.training_set = await assets.fetch_training_set([self.pool.genesis.data])
         self.base_directory = await assets.fetch_base_directory()
         self.network = Network(self.spec, self.base_directory)
-        self.max_norm = self.pool.genesis.reference.max_update_norm
+        self.max_norm = self.opening.reference.max_update_norm
+        read_rows = self.training_set.get_sequences
+        self.trainer = Trainer(self.network, self.opening, self.adapter, read_rows)
         return self
 
-    def derive_nonce(self, name):
-        return derive_shard_nonce(derive_key(name), self.pool.pool_id, self.shard_seed)
+    async def predict_opening(self):
+        """Return an opening with the next round's seeds, reference and procedure."""
+        genesis, coordinator = self.pool.genesis, self.connection.coordinator
+        state = build_initial_state(genesis, self.pool.pool_id, genesis.configuration)
+        state.parameters = await coordinator.get_parameters()
+        if self.number > 1:
+            record = await coordinator.get_record(self.number - 1)
+            state.reference = compute_next_reference(record.body)
+            state.schedule = advance_schedule(record.body.opening, record.header)
+        return build_opening(self.spec, state, self.round_seed)
 
-    def get_shard(self, name, shard_nonce=None):
-        nonce = self.derive_nonce(name) if shard_nonce is None else shard_nonce
-        counts = (self.spec.shard_sequence_count, self.training_set.sequence_count)
-        indexes = compute_shard(self.shard_seed, derive_public_key(name), nonce, *counts)
+    def get_shard(self, name):
+        key, count = derive_public_key(name), self.opening.procedure.shard_sequence_count
+        shard = Shard(key, derive_shard_seed(self.round_seed, key), count)
+        indexes = compute_shard_indexes(shard, self.training_set.sequence_count)
         return self.training_set.get_sequences(indexes)
 
-    def train_update(self, name, sequence_count=None, shard_nonce=None):
-        shard, key = self.get_shard(name, shard_nonce)[:sequence_count], derive_public_key(name)
-        return train_update(self.network, self.adapter, shard, self.shard_seed, key, self.max_norm)
+    def train_update(self, name, sequence_count=None):
+        return self.trainer.train_shard(self.get_shard(name)[:sequence_count]).values
 
     def add_worker(self, name, values=None):
-        """Give `name` an update file with its own valid proof, and return the file's values."""
-        trained_values, proof = self.train_update(name)
-        values = trained_values if values is None else values.astype(np.int16)
-        self.files[name] = encode_update(self.spec, values, proof)
+        """Give `name` an update file with true row gains, and return the file's values."""
+        values = self.train_update(name) if values is None else values.astype(np.int16)
+        self.files[name] = build_update_file(
+            self.network, self.adapter, values, self.get_shard(name)
+        )
         return values
 
     async def open_round(self):
+        """Open the round, and reserve a slot for every worker."""
         self.opening = await self._live_pool.open_round()
         self.messages = {name: self.sign_file(name, data) for name, data in self.files.items()}
+        await asyncio.gather(*map(self.reserve_slot, self.files))
+
+    async def reserve_slot(self, name):
+        client = self.connection.coordinator
+        return await reserve_slot(client, derive_key(name), self.pool.pool_id, self.opening)
 
     def sign_file(self, name, data):
-        arguments = (self.pool.pool_id, self.opening, data, self.spec.shard_sequence_count)
-        return sign_submission(
-            derive_key(name), *arguments, shard_nonce=self.derive_nonce(name), salt="5a" * 32
-        )
+        count = self.opening.procedure.shard_sequence_count
+        arguments = (self.pool.pool_id, self.opening, data, count)
+        return sign_submission(derive_key(name), *arguments, salt="5a" * 32)
 
     async def send_request(self, label, request):
         try:

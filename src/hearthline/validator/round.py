@@ -12,13 +12,13 @@ from hearthline.model.adapter import Adapter
 from hearthline.model.scorer import RoundScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
-from hearthline.protocol.arithmetic.tensors import build_update_header, decode_mean
+from hearthline.protocol.arithmetic.tensors import build_update_header, decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import compute_updates_per_validator
 from hearthline.protocol.committees.messages import Report, encode_rows
 from hearthline.protocol.committees.subjects import FeedState, Subjects, build_claim
 from hearthline.protocol.committees.votes import Row
-from hearthline.protocol.crypto import Digest, sign_message
+from hearthline.protocol.crypto import Digest, compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening

@@ -96,7 +96,7 @@ class ColludingRound(ValidatorRound):
         if number == self.opening.round_number:
             return [split_sketches(row)[0] for row in await self.compute_rows(task)]
         result = await coordinator.get_update_result(number, shard.worker)
-        assert result is not None and result.reveal is not None
+        assert result.reveal is not None
         data = await self.downloads.fetch_blob(BlobRef(result.reveal.digest, result.reveal.size))
         values = decode_update(self.spec, shard.sequence_count, data)[0]
         return [compute_sketch((await coordinator.get_challenge(number)).seed, values)]

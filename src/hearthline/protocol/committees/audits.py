@@ -1,7 +1,7 @@
 """Replay audits: votes on the sketches of a shard's training result. No round waits for one."""
 
 import functools
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
