@@ -7,30 +7,31 @@ import msgspec
 import numpy as np
 from nacl.signing import SigningKey
 
+from hearthline.client.wire import CurrentUrls
 from hearthline.coordinator.node import ENDPOINTS
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.protocol import messages
 from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.protocol.committees.messages import FeedRequest, Report, SumClaim, encode_rows
 from hearthline.protocol.crypto import compute_digest, encode_tagged, get_public_key, sign_message
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
-from hearthline.protocol.ledger.accounts import build_settlement
+from hearthline.protocol.ledger.settlements import build_settlement
 from hearthline.protocol.rounds.admission import solve_ticket
-from hearthline.protocol.sampling import compute_shard
+from hearthline.protocol.shards import Shard, compute_shard_indexes
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
-POOL_ID, MODEL_DIGEST, SHARD_SEED, SALT = (digit * 64 for digit in "1234")
-SHARD_NONCE = 2**53 - 5
+POOL_ID, MODEL_DIGEST, SHARD_SEED, SALT, PUBLIC_SEED, SUBJECT = (digit * 64 for digit in "123456")
 SIGNING_KEY = SigningKey(bytes(range(32)))
 PUBLIC_KEY = get_public_key(SIGNING_KEY)
 
 
 def build_update_vector() -> dict:
-    spec = ModelSpec("vector", {}, 1, 1, (), (TensorSpec("weight", (4,)),), 0, 3, 1, 2, 1, 0.001)
-    values, proof = [1, -2, 32767, -32768], [[0, 1, 2], [253, 254, 255]]
-    data = encode_update(spec, np.array(values, np.int16), np.array(proof, np.uint8))
+    spec = ModelSpec("vector", {}, 1, 1, (), (TensorSpec("weight", (4,)),), 0, 3, 1)
+    values, row_gains = [1, -2, 32767, -32768], [3, -70_000]
+    data = encode_update(spec, np.array(values, np.int16), np.array(row_gains, np.int32))
     return {
         "values": values,
-        "proof": proof,
+        "row_gains": row_gains,
         "file_hex": data.hex(),
         "digest": compute_digest(data),
     }
@@ -40,30 +41,34 @@ def build_test_vectors() -> dict:
     update = build_update_vector()
     reveal = messages.Reveal(7, update["digest"], len(update["file_hex"]) // 2, SALT)
     commitment = messages.compute_commitment(POOL_ID, MODEL_DIGEST, PUBLIC_KEY, reveal)
-    nonce = solve_ticket(SHARD_SEED, PUBLIC_KEY, 10)
+    nonce = solve_ticket(PUBLIC_SEED, PUBLIC_KEY, 10)
     bodies = [
-        messages.Commit(7, commitment, 2, SHARD_NONCE, nonce),
+        messages.Reservation(7, nonce),
+        messages.Slot(7, PUBLIC_KEY, SHARD_SEED),
+        messages.Commit(7, commitment, 2),
         reveal,
         messages.Receipt("commit", 7, PUBLIC_KEY, commitment, 41),
-        messages.Report(7, 3, messages.encode_rows([(1, -2), (3, 4)]), 8192),
-        messages.SumClaim(7, 4, "5" * 64, 1024, 0),
+        FeedRequest(7),
+        Report(7, 3, SUBJECT, encode_rows([(1, -2), (3, 4)]), 8192),
+        SumClaim(7, 4, SUBJECT, "7" * 64, 1024, 0, 200, 0, 0),
         messages.PayoutAddress('caf\u00e9 "a/b" <\\>\n\x1f', 1),
         messages.LeaveRequest(7),
         messages.CoordinatorUrls(("https://host0:7400", "https://host1:7400")),
+        CurrentUrls(("https://host0:7400",), "nonce"),
+        messages.HeaderStatement(7, "8" * 64),
     ]
     payments = [(PUBLIC_KEY, "account", 5), ("a" * 64, None, 7), ("b" * 64, "other", 11)]
     return {
-        "format_version": 1,
+        "format_version": 2,
         "pool_id": POOL_ID,
         "private_key_seed": bytes(SIGNING_KEY).hex(),
         "public_key": PUBLIC_KEY,
         "shard_seed": SHARD_SEED,
         "shard": {
-            "nonce": SHARD_NONCE,
             "training_sequence_count": 100_003,
-            "indexes": compute_shard(SHARD_SEED, PUBLIC_KEY, SHARD_NONCE, 6, 100_003).tolist(),
+            "indexes": compute_shard_indexes(Shard(PUBLIC_KEY, SHARD_SEED, 6), 100_003).tolist(),
         },
-        "ticket": {"bits": 10, "nonce": nonce},
+        "ticket": {"public_seed": PUBLIC_SEED, "bits": 10, "nonce": nonce},
         "update": update,
         "commitment": {"model_digest": MODEL_DIGEST, "reveal": reveal, "digest": commitment},
         "signatures": [

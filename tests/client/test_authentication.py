@@ -17,16 +17,17 @@ from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 async def test_only_a_url_that_the_pool_has_signed_is_accepted(tmp_path):
     pool = create_synthetic_pool(tmp_path / "pool")
     (url,) = pool.config.coordinator_urls
-    async with start_cluster(pool):
-        info, urls = await wait_for_pool(url.replace("http://127.0.0.1", "HTTP://LocalHost") + "/")
-        assert urls == [url]
+    changes, is_replayed, key = {}, False, SigningKey.generate()
 
-    async def serve_copy(_request):
-        return web.json_response(body=msgspec.json.encode(info))
+    async def serve_copy(request):
+        info = await cluster.client.get_pool("old" if is_replayed else request.query["nonce"])
+        return web.json_response(body=msgspec.json.encode(replace(info, **changes)))
 
-    application, key = web.Application(), SigningKey.generate()
+    application = web.Application()
     application.router.add_get("/v1/pool", serve_copy)
-    async with TestServer(application, host="127.0.0.1") as server:
+    async with start_cluster(pool) as cluster, TestServer(application, host="127.0.0.1") as server:
+        _, urls = await wait_for_pool(url.replace("http://127.0.0.1", "HTTP://LocalHost") + "/")
+        assert urls == [url]
         copy_url = f"http://127.0.0.1:{server.port}"
         with pytest.raises(HearthlineError, match="is not one of its coordinators"):
             await wait_for_pool(copy_url, pool.pool_id)
@@ -38,6 +39,9 @@ async def test_only_a_url_that_the_pool_has_signed_is_accepted(tmp_path):
                 await change_payout_address(client, key, "address")
         assert (await wait_for_pool([copy_url, url]))[1] == [url]
 
-        info = replace(info, coordinator_urls=(copy_url,))
+        changes = {"coordinator_urls": (copy_url,)}
+        with pytest.raises(HearthlineError, match="has not signed its coordinator_urls"):
+            await wait_for_pool(copy_url, pool.pool_id)
+        changes, is_replayed = {}, True  # what the new owner of a retired host name can serve
         with pytest.raises(HearthlineError, match="has not signed its coordinator_urls"):
             await wait_for_pool(copy_url, pool.pool_id)

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hearthline.client import coordinator
+from hearthline.client import pool_time
 from hearthline.client.coordinator import CoordinatorClient
 
 VERSION = 7
@@ -17,7 +17,7 @@ class ScriptedCoordinator:
         self.now_ms = 50_000
         self.client = CoordinatorClient("http://127.0.0.1:1", operator_token="token")
         clock = SimpleNamespace(monotonic=lambda: self.now_ms / 1000)
-        monkeypatch.setattr(coordinator, "time", clock)
+        monkeypatch.setattr(pool_time, "time", clock)
 
     async def answer_poll(self, *, clock_lag_ms=0, response_delay_ms=1):
         """Let one long poll expire, and return how far the client is then behind `now_ms`."""
@@ -46,3 +46,16 @@ async def test_time_follows_a_pool_that_restarted_at_an_earlier_time(monkeypatch
     pool = ScriptedCoordinator(monkeypatch)
     await pool.answer_poll()
     assert 9000 <= await pool.answer_poll(clock_lag_ms=9000) <= 9002
+
+
+def test_upper_bound_is_tight_and_follows_a_writer_whose_clock_is_ahead(monkeypatch):
+    pool, estimate = ScriptedCoordinator(monkeypatch), pool_time.PoolTimeEstimate()
+    assert estimate.get_max_time_ms() is None
+    for delay_ms in (300, 10, 2000):
+        send_ms = pool.now_ms
+        pool.now_ms += delay_ms + 500
+        estimate.observe_timestamp(send_ms + delay_ms, send_ms)
+    estimate.observe_clock(pool.now_ms - 1500, pool.now_ms)  # a lagging coordinator
+    assert 0 < estimate.get_max_time_ms() - pool.now_ms <= 20
+    estimate.observe_clock(pool.now_ms + 700, pool.now_ms)
+    assert estimate.get_max_time_ms() - pool.now_ms > 700

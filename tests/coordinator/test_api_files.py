@@ -45,13 +45,14 @@ def test_commitment_and_ticket():
     vector, ticket = VECTORS["commitment"], VECTORS["ticket"]
     payload = encode_tagged("commitment", POOL_ID, vector["model_digest"], KEY, vector["reveal"])
     assert blake3(payload).hexdigest() == vector["digest"]
-    digest = blake3(encode_tagged("ticket", SHARD_SEED, KEY, ticket["nonce"])).hexdigest()
+    digest = blake3(
+        encode_tagged("ticket", ticket["public_seed"], KEY, ticket["nonce"])
+    ).hexdigest()
     assert int(digest, 16) >> (256 - ticket["bits"]) == 0
 
 
 def test_shard():
-    nonce = VECTORS["shard"]["nonce"]
-    stream = blake3(encode_tagged("expand", SHARD_SEED, "shard", KEY, nonce)).digest(6 * 8)
+    stream = blake3(encode_tagged("expand", SHARD_SEED, "shard")).digest(6 * 8)
     bound = VECTORS["shard"]["training_sequence_count"]
     assert [word % bound for word in struct.unpack("<6Q", stream)] == VECTORS["shard"]["indexes"]
 
@@ -60,13 +61,13 @@ def test_update_file():
     vector = VECTORS["update"]
     header = encode_json(
         {
-            "__metadata__": {"hearthline": "update/1"},
+            "__metadata__": {"hearthline": "update/2"},
             "update": {"dtype": "I16", "shape": [4], "data_offsets": [0, 8]},
-            "proof": {"dtype": "U8", "shape": [2, 3], "data_offsets": [8, 14]},
+            "row_gains": {"dtype": "I32", "shape": [2], "data_offsets": [8, 16]},
         }
     )
     header += b" " * (-len(header) % 8)
-    payload = struct.pack("<4h", *vector["values"]) + b"".join(map(bytes, vector["proof"]))
+    payload = struct.pack("<4h2i", *vector["values"], *vector["row_gains"])
     data = struct.pack("<Q", len(header)) + header + payload
     assert (data.hex(), blake3(data).hexdigest()) == (vector["file_hex"], vector["digest"])
     assert load_safetensors(data)["update"].tolist() == vector["values"]
@@ -111,7 +112,7 @@ def test_openapi_lists_every_public_storage_route():
         (method, path)
         for path, operations in OPENAPI["paths"].items()
         for method, operation in operations.items()
-        if operation["tags"] == ["storage"]
+        if "storage" in operation["tags"]
     }
 
 

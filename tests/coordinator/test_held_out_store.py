@@ -8,7 +8,7 @@ from tests.support.synthetic_pool import create_segment
 
 async def test_missing_and_corrupt_files_are_fetched_from_peers(replicated_cluster, tmp_path):
     cluster, name = replicated_cluster, "coordinator-2"
-    cluster.processes.kill(name)
+    cluster.processes.kill_node(name)
     shutil.copytree(cluster.pool.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
     pool_copy = PoolDirectory(tmp_path / "copy")
     corrupt_path = pool_copy.held_out_directory / pool_copy.genesis.data.held_out_digest

@@ -12,12 +12,19 @@ from yarl import URL
 from hearthline.coordinator.formats import Proposal
 from hearthline.coordinator.node import ENDPOINTS
 from hearthline.protocol import entries
+from hearthline.protocol.committees.entries import SumEntry
+from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import Refusal
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.messages import LeaveRequest, PayoutAddress, Report, SumClaim
+from hearthline.protocol.messages import LeaveRequest, PayoutAddress, Reservation
 from tests.support.refusals import get_refusal_code
-from tests.support.synthetic_pool import build_submission, derive_key
+from tests.support.synthetic_pool import (
+    VERSION_HEADERS,
+    build_submission,
+    count_useful_updates,
+    derive_key,
+)
 
 ENTRY_COUNT = "hearthline_log_entries_total"
 INVALID_VALUES = [
@@ -30,6 +37,7 @@ async def send_bytes(cluster, method, path, body=None, token=None):
     """Return the refusal code of the response, or "ok"."""
     url = URL(cluster.urls["coordinator-0"] + path, encoded=True)
     headers = {"Authorization": f"Bearer {token}"} if token is not None else {}
+    headers |= VERSION_HEADERS
     async with cluster.session.request(method, url, data=body, headers=headers) as response:
         data = await response.read()
     assert response.status != 500, (path, body)
@@ -61,10 +69,16 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
     submissions, _ = await cluster.commit_round(2)
     outcomes = await cluster.client.append_entries([item.build_entry() for item in submissions])
     number = outcomes[0].receipt.body.round_number
-    claim = sign_message(key, pool.pool_id, SumClaim(number, 0, "0" * 64, 1, 0))
+    fields = dict.fromkeys(SumClaim.__struct_fields__, 1) | {
+        "subject": "0" * 64,
+        "digest": "0" * 64,
+    }
+    claim = sign_message(key, pool.pool_id, SumClaim(**fields))
     messages = {
+        "/v1/reservations": sign_message(key, pool.pool_id, Reservation(number, 0)),
+        "/internal/v1/rounds/{round_number}/worker-results": ["0" * 64],
         "/v1/commits": submissions[0].commit,
-        "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, bytes(4), 0))],
+        "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, "0" * 64, bytes(4), 0))],
         "/v1/payout-addresses": sign_message(key, pool.pool_id, PayoutAddress("account", 1)),
         "/v1/leave-requests": sign_message(key, pool.pool_id, LeaveRequest(number)),
         "/internal/v1/reveal-checks": [submissions[0].reveal],
@@ -72,7 +86,7 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
         "/internal/v1/proposals": [Proposal("id", [submissions[0].build_entry()])],
         "/internal/v1/entries": [
             submissions[0].build_entry(),
-            entries.SumEntry(claim, BlobRef("0" * 64, 1), 0),
+            SumEntry(claim, BlobRef("0" * 64, 1), 0),
             entries.HeartbeatEntry("storage-0", 0),
             entries.RegisterValidator("1" * 64, 1, "deposit"),
         ],
@@ -80,11 +94,14 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
     assert set(messages) == {endpoint.path for endpoint in ENDPOINTS if endpoint.method == "POST"}
     for path, message in messages.items():
         codes = [
-            await send_bytes(cluster, "POST", path, body, pool.operator_token)
+            await send_bytes(
+                cluster, "POST", path.format(round_number=1), body, pool.operator_token
+            )
             for body in generate_bodies(message, rng)
         ]
         assert codes.count("malformed") > len(codes) / 2
-    assert (await cluster.finish_round()).accepted_count == 2
+    header = await cluster.finish_round()
+    assert (header.reveal_count, header.accepted_count) == (2, count_useful_updates(header))
 
 
 async def test_fuzzed_parameters_never_cause_a_server_error(cluster):
@@ -99,14 +116,16 @@ async def test_fuzzed_parameters_never_cause_a_server_error(cluster):
             names = [name for name in parameter_type.__struct_fields__ if rng.random() < 0.7]
             path += "?" + "&".join(f"{name}={rng.choice(values)}" for name in names)
             codes[await send_bytes(cluster, "GET", path, token=cluster.pool.operator_token)] += 1
-    assert set(codes) == {"ok", "malformed", "not_found"}
+    assert set(codes) - {"bad_signature"} == {"ok", "malformed", "not_found"}
 
 
 async def test_internal_endpoints_require_the_operator_token(cluster):
     internal = [endpoint for endpoint in ENDPOINTS if not endpoint.path.startswith("/v1/")]
     assert internal
     for endpoint in internal:
-        path = endpoint.path.format(digest=cluster.pool.genesis.data.held_out_digest)
+        path = endpoint.path.format(
+            digest=cluster.pool.genesis.data.held_out_digest, round_number=1
+        )
         for token in (None, "0" * 64, "\u00e9", cluster.pool.operator_token[:-1]):
             assert await send_bytes(cluster, endpoint.method, path, token=token) == "unauthorized"
 
@@ -119,7 +138,8 @@ async def test_bad_signatures_are_refused_before_the_log(cluster):
     for request in (
         client.submit_commit(submission.commit),
         client.submit_commit(identity_point),
-        client.submit_reports([sign_message(key, other_pool_id, Report(1, 0, b"", 0))]),
+        client.submit_reservation(sign_message(key, other_pool_id, Reservation(1, 0))),
+        client.submit_reports([sign_message(key, other_pool_id, Report(1, 0, "0" * 64, b"", 0))]),
         client.submit_leave(sign_message(key, other_pool_id, LeaveRequest(1))),
         client.submit_payout_address(sign_message(key, other_pool_id, PayoutAddress("a", 1))),
     ):
@@ -128,9 +148,9 @@ async def test_bad_signatures_are_refused_before_the_log(cluster):
 
 
 async def test_flood_from_one_key_logs_one_entry(cluster):
-    pool_id, opening = cluster.pool.pool_id, await cluster.open_round()
+    pool_id, opening = cluster.pool.pool_id, await cluster.open_reserved_round(1)
     entry_count = await cluster.read_metric(ENTRY_COUNT)
-    report = sign_message(derive_key("worker"), pool_id, Report(1, 0, b"", 0))
+    report = sign_message(derive_key("worker"), pool_id, Report(1, 0, "0" * 64, b"", 0))
     requests = [("/v1/reports", [report])] * 100 + [
         ("/v1/commits", build_submission(pool_id, opening, 0, f"update {index % 4}").commit)
         for index in range(400)

@@ -4,14 +4,13 @@ import asyncio
 
 import msgspec
 
-from hearthline.client.coordinator import (
-    MAX_BATCHED_REPORT_SIZE,
-    MAX_REPORTS_PER_REQUEST,
-    CoordinatorClient,
-)
+from devtools.simulation.validator import ScriptedValidator
+from hearthline.client.coordinator import MAX_BATCHED_REPORT_SIZE, CoordinatorClient
+from hearthline.client.wire import MAX_REPORTS_PER_REQUEST
 from hearthline.coordinator.submission_api import MAX_REPORT_SIZE
+from hearthline.protocol.committees.messages import Report
+from hearthline.protocol.committees.tasks import EvaluationTask
 from hearthline.protocol.crypto import get_public_key, sign_message
-from hearthline.protocol.messages import Report
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import derive_key
 
@@ -20,9 +19,13 @@ async def test_valid_report_is_logged_once_beside_a_refused_one(cluster):
     await cluster.commit_round(2)
     key, pool_id = cluster.validator_keys[0], cluster.pool.pool_id
     number = (await cluster.client.get_status()).round_number
-    task = (await cluster.client.get_feed(number, get_public_key(key), 0)).events[-1]
-    valid = sign_message(key, pool_id, Report(number, task.task_id, bytes(4), 0))
-    unassigned = sign_message(key, pool_id, Report(number, 999, bytes(4), 0))
+    validator = ScriptedValidator(
+        pool_id, await cluster.client.get_opening(number), get_public_key(key)
+    )
+    open_tasks = validator.read_events((await cluster.client.get_feed(number, key, 0)).events)
+    task = next(task for task in open_tasks if isinstance(task, EvaluationTask))
+    valid = validator.build_answer(task, await cluster.client.get_challenge(number)).message
+    unassigned = sign_message(key, pool_id, msgspec.structs.replace(valid.body, task_id=999))
     entry_count = await cluster.read_metric("hearthline_log_entries_total")
 
     request = cluster.client.submit_reports([unassigned, valid, valid])
@@ -42,7 +45,7 @@ async def test_concurrent_reports_share_requests_within_the_body_limit():
             requests.append([message.body.task_id for message in messages])
 
     reports = [
-        Report(1, task_id, bytes(MAX_BATCHED_REPORT_SIZE + (task_id == 0)), 0)
+        Report(1, task_id, "0" * 64, bytes(MAX_BATCHED_REPORT_SIZE + (task_id == 0)), 0)
         for task_id in range(limit + 2)
     ]
     async with RecordingClient("http://127.0.0.1") as client:

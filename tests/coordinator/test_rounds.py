@@ -12,6 +12,7 @@ from tests.support.synthetic_pool import (
     HOUR_MS,
     SPEC,
     build_submission,
+    count_useful_updates,
     derive_key,
     wait_for_status,
 )
@@ -28,7 +29,7 @@ async def test_final_rounds_are_chained_and_equal_after_a_crash(cluster):
         cluster.pool.pool_id,
         *map(compute_header_digest, headers[:-1]),
     ]
-    assert headers[-1].accepted_count == 8
+    assert headers[-1].accepted_count == count_useful_updates(headers[-1]) > 0
 
     for _ in range(2):
         for record in records:
@@ -41,7 +42,7 @@ async def test_final_rounds_are_chained_and_equal_after_a_crash(cluster):
                 assert await client.get_update_result(number, update.commit.key) == update
             for validator in record.body.validators:
                 assert await client.get_validator_result(number, validator.key) == validator
-        cluster.processes.restart("coordinator-0")
+        cluster.processes.restart_node("coordinator-0")
 
 
 async def test_retries_return_the_same_receipts_in_every_later_phase(cluster):
@@ -54,11 +55,14 @@ async def test_retries_return_the_same_receipts_in_every_later_phase(cluster):
         assert is_signature_valid(cluster.pool.pool_id, receipt)
 
     for advance_pool in (client.get_status, cluster.finish_round, cluster.run_round):
-        cluster.processes.restart("coordinator-0")
+        cluster.processes.restart_node("coordinator-0")
         await advance_pool()
         assert [await client.submit_commit(item.commit) for item in submissions] == commit_receipts
-        assert await client.append_entries(reveal_entries) == outcomes
-        assert await client.check_reveal(submissions[1].reveal) == outcomes[1]
+        repeated = await client.append_entries(reveal_entries)
+        assert [item.receipt for item in repeated] == [item.receipt for item in outcomes]
+        assert (await client.check_reveal(submissions[1].reveal)).receipt == outcomes[1].receipt
+        forged = replace(submissions[0].commit, signature=submissions[1].commit.signature)
+        assert await get_refusal_code(client.submit_commit(forged)) == "bad_signature"
     assert (await client.check_reveal(submissions[2].reveal)).refusal.code == "reveal_late"
 
 
@@ -88,6 +92,10 @@ async def test_step_batch_is_disclosed_only_after_the_seal(cluster):
     assert await get_refusal_code(client.get_batch(number, "step")) == "not_found"
 
     await cluster.finish_round()
+    batch_ids = (await client.get_record(number)).body.score_batches
+    batches = [await client.get_batch(number, "score", index) for index in range(len(batch_ids))]
+    assert tuple((batch.segment_index, batch.batch_index) for batch in batches) == batch_ids
+    assert await get_refusal_code(client.get_batch(number, "score", len(batches))) == "not_found"
     step_tokens = decode_held_out_batch(SPEC, segments, await client.get_batch(number, "step"))
     assert (score_tokens != step_tokens).any()
 
@@ -103,7 +111,8 @@ async def test_long_polls_return_when_the_round_opens_and_ends(cluster):
 
 
 async def test_each_commit_of_a_burst_gets_its_own_outcome(cluster):
-    client, pool_id, opening = cluster.client, cluster.pool.pool_id, await cluster.open_round()
+    client, pool_id = cluster.client, cluster.pool.pool_id
+    opening = await cluster.open_reserved_round(100)
 
     async def submit_variants(index):
         first, second = (build_submission(pool_id, opening, index, text).commit for text in "ab")
@@ -145,9 +154,10 @@ async def test_delayed_duplicate_of_an_operator_request_does_not_undo_a_later_on
     await client.append_entries([entries.SetParameters(replace(parameters, round_reward=2000))])
     await cluster.run_round()
     await client.get_headers()  # waits for the checkpoint
-    cluster.processes.restart("coordinator-0")
+    cluster.processes.restart_node("coordinator-0")
 
-    assert await client.send_request(path, list, request) == outcomes
+    repeated = await client.send_request(path, list, request)
+    assert [item["refusal"] for item in repeated] == [item["refusal"] for item in outcomes]
     assert (await client.get_parameters()).round_reward == 2000
 
 
@@ -159,6 +169,7 @@ async def test_leave_request_retires_only_a_staked_key(cluster):
     unstaked = sign_message(derive_key("unstaked"), pool_id, LeaveRequest(0))
     assert await get_refusal_code(client.submit_leave(unstaked)) == "not_found"
     assert await cluster.read_metric("hearthline_log_entries_total") == entry_count
+    await cluster.change_parameters(quorum_size=3)
     assert get_public_key(key) not in (await cluster.open_round()).validators
 
 
@@ -184,5 +195,5 @@ async def test_one_statement_has_the_header_the_result_and_the_next_opening(clus
     assert len(opening.validators) == len(cluster.validator_keys)
     assert statement.next_opening == replace(opening, validators=())
     assert statement.next_opening == await cluster.client.get_worker_opening(number + 1)
-    cluster.processes.kill("coordinator-0")
+    cluster.processes.kill_node("coordinator-0")
     assert await client.get_worker_opening(number + 1) == statement.next_opening

@@ -22,7 +22,7 @@ def kill_etcd(cluster, name):
 
 
 def restart_or_resume_member(cluster, name):
-    (cluster.resume if cluster.is_running(name) else cluster.restart)(name)
+    (cluster.resume_node if cluster.is_running(name) else cluster.restart_node)(name)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -40,7 +40,7 @@ def test_log_loses_nothing_and_recovers(tmp_path, seed):
             time.sleep(rng.uniform(0, 2))
             cluster.check_exit_codes()
             if unreliable_names and rng.random() < 0.15:
-                cluster.kill(name := unreliable_names.pop())
+                cluster.kill_node(name := unreliable_names.pop())
                 rng.choice((cluster.erase_disk, cluster.restore_disk))(name)
             elif rng.random() < 0.5:
                 for name in rng.sample(names, rng.choice((1, 1, 2, len(names)))):

@@ -45,12 +45,12 @@ def test_leader_rejoins_with_a_damaged_disk(cluster, damage_disk):
     leader, *followers = cluster.sort_leader_first()
     cluster.copy_disk(leader)
     cluster.wait_for_appends(cluster.member_names)
-    cluster.kill(leader)
+    cluster.kill_node(leader)
     cluster.wait_for_appends(followers)
     damage_disk(cluster, leader)
-    cluster.restart(leader)
+    cluster.restart_node(leader)
     cluster.wait_for_appends([leader])
-    cluster.kill(followers[0])
+    cluster.kill_node(followers[0])
     cluster.wait_for_appends([leader, followers[1]])
 
 
@@ -58,7 +58,7 @@ def test_leader_rejoins_with_a_damaged_disk(cluster, damage_disk):
 def test_damaged_and_lagging_members_wait_for_the_leader(cluster, damage_disk):
     leader, damaged, lagging = cluster.sort_leader_first()
     cluster.copy_disk(damaged)
-    cluster.kill(lagging)
+    cluster.kill_node(lagging)
     cluster.wait_for_appends([leader, damaged], count=10)
     cluster.kill_members([leader, damaged])
     damage_disk(cluster, damaged)
@@ -67,7 +67,7 @@ def test_damaged_and_lagging_members_wait_for_the_leader(cluster, damage_disk):
     cluster.start_members([damaged, lagging])
     cluster.wait_for_message(lagging, f'waiting for {leader}"')
     assert not cluster.list_appends(damaged, restart_s) + cluster.list_appends(lagging, restart_s)
-    cluster.restart(leader)
+    cluster.restart_node(leader)
     cluster.wait_for_appends(cluster.member_names)
 
 
@@ -103,9 +103,9 @@ def test_survivor_takes_part_in_recovery_after_loss_of_a_majority(cluster):
 def test_paused_leader_returns_no_stale_head(cluster):
     for _ in range(3):
         leader, *followers = cluster.sort_leader_first()
-        cluster.pause(leader)
+        cluster.pause_node(leader)
         cluster.wait_for_appends(followers)
-        cluster.resume(leader)
+        cluster.resume_node(leader)
         cluster.wait_for_appends([leader])
 
 
@@ -113,21 +113,21 @@ def test_paused_leader_returns_no_stale_head(cluster):
 def test_member_rejoins_while_another_stays_down(cluster):
     down, restarted, *others = cluster.sort_leader_first()
     cluster.kill_members([down, restarted])
-    cluster.restart(restarted)
+    cluster.restart_node(restarted)
     cluster.wait_for_appends([restarted])
-    cluster.kill(others[0])
+    cluster.kill_node(others[0])
     cluster.wait_for_appends([restarted, *others[1:]])
 
 
 def test_recovery_ignores_a_learner_and_a_member_with_incomplete_files(cluster):
     learner, *voters = cluster.member_names  # the first name wins a tie between equal logs
-    cluster.kill(learner)
+    cluster.kill_node(learner)
     arguments = {"config": cluster.config, "name": learner, "directory": cluster.directory}
-    cluster.start(learner, "tests.support.log_cluster:run_unpromoted_node", arguments)
+    cluster.start_node(learner, "tests.support.log_cluster:run_unpromoted_node", arguments)
     cluster.wait_for_message(learner, "running as a learner")
     cluster.wait_for_appends(voters)
     cluster.kill_members(voters)
-    cluster.kill(learner)
+    cluster.kill_node(learner)
     wal_name = f"{0:016}-{0:016}.wal"
     write_atomically(cluster.directory / learner / "etcd-0/member/wal" / wal_name, bytes(4096))
     cluster.start_members(cluster.member_names)
@@ -171,7 +171,7 @@ def test_crashed_etcd_is_restarted_and_exits_with_its_parent(cluster):
 
 def restart_with_config(cluster, names, config):
     for name in names:
-        cluster.kill(name)
+        cluster.kill_node(name)
         cluster.start_members([name], config)
         cluster.wait_for_appends([name])
 

@@ -73,18 +73,18 @@ class LogCluster(ProcessGroup):
     def start_members(self, names, config=None):
         for name in names:
             arguments = {"config": config or self.config, "name": name, "directory": self.directory}
-            self.start(name, f"{__name__}:run_log_node", arguments)
+            self.start_node(name, f"{__name__}:run_log_node", arguments)
 
     def kill_members(self, names):
         for name in names:
-            self.pause(name)
+            self.pause_node(name)
         for name in names:
-            self.kill(name)
+            self.kill_node(name)
 
     def copy_disk(self, name):
-        self.pause(name)
+        self.pause_node(name)
         shutil.copytree(self.directory / name, self.directory / f"{name}.copy")
-        self.resume(name)
+        self.resume_node(name)
 
     def erase_disk(self, name):
         shutil.rmtree(self.directory / name)

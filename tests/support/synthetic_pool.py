@@ -5,46 +5,51 @@ import contextlib
 import dataclasses
 
 import aiohttp
-import msgspec
 import numpy as np
 from msgspec.structs import replace
-from nacl.signing import SigningKey
 
-from hearthline.bench.simulation import world
+from devtools.simulation import world
+from devtools.simulation.validator import ScriptedValidator
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.reservations import reserve_slot
 from hearthline.client.sessions import create_session
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import build_local_config, write_config
-from hearthline.pool.directory import PoolDirectory, derive_signing_key
+from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import move_to_store, write_atomically
 from hearthline.pool.held_out import write_held_out_file
 from hearthline.protocol import entries
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.crypto import get_public_key, hash_tagged, sign_message
+from hearthline.protocol.committees.entries import SumEntry
+from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, DataSegment
-from hearthline.protocol.messages import Report, encode_rows
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring.measurements import Measurement
 
 SECRET = bytes(range(32))
 HOUR_MS = 3_600_000
 SPEC = world.SPEC
+VERSION_HEADERS = {"Hearthline-Protocol": "2"}
 # The reveal window ends when the test drains the storage nodes, not after a real-time delay.
 TEST_PARAMETERS = Parameters(
-    reveal_window_ms=1, drain_timeout_ms=HOUR_MS, storage_timeout_ms=HOUR_MS, max_ticket_bits=0
+    reveal_window_ms=1,
+    drain_timeout_ms=HOUR_MS,
+    storage_timeout_ms=HOUR_MS,
+    min_ticket_bits=0,
+    draw_percent=0,
+    plateau_rounds=0,
 )
 
 
 def derive_key(label, index=0):
-    return SigningKey(bytes.fromhex(hash_tagged("test-key", label, index)))
+    return world.get_signing_key(*world.build_keys(f"{label}-{index}", 1))
 
 
 def create_segment(directory, seed):
     rng, shape = np.random.default_rng(seed), (SPEC.batch_sequence_count, SPEC.sequence_length)
     directory.mkdir(parents=True, exist_ok=True)
-    batches = [rng.integers(0, 256, shape, np.int32) for _ in range(64)]
+    batches = [rng.integers(0, 256, shape, np.int32) for _ in range(256)]
     root = write_held_out_file(directory / "new", batches)
     digest = move_to_store(directory / "new", directory).digest
     return DataSegment(BlobRef("1" * 64, 1), 1000, digest, root, len(batches))
@@ -52,12 +57,9 @@ def create_segment(directory, seed):
 
 def create_synthetic_pool(path, coordinator_count=1, storage_count=1, parameters=TEST_PARAMETERS):
     """Create a pool without stakes, so that no round opens before validators are registered."""
-    genesis = replace(
-        world.build_genesis(0, parameters),
-        pool_key=get_public_key(derive_signing_key(SECRET)),
-        data=create_segment(path / "held-out", seed=0),
-    )
-    (path / "genesis.json").write_bytes(msgspec.json.encode(genesis))
+    genesis = world.build_genesis(0, parameters, secret=SECRET)
+    genesis = replace(genesis, data=create_segment(path / "held-out", seed=0))
+    (path / "genesis.json").write_bytes(world.encode_genesis(genesis))
     write_atomically(path / "secret", SECRET.hex().encode(), 0o600)
     write_config(
         path / "pool.toml", build_local_config(coordinator_count, storage_count, parameters)
@@ -78,53 +80,40 @@ class Submission:
         return world.build_reveal_entry(self.reveal, arrival_ms)
 
 
-def sign_entry(key, pool_id, entry):
-    return replace(entry, message=sign_message(key, pool_id, entry.message.body))
-
-
 def build_submission(pool_id, opening, worker_index, content="update"):
     key = derive_key("worker", worker_index)
     bodies = world.build_messages(pool_id, opening, get_public_key(key), content)
     return Submission(*(sign_message(key, pool_id, body) for body in bodies))
 
 
-def measure_update(update_index):
-    """Return a measurement that is paid, except for every fifth update."""
-    noise = update_index**3  # constant values would compress far better than real ones
-    return Measurement(
-        norm=5 * 10**5 + noise % 400_009,
-        score=9 * 10**6 + noise % 4_999_999,
-        gain=4 * 10**7 + noise % 999_983,
-        z=0 if update_index % 5 == 4 else 10**7,
-        divergence=10**6 + noise % 899_981,
-        agreement=10**6,
-    )
+def count_useful_updates(header):
+    """Return how many honest updates of `commit_round` lower the loss in the round of `header`."""
+    keys = (get_public_key(derive_key("worker", index)) for index in range(header.reveal_count))
+    digests = (world.compute_update_digest(header.round_number, key) for key in keys)
+    return sum(world.compute_true_measurement(digest).gain > 0 for digest in digests)
 
 
-async def answer_task(client, pool_id, key, number, task):
+async def send_answer(client, entry):
     with contextlib.suppress(RefusedError):
-        if isinstance(task, tasks.SumTask):
-            entry = sign_entry(key, pool_id, world.build_sum("", number, task))
-            if (await client.check_sum(entry.message)).refusal is None:
-                await client.append_entries([entry])
-            return
-        if isinstance(task, tasks.ScoreTask):
-            rows = tuple(tuple(measure_update(index)) for index in task.update_indexes)
-        else:
-            rows = ((world.compute_true_loss(task),),)
-        report = Report(number, task.task_id, encode_rows(rows), 10 * SPEC.batch_token_count)
-        await client.submit_report(sign_message(key, pool_id, report))
+        if not isinstance(entry, SumEntry):
+            await client.submit_report(entry.message)
+        elif (await client.check_sum(entry.message)).refusal is None:
+            await client.append_entries([entry])
 
 
-async def run_scripted_validator(client, pool_id, key, number):
+async def run_scripted_validator(client, pool, key, number, send=send_answer):
     """Answer the tasks of round `number`."""
-    cursor = 0
+    opening, challenge = await client.get_opening(number), None
+    if get_public_key(key) not in opening.validators:
+        return
+    validator = ScriptedValidator(pool.pool_id, opening, get_public_key(key))
+    validator.storage_names = [node.name for node in pool.config.storage]
     async with asyncio.TaskGroup() as group:
-        while not (feed := await client.get_feed(number, get_public_key(key), cursor)).is_finished:
-            cursor += len(feed.events)
-            for event in feed.events:
-                if isinstance(event, tasks.Task):
-                    group.create_task(answer_task(client, pool_id, key, number, event))
+        while not (feed := await client.get_feed(number, key, validator.cursor)).is_finished:
+            for task in validator.read_events(feed.events):
+                if challenge is None and not isinstance(task, tasks.AuditTask):
+                    challenge = await client.get_challenge(number)
+                group.create_task(send(client, validator.build_answer(task, challenge)))
 
 
 async def wait_for_status(client, predicate):
@@ -163,7 +152,7 @@ class Cluster:
         )
 
     async def register_validators(self):
-        stake = self.pool.genesis.parameters.minimum_stake
+        stake = self.pool.config.parameters.minimum_stake
         keys = map(get_public_key, self.validator_keys)
         deposits = [entries.RegisterValidator(key, stake, key) for key in keys]
         await self.client.append_entries([entries.SetPaused(True), *deposits])
@@ -196,41 +185,60 @@ class Cluster:
         await self.client.append_entries([entries.SetPaused(True)])
         return await self.client.get_opening(status.round_number)
 
-    async def commit_round(self, worker_count, commit_window_ms=500):
+    async def reserve_slot(self, opening, worker_index):
+        key = derive_key("worker", worker_index)
+        return await reserve_slot(self.client, key, self.pool.pool_id, opening)
+
+    async def open_reserved_round(self, worker_count):
+        opening = await self.open_round()
+        await asyncio.gather(*(self.reserve_slot(opening, index) for index in range(worker_count)))
+        return opening
+
+    async def change_parameters(self, **changes):
+        parameters = replace(await self.client.get_parameters(), **changes)
+        await self.client.append_entries([entries.SetParameters(parameters)])
+
+    async def commit_round(self, worker_count, content="update", commit_window_ms=500):
         """Return the submissions and receipts of a round in its reveal phase.
 
         If a slow machine misses the commit window, the round ends unpaid and a longer one opens.
         """
         opening = await self.open_round(commit_window_ms)
         submissions = [
-            build_submission(self.pool.pool_id, opening, index) for index in range(worker_count)
+            build_submission(self.pool.pool_id, opening, index, content)
+            for index in range(worker_count)
         ]
+
+        async def submit_commit(index):
+            await self.reserve_slot(opening, index)
+            return await self.client.submit_commit(submissions[index].commit)
+
         receipts = await asyncio.gather(
-            *(self.client.submit_commit(item.commit) for item in submissions),
+            *map(submit_commit, range(worker_count)),
             return_exceptions=True,
         )
-        await wait_for_status(self.client, lambda status: status.phase is Phase.REVEAL)
+        await wait_for_status(self.client, lambda status: status.phase is not Phase.COMMIT)
         if errors := [receipt for receipt in receipts if isinstance(receipt, Exception)]:
             assert {error.code for error in errors} == {"commit_late"}
             await self.finish_round()
-            return await self.commit_round(worker_count, 2 * commit_window_ms)
+            return await self.commit_round(worker_count, content, 2 * commit_window_ms)
         return submissions, receipts
 
     async def finish_round(self):
         """Seal the open round, answer its tasks and return its header."""
-        client, pool_id = self.client, self.pool.pool_id
+        client, pool = self.client, self.pool
         while (status := await client.get_status()).phase is Phase.REVEAL:
             names = [node.name for node in self.pool.config.storage]
             await client.append_entries([entries.HeartbeatEntry(name, 2**53) for name in names])
         number = status.round_number
         await asyncio.gather(
             store_model(client, number),
-            *(run_scripted_validator(client, pool_id, key, number) for key in self.validator_keys),
+            *(run_scripted_validator(client, pool, key, number) for key in self.validator_keys),
         )
         return await client.get_header(number, wait=True)
 
-    async def run_round(self, worker_count=10):
-        submissions, _ = await self.commit_round(worker_count)
+    async def run_round(self, worker_count=10, content="update"):
+        submissions, _ = await self.commit_round(worker_count, content)
         await self.client.append_entries([submission.build_entry() for submission in submissions])
         return await self.finish_round()
 

@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator
 from functools import partial
 from sqlite3 import Connection
+from typing import Annotated
 
 import msgspec
 
@@ -40,6 +41,10 @@ class _EntriesQuery(_AccountQuery):
     limit: PageSize = MAX_PAGE_SIZE
 
 
+class _KeysQuery(msgspec.Struct):
+    prefix: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{3,64}$", max_length=64)]
+
+
 class _NumberQuery(msgspec.Struct):
     number: Count
 
@@ -75,6 +80,17 @@ async def list_ledger_entries(
     await coordinator.reader.wait_for_barrier()
     return await coordinator.replica.database.run_query(
         ledger_tables.read_entries, parameters.key, parameters.before, parameters.limit
+    )
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/keys", list[PublicKey])
+async def list_keys(coordinator: Coordinator, parameters: _KeysQuery) -> list[PublicKey]:
+    """List the known keys that start with `prefix`, to check a text without sending all of it."""
+    await coordinator.reader.wait_for_barrier()
+    replica, prefix = coordinator.replica, parameters.prefix
+    staked_keys = {key for key in replica.machine.pool.stakes if key.startswith(prefix)}
+    return sorted(
+        staked_keys.union(await replica.database.run_query(ledger_tables.read_keys, prefix))
     )
 
 

@@ -233,6 +233,13 @@ def read_entries(
     return entries
 
 
+def read_keys(connection: Connection, prefix: str) -> list[PublicKey]:
+    """Return the keys with entries or a payout address that start with `prefix`."""
+    query = "SELECT key FROM {} WHERE key BETWEEN :prefix AND :prefix || 'g'"
+    union = " UNION ".join(map(query.format, ("accounts", "address_changes")))
+    return [key for (key,) in connection.execute(union, {"prefix": prefix})]
+
+
 def read_balances(connection: Connection, after: str, limit: int) -> list[Balance]:
     """Return the totals of up to `limit` rewarded keys that sort after `after`."""
     query = f"{_SELECT_BALANCES} WHERE key > ? AND awarded > 0 ORDER BY key LIMIT ?"

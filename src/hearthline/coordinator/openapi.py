@@ -18,6 +18,7 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import Refusal
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.service.relay import PUBLICATION_PATH
 
 Json = dict[str, Any]
 
@@ -168,7 +169,7 @@ class _OperationBuilder:
         description = {
             "operationId": operation.name,
             "summary": operation.summary,
-            "tags": [operation.role],
+            "tags": [operation.role] + ["storage"] * (operation.path == PUBLICATION_PATH),
             "parameters": self._describe_parameters(operation),
             "responses": {
                 "200": {

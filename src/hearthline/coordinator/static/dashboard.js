@@ -15,7 +15,7 @@ const CHART_ROUND_COUNT = 1000;
 const TABLE_ROUND_COUNT = 50;
 const ROUND_COLUMNS = [
   "Round", "Commits", "Reveals", "Accepted", "Disputes", "Step", "Paid to workers",
-  "Paid to validators", "Deadline to final", "Model",
+  "Paid to validators", "Vested", "Forfeited", "Model",
 ];
 
 const state = { pool: null, status: null, receivedAt: 0, opening: null, headers: [] };
@@ -105,7 +105,8 @@ function formatHeader(header) {
     header.step / 1000,
     header.worker_reward,
     header.validator_reward,
-    formatSeconds(header.timeline_ms.final - header.timeline_ms.reveal_deadline),
+    header.vested_amount ?? header.worker_reward,
+    header.forfeited_amount ?? 0,
     header.model.digest.slice(0, 12),
   ];
 }
@@ -129,7 +130,6 @@ async function pollCoordinator() {
 const keyInput = document.getElementById("key");
 document.getElementById("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  history.replaceState(null, "", `#${encodeURIComponent(keyInput.value.trim())}`);
   lookUpKey(keyInput.value);
 });
 if (location.hash) {

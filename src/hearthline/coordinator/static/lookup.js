@@ -6,6 +6,9 @@ import {
 } from "./elements.js";
 
 const ROUND_COUNT = 10;
+const PREFIX_LENGTH = 3;
+const UNKNOWN_KEY = "This pool knows no such public key, so the text was not sent. A key file holds "
+  + "the private key; `hearthline rewards` prints the public one.";
 const WORKER_COLUMNS = ["Round", "Worker reward", "Held-out loss drop", "Sequences", "Result"];
 const VALIDATOR_COLUMNS = [
   "Round", "Validator reward", "Valid reports", "Missed seats", "Disputes", "Slashed", "Conviction",
@@ -19,6 +22,10 @@ export async function lookUpKey(text) {
   let content;
   try {
     if (!/^[0-9a-f]{64}$/.test(key)) throw new Error("A public key has 64 hexadecimal digits.");
+    // A private key can look like a public one. Only a key that the pool lists leaves the page.
+    const knownKeys = await fetchJson(`keys?prefix=${key.slice(0, PREFIX_LENGTH)}`);
+    if (!knownKeys.includes(key)) throw new Error(UNKNOWN_KEY);
+    history.replaceState(null, "", `#${key}`);
     content = await createAccountView(await fetchJson(`accounts/${key}`));
   } catch (error) {
     content = [createPlaceholder(error.message)];
@@ -29,6 +36,9 @@ export async function lookUpKey(text) {
 async function createAccountView(account) {
   const summary = createElement("dl", {}, ...createDefinitions({
     [`Earned up to round ${account.last_round}`]: account.balance,
+    Pending: account.pending,
+    Vested: account.vested,
+    Forfeited: account.forfeited,
     "Payout address": account.payout_address?.address,
     [describeStake(account.stake)]: account.stake?.amount,
   }));
@@ -60,7 +70,7 @@ function formatUpdateResult({ measurement, commit, zero_reason: zeroReason }) {
   return [
     measurement && measurement[1] / LOSS_SCALE,
     commit.body.sequence_count,
-    zeroReason ? `zero: ${zeroReason.replaceAll("_", " ")}` : "paid",
+    zeroReason ? `zero: ${zeroReason.replaceAll("_", " ")}` : "accepted",
   ];
 }
 
