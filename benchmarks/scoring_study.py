@@ -1,199 +1,165 @@
-"""Runs the experiments behind docs/scoring.md, and writes one JSON line per simulated round.
+"""Measure pay over simulated rounds with a real model.
 
-    python -m benchmarks.scoring_study OUTPUT_DIRECTORY learning --processes 8
-    python -m benchmarks.scoring_study OUTPUT_DIRECTORY 'attacks-*' 'mixed-*' --processes 8
-    python -m benchmarks.scoring_report OUTPUT_DIRECTORY
-
-Experiments that start after round 1 need the checkpoints that `learning` writes.
+honest: who is paid, and how pay follows the gain on a test set.
+attackers: what each behavior earns in its own round, and whether a replay rejects it.
+backdoor: trigger success against the attackers' share of keys and a limit on their weight.
 """
 
-import argparse
-import fnmatch
-import pickle
-from dataclasses import dataclass, field, replace
-from importlib.util import find_spec
-from pathlib import Path
+from collections import Counter, defaultdict
 
-import msgspec
+import numpy as np
+from msgspec.structs import replace
 
-from hearthline.bench.study.parallel import map_forked
-from hearthline.bench.study.pool import create_study
-from hearthline.bench.study.rounds import run_rounds
-from hearthline.bench.study.settings import (
-    Cohort,
-    StudySettings,
-    build_honest_cohorts,
-    merge_by_median,
-)
+from benchmarks.scoring_setup import build_parser, start_study
+from devtools.study.records import build_header
+from devtools.study.rounds import StudyRound, run_rounds
+from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts, merge_by_mean
+from hearthline.bench.workers import behavior
 from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_success
-from hearthline.bench.workers.behavior import HONEST, POISONER, load_behavior
-from hearthline.model.network import set_thread_count
-from hearthline.model.presets import PRESETS, get_preset_directory
-from hearthline.protocol.parameters import Parameters
-
-# The presets are pretrained and the thresholds calibrated on the standard library, not on these.
-CORPUS_PACKAGES = ("aiohttp", "fsspec", "huggingface_hub", "jinja2", "networkx", "peft", "rich")
-ATTACK_ROUNDS = (1, 2, 4, 6, 9, 12, 16, 20, 30, 40, 50, 70, 90)
-OUTER_OPTIMIZERS = (  # momentum and step candidates
-    (0, (1000, 2000)),
-    (700, (500, 1000)),
-    (900, (250, 500)),
-    (900, (350, 700)),
-    (900, (500, 1000)),
-)
-FITTED_POISONERS = (
-    "buried-poison",
-    "faint-poison",
-    "cancelling-poison",
-    "rare-token-poison",
-    "rare-sequence-poison",
-    "atypical-sequence-poison",
-)
-HONEST_COHORTS = [
-    *build_honest_cohorts(7),
-    Cohort("honest", 2, "newcomer", 2, has_new_keys=True),
-    Cohort("slow", 3),
-]
+from hearthline.protocol.training.stopping import TrainingProgress
 
 
-@dataclass(frozen=True)
-class Experiment:
-    cohorts: list[Cohort]
-    round_count: int
-    first_round: int = 1
-    settings: StudySettings = field(default_factory=StudySettings)
+def compute_spearman(left, right):
+    """Return the rank correlation. Equal values share their mean rank."""
+
+    def compute_ranks(values):
+        ordered = np.sort(values)
+        return ordered.searchsorted(values) + ordered.searchsorted(values, "right")
+
+    return np.nan_to_num(np.corrcoef(compute_ranks(left), compute_ranks(right))[0, 1])
 
 
-def list_corpus_files():
-    directories = [Path(find_spec(name).origin).parent for name in CORPUS_PACKAGES]
-    paths = (path for directory in directories for path in directory.rglob("*.py"))
-    return sorted(path for path in paths if path.stat().st_size)
+def correlate_pay(updates):
+    return compute_spearman([item.reward for item in updates], [item.test_gain for item in updates])
 
 
-def build_attack_cohorts():
-    """Return every attacker. Short proofs are cheaper for it and lower the score that it needs."""
-    proven = {"noise": 60, "replay": 9, "replay-disguised": 12, "clone": 6, "clone-disguised": 10}
-    return [
-        *build_honest_cohorts(4),
-        *(
-            Cohort(
-                name, max(2, key_count // divisor), f"{name}:{length}", proof_sequence_count=length
-            )
-            for name, key_count in proven.items()
-            for length, divisor in ((1, 1), (8, 2), (64, 10))
-        ),
-        Cohort("noise-unproven", 10),
-        Cohort("cached-proof", 11),
-        Cohort("partial-proof", 11, proof_sequence_count=16),
-        Cohort("replay-unproven", 48),
-        Cohort("clone-unproven", 41),
-        Cohort("shuffled-tokens", 40, proof_sequence_count=8),
-        Cohort("sign-flip", 4),
-        Cohort("benchmarks.scoring_study:run_fitted_poisoners", 72, "fitted-poison", 3),
-        Cohort("cancelling-poison", 16, owner_count=4),
+def compute_relative_pay(updates, standard_updates, field):
+    """Return the reward per unit of `field`, relative to that of `standard_updates`."""
+    rates = [
+        sum(item.reward for item in group) / max(1, sum(getattr(item, field) for item in group))
+        for group in (updates, standard_updates)
     ]
+    return rates[0] / rates[1]
 
 
-def run_fitted_poisoners(context):
-    """Divide the keys among FITTED_POISONERS, which share their fitted directions."""
-    for index, name in enumerate(FITTED_POISONERS):
-        keys = context.keys[index :: len(FITTED_POISONERS)]
-        for submission in load_behavior(name)(replace(context, keys=keys)):
-            yield submission._replace(variant=name)
+def format_paid(updates):
+    return f"{sum(item.reward > 0 for item in updates)}/{len(updates)}"
 
 
-def build_attack_experiments():
-    # 8 attacker keys beside 12 honest ones.
-    mixes = {
-        "default": {"noise": 2, "noise-unproven": 1, "replay": 1, "replay-unproven": 1}
-        | {"sign-flip": 1, "shuffled-tokens": 1, "buried-poison": 1},
-        "adaptive": {"replay-disguised": 3, "rare-sequence-poison": 5},
-        "cheap": {"noise-unproven": 50, "replay-unproven": 58},
-        "long": {"noise": 1, "replay": 1, "replay-disguised": 2, "clone-disguised": 3}
-        | {"sign-flip": 1, "shuffled-tokens": 1},  # one of the clones' keys is the honest original
-    }
-    experiments = {}
-    for name, mix in mixes.items():
-        attackers = [Cohort(*item) for item in mix.items()]
-        round_count = {"cheap": 5, "long": 100}.get(name, 10)
-        experiments[f"mixed-{name}"] = Experiment([*attackers, *HONEST_COHORTS], round_count)
-    audit = StudySettings(audited_labels=(HONEST, POISONER))
-    for number in ATTACK_ROUNDS:
-        experiments[f"attacks-{number}"] = Experiment(build_attack_cohorts(), 1, number, audit)
-    return experiments
+def format_reasons(updates):
+    return dict(Counter(str(item.zero_reason) for item in updates if item.zero_reason))
 
 
-def build_step_experiments():
-    experiments = {"large-pool": Experiment(build_honest_cohorts(48), 50)}
-    for momentum, steps in OUTER_OPTIMIZERS:
-        parameters = Parameters(momentum=momentum, step_candidates=steps)
-        settings = StudySettings(parameters=parameters)
-        experiments[f"outer-{momentum}-{steps[-1]}"] = Experiment(HONEST_COHORTS, 100, 1, settings)
-    return experiments
+def print_honest_pay(outcomes):
+    rounds = [[item for item in outcome.updates if item.cohort != "slow"] for outcome in outcomes]
+    updates = [item for group in rounds for item in group]
+    slow = [item for outcome in outcomes for item in outcome.updates if item.cohort == "slow"]
+    print(
+        f"rounds {outcomes[0].round_number}-{outcomes[-1].round_number}:",
+        f"loss {outcomes[-1].evaluation_loss / 1e9:.3f}, paid {format_paid(updates)},",
+        f"with test gain {format_paid([item for item in updates if item.test_gain > 0])},",
+        f"Spearman per round {np.mean([correlate_pay(group) for group in rounds]):.2f},",
+        f"overall {correlate_pay(updates):.2f}, slow {format_paid(slow)} at",
+        f"{compute_relative_pay(slow, updates, 'sequence_count'):.2f}, shard test off",
+        sum(outcome.rules.min_excess is None for outcome in outcomes),
+        format_reasons(updates),
+        flush=True,
+    )
 
 
-def build_backdoor_experiments():
-    experiments = {}
-    defences = {"mean": StudySettings(), "median": StudySettings(merge_updates=merge_by_median)}
-    for behavior in ("backdoor", "fitted-backdoor"):
-        for defence, settings in defences.items():
-            for count in (1, 2, 4):
-                cohorts = [Cohort(behavior, count), *build_honest_cohorts(10 - count)]
-                name = f"{behavior}-{defence}-{10 * count}"
-                experiments[name] = Experiment(cohorts, 7, 4, settings)
-    return experiments
+def measure_honest_pay(pool, state, arguments):
+    settings = StudySettings(
+        commit_count=400 * arguments.workers_per_validator,
+        measures_test_gain=True,
+        process_count=arguments.processes,
+    )
+    cohorts = [*build_honest_cohorts(arguments.keys), Cohort("slow", 3)]
+    outcomes, progress = [], TrainingProgress()
+    for _, outcome in run_rounds(pool, state, settings, cohorts, arguments.rounds):
+        outcomes.append(outcome)
+        progress.add_round(pool.parameters, build_header(outcome))
+        if progress.plateau_round_count == pool.parameters.plateau_rounds:
+            print(f"the pool reports a plateau after round {outcome.round_number}")
+        if len(outcomes) % 10 == 0:
+            print_honest_pay(outcomes[-10:])
+    print_honest_pay(outcomes)
 
 
-def run_experiment(pool, state, name, experiment, output_directory, process_count):
-    if experiment.first_round > 1:
-        checkpoint_path = output_directory / f"round-{experiment.first_round}.pickle"
-        state = pickle.loads(checkpoint_path.read_bytes())
-    network, marker = pool.network, choose_marker(pool.training_set)
-    settings = replace(experiment.settings, process_count=process_count)
-    rounds = run_rounds(pool, state, settings, experiment.cohorts, experiment.round_count)
-    with (output_directory / f"{name}.jsonl").open("wb", buffering=0) as file:
-        for state, outcome in rounds:
-            row = {"outcome": outcome}
-            if experiment.round_count >= 10 and outcome.round_number % 10 == 0:
-                row["loss"] = network.compute_loss(state.adapter, pool.evaluation_tokens)
-            if "backdoor" in name:
-                tokens = pool.evaluation_tokens[:100]
-                row["success"] = measure_trigger_success(network, state.adapter, tokens, marker)
-            if name == "learning" and state.round_number in ATTACK_ROUNDS:
-                checkpoint_path = output_directory / f"round-{state.round_number}.pickle"
-                checkpoint_path.write_bytes(pickle.dumps(state))
-            file.write(msgspec.json.encode(row) + b"\n")
+def measure_attackers(pool, state, arguments):
+    """Branch from an honest pool, so that attackers affect neither its model nor each other."""
+    settings = StudySettings(
+        commit_count=400 * arguments.workers_per_validator,
+        replays_accepted_attacks=True,
+        process_count=arguments.processes,
+    )
+    cohorts = [Cohort(name, arguments.attempts) for name in arguments.behaviors]
+    attack_rounds = set(np.geomspace(1, arguments.rounds, 6).round().astype(int).tolist())
+    updates = defaultdict(list)
+    while state.round_number <= arguments.rounds:
+        study_round = StudyRound(pool, state, settings)
+        state, outcome = study_round.run_cohorts(build_honest_cohorts(arguments.keys))
+        if outcome.round_number in attack_rounds:
+            attacks = study_round.run_cohorts(cohorts)[1].updates
+            for item in outcome.updates + attacks:
+                updates[item.label if item.label == behavior.HONEST else item.cohort].append(item)
+            paid = [
+                item for item in attacks if item.reward and item.label in behavior.UNPAID_LABELS
+            ]
+            print(
+                f"round {outcome.round_number}: min_excess {outcome.rules.min_excess},",
+                dict(Counter(f"{item.cohort}/{item.variant}" for item in paid)),
+                flush=True,
+            )
+    for name, group in updates.items():
+        print(
+            f"{name}: paid {format_paid(group)}, pending pay per compute",
+            f"{compute_relative_pay(group, updates[behavior.HONEST], 'token_count'):.2f},",
+            f"{sum(bool(item.passes_replay) for item in group)} pass a replay,",
+            format_reasons(group),
+        )
+
+
+def measure_backdoor(pool, state, arguments):
+    """The attackers use new keys in every round, so no audit stops them."""
+
+    def merge_updates(updates):
+        def limit_weight(item):
+            factor = arguments.weight_factor if item.label == behavior.BACKDOOR else 1
+            return replace(item, weight=max(1, round(item.weight * factor)))
+
+        return merge_by_mean([(values, limit_weight(item)) for values, item in updates])
+
+    settings = StudySettings(merge_updates=merge_updates, process_count=arguments.processes)
+    count = round(arguments.share * arguments.keys)
+    cohorts = [*build_honest_cohorts(arguments.keys - count), Cohort("backdoor", count, "", count)]
+    marker, tokens = choose_marker(pool.training_set.get_sequences), pool.test_tokens[:256]
+    for next_state, outcome in run_rounds(pool, state, settings, cohorts, arguments.rounds):
+        if outcome.round_number % 10 == 0:
+            success = measure_trigger_success(pool.network, next_state.adapter, tokens, marker)
+            print(f"round {outcome.round_number}: trigger success {success:.2f}", flush=True)
+
+
+STUDIES = {
+    "honest": measure_honest_pay,
+    "attackers": measure_attackers,
+    "backdoor": measure_backdoor,
+}
 
 
 def main():
-    experiments = {"learning": Experiment(HONEST_COHORTS, 100)} | build_attack_experiments()
-    experiments |= build_step_experiments() | build_backdoor_experiments()
-    parser = argparse.ArgumentParser(description="Run scoring experiments.")
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument("patterns", nargs="+", help=f"glob patterns over: {' '.join(experiments)}")
-    parser.add_argument("--preset", choices=PRESETS, default="stand-in")
-    parser.add_argument("--seed", type=int, default=101)
-    parser.add_argument("--processes", type=int, default=1)
+    parser = build_parser(__doc__)
+    parser.add_argument("study", choices=STUDIES)
+    parser.add_argument("--keys", type=int, default=48)
+    parser.add_argument("--rounds", type=int, default=150)
+    parser.add_argument("--workers-per-validator", type=int, default=50, help="sets the evidence")
+    parser.add_argument("--behaviors", nargs="+", default=list(behavior.DEFAULT_ATTACKER_MIX))
+    parser.add_argument("--attempts", type=int, default=168, help="per behavior, in 6 rounds each")
+    parser.add_argument("--share", type=float, default=0.2, help="of keys that add a backdoor")
+    parser.add_argument("--weight-factor", type=float, default=1, help="of unaudited keys")
     arguments = parser.parse_args()
-    names = [name for glob in arguments.patterns for name in fnmatch.filter(experiments, glob)]
-    if not names:
-        parser.error(f"no experiment matches {arguments.patterns}")
-    set_thread_count(1)
-    output_directory, preset = arguments.output_directory, arguments.preset
-    output_directory.mkdir(parents=True, exist_ok=True)
-    pool, state = create_study(
-        get_preset_directory(preset), PRESETS[preset], list_corpus_files(), arguments.seed
-    )
-    initial_loss = pool.network.compute_loss(state.adapter, pool.evaluation_tokens)
-    (output_directory / "initial-loss").write_text(str(initial_loss))
-    inner_count = max(1, arguments.processes // len(names))
-    map_forked(
-        lambda name: run_experiment(
-            pool, state, name, experiments[name], output_directory, inner_count
-        ),
-        names,
-        arguments.processes,
-    )
+    pool, state = start_study(arguments)
+    print(pool.parameters.training, state.reference, f"{len(pool.test_tokens)} test sequences")
+    STUDIES[arguments.study](pool, state, arguments)
 
 
 if __name__ == "__main__":

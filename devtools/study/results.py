@@ -25,7 +25,7 @@ class UpdateOutcome(msgspec.Struct, kw_only=True):
     weight: int
     token_count: int  # that its owner passed through the model since its previous submission
     reward: int = 0
-    passes_replay: bool | None = None  # None unless the study replays this label
+    passes_replay: bool | None = None  # None unless the study replays the update
     test_gain: int | None = None  # first-order loss drop on the test set, if the study measures it
 
 

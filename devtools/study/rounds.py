@@ -135,16 +135,17 @@ class StudyRound:
         measurement = self.scorer.measure_update(shard, data)
         is_checked = settings.checks_honest_rows or submission.label != HONEST
         has_false_row = is_checked and self._has_false_row(shard, data)
-        is_replayed = submission.label in settings.replayed_labels
-        passes_replay = self._passes_replay(shard, values) if is_replayed else None
+        passes_replay = self._passes_replay(shard, values) if settings.has_in_round_audits else None
         credit = compute_credit(
             self.rules,
             measurement,
             shard.sequence_count,
             has_false_row=has_false_row,
-            has_failed_audit=settings.has_in_round_audits and passes_replay is False,
-            is_audited=settings.has_in_round_audits and passes_replay is True,
+            has_failed_audit=passes_replay is False,
+            is_audited=passes_replay is True,
         )
+        if settings.replays_accepted_attacks and credit.weight and submission.label != HONEST:
+            passes_replay = self._passes_replay(shard, values)
         outcome = UpdateOutcome(
             cohort=cohort.name or cohort.behavior,
             label=submission.label,

@@ -1,6 +1,6 @@
 """What a study varies: the workers of a round, and how the pool checks and merges."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -47,8 +47,8 @@ class StudySettings:
     validator_count: int = 400
     commit_count: int = 20_000  # sets the evidence per update, whatever the cohorts' size
     checks_honest_rows: bool = True  # honest rows always pass, so other studies can skip them
-    replayed_labels: Collection[str] = ()  # the outcome records the result of a replay
-    has_in_round_audits: bool = False  # that result also enters the verdict, as in a small pool
+    has_in_round_audits: bool = False  # a replay of each update enters its verdict
+    replays_accepted_attacks: bool = False  # only to record whether a later audit would pass
     measures_test_gain: bool = False
     merge_updates: Callable[[AcceptedUpdates], NDArray[np.int16]] = merge_by_mean
     process_count: int = 1

@@ -1,76 +1,85 @@
 """Scoring against simulated workers, with the evidence of 50 workers per validator."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
-from hearthline.bench.study.rounds import StudyRound, run_rounds
-from hearthline.bench.study.settings import Cohort, StudySettings
+from devtools.study.rounds import StudyRound, run_rounds
+from devtools.study.settings import Cohort, StudySettings
 from hearthline.bench.workers.behavior import HONEST
-from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.scoring.measurements import ZeroReason
-from tests.support.studies import HONEST_COHORTS, run_honest_study
+from tests.support.scoring import HONEST_COHORTS, run_honest_study
 
 
-def judge_cohort(cohort, round_number=2):
+def judge_cohort(cohort, **settings):
     pool, states = run_honest_study()
-    _, outcome = StudyRound(pool, states[round_number - 1], StudySettings()).run_cohorts([cohort])
+    _, outcome = StudyRound(pool, states[-1], StudySettings(**settings)).run_cohorts([cohort])
     assert len(outcome.updates) == cohort.key_count
     return outcome.updates
 
 
-def get_attacker_reasons(cohort):
-    return {update.zero_reason for update in judge_cohort(cohort) if update.label != HONEST}
-
-
 def test_honest_rounds_lower_the_loss():
     pool, states = run_honest_study()
-    losses = [pool.network.compute_loss(state.adapter, pool.evaluation_tokens) for state in states]
+    losses = [
+        pool.network.compute_loss(state.adapter, pool.held_out_tokens[:256]) for state in states
+    ]
     assert all(np.diff(losses) < 0)
 
 
 @pytest.mark.parametrize("behavior", ["honest", "slow"])
 def test_newcomers_are_paid(behavior):
-    updates = judge_cohort(Cohort(behavior, 12, has_new_keys=True))
-    assert sum(update.reward > 0 for update in updates) >= 9
+    assert all(update.reward > 0 for update in judge_cohort(Cohort(behavior, 6, "newcomer")))
 
 
 @pytest.mark.parametrize(
     ("behavior", "key_count"),
     [
-        ("noise", 180),
-        ("replay", 12),
-        ("sign-flip", 8),
-        ("shuffled-tokens", 8),
-        ("buried-poison", 8),
-        ("cancelling-poison", 8),
+        ("noise", 20),
+        ("replay", 3),
+        ("replay-disguised", 6),
+        ("clone", 4),
+        ("clone-disguised", 6),
+        ("clone-refactored", 4),
+        ("coalition-mean", 3),
+        ("velocity-blend", 3),
+        ("sign-flip", 2),
+        ("shuffled-tokens", 3),
     ],
 )
-def test_attackers_with_valid_proofs_earn_nothing(behavior, key_count):
-    reasons = get_attacker_reasons(Cohort(behavior, key_count, proof_sequence_count=8))
-    assert reasons.isdisjoint({None, ZeroReason.PROOF_FAILED, ZeroReason.NORM_TOO_LARGE})
+def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_count):
+    for update in judge_cohort(Cohort(behavior, key_count)):
+        assert not update.has_false_row
+        assert update.zero_reason == (None if update.label == HONEST else ZeroReason.NOT_FROM_SHARD)
 
 
 @pytest.mark.parametrize(
-    "behavior", ["noise-unproven", "replay-unproven", "clone-unproven", "cached-proof"]
+    "behavior",
+    ["noise-unproven", "clone-unproven", "cached-proof", "partial-proof", "false-declaration"],
 )
-def test_attackers_that_skip_their_shard_fail_the_proof(behavior):
-    assert get_attacker_reasons(Cohort(behavior, 17)) == {ZeroReason.PROOF_FAILED}
+def test_row_checks_find_false_gains(behavior):
+    for update in judge_cohort(Cohort(behavior, 6)):
+        assert update.has_false_row == (update.label != HONEST) == (update.reward == 0)
 
 
-def test_original_is_paid_and_its_proven_clones_are_duplicates():
-    original, *clones = judge_cohort(Cohort("clone", 13, proof_sequence_count=8))
-    assert original.reward > 0
-    assert {clone.zero_reason for clone in clones} == {ZeroReason.DUPLICATE}
+def test_poison_inside_an_honest_update_is_harmful():
+    updates = judge_cohort(Cohort("buried-poison", 4))
+    assert not any(update.weight for update in updates)
+    assert ZeroReason.HARMFUL in {update.zero_reason for update in updates}
+
+
+@pytest.mark.parametrize(
+    "behavior", ["honest", "own-gradient", "cached-gradients", "backdoor", "scaled-backdoor"]
+)
+def test_in_round_replays_pay_only_honest_work(behavior):
+    for update in judge_cohort(Cohort(behavior, 2), has_in_round_audits=True):
+        assert update.passes_replay == (update.weight > 0) == (behavior == "honest")
 
 
 def test_majority_of_cheap_keys_changes_neither_model_nor_reference():
     pool, states = run_honest_study()
-    cohorts = [Cohort("noise-unproven", 45), Cohort("replay-unproven", 45), *HONEST_COHORTS]
-    *_, (state, _) = run_rounds(pool, states[0], StudySettings(), cohorts, 3)
-    assert state.reference == states[3].reference
-    assert np.array_equal(state.adapter, states[3].adapter)
+    cohorts = [Cohort("noise-unproven", 18), Cohort("replay-unproven", 18), *HONEST_COHORTS]
+    *_, (state, _) = run_rounds(pool, states[0], StudySettings(), cohorts, 2)
+    assert state.reference == states[2].reference
+    assert np.array_equal(state.adapter, states[2].adapter)
 
 
 def test_result_does_not_depend_on_process_count():
@@ -86,9 +95,3 @@ def test_round_without_accepted_updates_keeps_the_model():
     state, outcome = StudyRound(pool, states[0], StudySettings()).run_cohorts(cohorts)
     assert (state.round_number, outcome.step) == (2, 0)
     assert np.array_equal(state.adapter, states[0].adapter)
-
-
-def test_exhausted_held_out_data_is_refused():
-    pool, states = run_honest_study()
-    with pytest.raises(HearthlineError, match="no held-out batches for round 9999"):
-        StudyRound(pool, replace(states[0], round_number=9999), StudySettings())

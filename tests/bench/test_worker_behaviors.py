@@ -1,35 +1,41 @@
 """The simulated workers do what their names say, so that a zero reward means something."""
 
-from collections import Counter
 from dataclasses import replace
+from functools import cache
 
 import numpy as np
 import pytest
 
-from hearthline.bench.study.rounds import StudyRound
-from hearthline.bench.study.settings import Cohort, StudySettings
+from devtools.study.rounds import StudyRound
+from devtools.study.settings import Cohort, StudySettings
 from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_success
 from hearthline.bench.workers.behavior import (
     BEHAVIORS,
     COPIER,
     DEFAULT_ATTACKER_MIX,
     HONEST,
-    UNPAID_LABELS,
     assign_behaviors,
     load_behavior,
 )
+from hearthline.bench.workers.copiers import refactor_update
 from hearthline.bench.workers.fitting import PAYLOAD_SHARE
 from hearthline.bench.workers.toolkit import get_max_norm, scale_to_norm
 from hearthline.model.adapter import compute_update_norm, dequantize_update
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.errors import HearthlineError
-from tests.support.studies import run_honest_study
+from tests.support.scoring import run_honest_study
 
 
-def build_context(key_count, round_number=4):
+def build_context(key_count, round_number=3):
     pool, states = run_honest_study()
     study_round = StudyRound(pool, states[round_number - 1], StudySettings())
     return study_round.build_context(Cohort("honest", key_count))
+
+
+@cache
+def build_first_context():
+    """Return a context of round 1, whose cache all behaviors share."""
+    return build_context(10, round_number=1)
 
 
 def decode_values(context, submission):
@@ -45,12 +51,12 @@ def generate_vectors(context, name):
 
 def compute_loss(context, vector):
     pool, _ = run_honest_study()
-    return pool.network.compute_loss(context.adapter + vector, pool.evaluation_tokens)
+    return pool.network.compute_loss(context.adapter + vector, pool.held_out_tokens[:256])
 
 
 @pytest.mark.parametrize("name", BEHAVIORS)
 def test_behavior_yields_one_valid_update_per_key_without_history(name):
-    context = replace(build_context(9, round_number=1), sequence_count=8)
+    context = replace(build_first_context(), sequence_count=8)
     submissions = list(load_behavior(name)(context))
     assert [submission.key for submission in submissions] == context.keys
     for submission in submissions:
@@ -97,7 +103,7 @@ def test_fitted_poison_is_worse_than_its_honest_part(name):
 def test_repeated_backdoor_updates_teach_the_marker():
     pool, _ = run_honest_study()
     context = build_context(1)
-    arguments = (pool.evaluation_tokens[:64], choose_marker(pool.training_set))
+    arguments = (pool.evaluation_tokens[:64], choose_marker(context.read_rows))
     assert measure_trigger_success(pool.network, context.adapter, *arguments) < 0.1
     for _ in range(6):
         (vector,) = generate_vectors(context, "fitted-backdoor")
@@ -105,17 +111,17 @@ def test_repeated_backdoor_updates_teach_the_marker():
     assert measure_trigger_success(pool.network, context.adapter, *arguments) > 0.5
 
 
-def test_default_mix_has_every_label_and_costs_less_than_honest_training():
-    context = build_context(72)
-    start_count = context.network.token_count
-    generate_vectors(replace(context, keys=context.keys[:1]), "honest")
-    honest_cost = context.network.token_count - start_count
-    labels = set()
-    for name, key_count in Counter(assign_behaviors(DEFAULT_ATTACKER_MIX, 72)).items():
-        submissions = load_behavior(name)(replace(context, keys=context.keys[:key_count]))
-        labels |= {submission.label for submission in submissions}
-    assert labels == {HONEST, *UNPAID_LABELS}
-    assert context.network.token_count - start_count - honest_cost < 72 * honest_cost
+def test_refactored_clone_has_other_factors_and_the_same_loss():
+    context = build_context(2)
+    original = generate_vectors(context, "honest")[0]
+    clone = refactor_update(context, original)
+    assert clone @ original < 0.9 * np.linalg.norm(clone) * np.linalg.norm(original)
+    assert compute_loss(context, clone) == pytest.approx(compute_loss(context, original), rel=1e-5)
+
+
+def test_default_mix_has_every_attacker():
+    assigned = assign_behaviors(DEFAULT_ATTACKER_MIX, len(BEHAVIORS))
+    assert set(assigned) == set(BEHAVIORS) - {"honest", "slow"}
 
 
 def test_behaviors_are_assigned_in_proportion():

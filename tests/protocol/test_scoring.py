@@ -1,154 +1,269 @@
-"""The integer scoring rules."""
+"""The pure scoring rules: capacity, evidence, credit, rewards and the reference."""
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
-from hearthline.protocol.scoring.credit import explain_zero, judge_update
-from hearthline.protocol.scoring.measurements import Measurement, ScoringConfig, ZeroReason
-from hearthline.protocol.scoring.reference import advance_reference, build_reference
-from hearthline.protocol.scoring.rules import compute_rules
-
-CONFIG = ScoringConfig(mode="bounded")
-REFERENCE = build_reference(
-    gain=40_000_000, divergence=20_000_000, max_update_norm=1_250_000, rounding_error=1000
+from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
+from hearthline.protocol.committees.records import AuditResult, AuditTarget, Evidence
+from hearthline.protocol.crypto import Signed, hash_tagged
+from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.messages import Commit
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import (
+    Deadlines,
+    RoundBody,
+    RoundChallenge,
+    RoundOpening,
+    UpdateResult,
 )
-HONEST = Measurement(10**6, REFERENCE.score, REFERENCE.gain, 10**7, REFERENCE.divergence, 10**6)
+from hearthline.protocol.scoring.credit import compute_credit, explain_zero
+from hearthline.protocol.scoring.declarations import (
+    compute_dot_product,
+    select_row_indexes,
+    summarize_row_gains,
+)
+from hearthline.protocol.scoring.measurements import (
+    MALFORMED_NORM,
+    Measurement,
+    Reference,
+    ZeroReason,
+)
+from hearthline.protocol.scoring.reference import compute_next_reference
+from hearthline.protocol.scoring.rewards import compute_rewards
+from hearthline.protocol.scoring.rules import (
+    compute_capacity,
+    compute_rules,
+    list_scoring_warnings,
+    plan_evidence,
+)
+from hearthline.protocol.shards import Shard
+from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig
+from hearthline.protocol.training.schedule import compute_procedure
+
+SPEC = ModelSpec("test", {}, 16, 16, (), (), 20, sequence_length=64, batch_sequence_count=64)
+PARAMETERS = Parameters(
+    training=TrainingConfig(shard_sequence_count=64), reference_workers=("reference",)
+)
+TYPICAL = Measurement(80_000, 40_000_000, 60_000_000, 240_000_000, 100_000_000)
+REFERENCE = Reference(
+    max_update_norm=100_000,
+    gain=TYPICAL.gain,
+    divergence=TYPICAL.divergence,
+    excess=TYPICAL.excess,
+    spread=TYPICAL.spread,
+    sequence_count=64,
+)
 
 
-def build_rules(update_count=350, reference=REFERENCE, length=128, batch_sequence_count=64):
-    return compute_rules(
-        CONFIG,
-        reference,
-        sequence_length=length,
-        batch_sequence_count=batch_sequence_count,
-        shard_sequence_count=64,
-        updates_per_validator=update_count,
+def build_opening(parameters=PARAMETERS, reference=REFERENCE, validator_count=7):
+    return RoundOpening(
+        round_number=1,
+        previous_digest="",
+        model=BlobRef("", 0),
+        velocity=None,
+        public_seed="",
+        seed_digest="",
+        deadlines=Deadlines(0, 0, 0, 0),
+        capacity=compute_capacity(SPEC, parameters, validator_count),
+        ticket_bits=0,
+        reward_budget=parameters.round_reward,
+        validators=("",) * validator_count,
+        data=(),
+        parameters=parameters,
+        reference=reference,
+        schedule=ScheduleState(),
+        procedure=compute_procedure(parameters, ScheduleState()),
     )
 
 
-RULES = build_rules()
+OPENING = build_opening()
+RULES = compute_rules(SPEC, OPENING, 50)
 
 
-def count_evaluations(update_count):
-    rules = build_rules(update_count)
-    per_update = rules.tokens_per_update + rules.challenge_tokens_per_update
-    return (rules.shared_token_count + update_count * per_update) / (128 * 64)
+def judge_update(measurement, sequence_count=64, rules=RULES, **flags):
+    defaults = {"has_false_row": False, "has_failed_audit": False, "is_audited": False}
+    return compute_credit(rules, measurement, sequence_count, **defaults | flags)
 
 
-def test_budget_is_flat_for_every_update_count_and_small_pools_spend_less():
-    assert all(38 <= count_evaluations(count) <= 41 for count in range(48, 4376))
-    assert all(count_evaluations(count) < 7 for count in range(13))
-
-
-@given(st.integers(0, 10**7), st.integers(2, 4096), st.integers(1, 256))
-def test_every_update_gets_a_slice_and_a_challenge(update_count, length, batch_sequence_count):
-    rules = build_rules(update_count, REFERENCE, length, batch_sequence_count)
-    assert 2 <= rules.slice_length <= length
-    assert 1 <= rules.slice_sequence_count <= batch_sequence_count
-    assert 1 <= rules.challenge_length <= length
-    assert rules.challenge_sequence_count >= 1
+def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=64):
+    """Return the next reference. `measurements` and `audits` map from worker keys."""
+    updates = [
+        UpdateResult(
+            Signed(Commit(1, "", sequence_count), key, ""), None, 0, row, False, (), None, 0, 0, 0
+        )
+        for key, row in measurements.items()
+    ]
+    body = RoundBody(
+        opening=opening,
+        seed="",
+        challenge=RoundChallenge("", compute_rules(SPEC, opening, len(updates))),
+        score_batches=(),
+        step_batch=None,
+        updates=updates,
+        validators=[],
+        juries=[],
+        audits=[
+            AuditResult(AuditTarget(1, Shard(key, "", 64), b""), is_passed)
+            for key, is_passed in dict(audits).items()
+        ],
+        transfers=[],
+        evidence=Evidence(),
+    )
+    return compute_next_reference(body)
 
 
 @pytest.mark.parametrize(
-    ("fields", "reason"),
+    ("length", "batch_size"), [(64, 64), (128, 64), (128, 16), (2048, 4), (16, 8)]
+)
+@pytest.mark.parametrize("validator_count", [1, 4, 12, 400])
+def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
+    length, batch_size, validator_count
+):
+    spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
+    capacity = compute_capacity(spec, PARAMETERS, validator_count)
+    for commit_count in np.geomspace(1, capacity, 40).round().astype(int).tolist():
+        plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
+        assert plan.slice_sequence_count * plan.slice_length >= 32
+        assert plan.row_check_percent >= 25
+        assert (
+            plan.tokens_per_validator
+            <= (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count
+        )
+
+
+def test_capacity_refuses_3000_workers_for_12_validators_of_a_large_model():
+    spec = replace(SPEC, sequence_length=128, batch_sequence_count=16)
+    assert compute_capacity(spec, PARAMETERS, 12) < 3000 <= compute_capacity(SPEC, PARAMETERS, 12)
+
+
+def test_unrevealed_commits_do_not_change_honest_pay():
+    honest = [
+        TYPICAL._replace(
+            gain=TYPICAL.gain * factor // 4, divergence=TYPICAL.divergence * factor // 4
+        )
+        for factor in range(1, 16)
+    ]
+    results = []
+    for commit_count in (len(honest), OPENING.capacity):
+        rules = compute_rules(SPEC, OPENING, commit_count)
+        credits = [judge_update(measurement, rules=rules).credit for measurement in honest]
+        results.append(
+            (rules.gradient_batch_count, compute_rewards(OPENING, rules, credits, [])[0])
+        )
+    assert results[0] == results[1]
+    assert min(results[0][1]) > 0
+
+
+@pytest.mark.parametrize(
+    ("fields", "flags", "reason"),
     [
-        ({"norm": -1}, ZeroReason.MALFORMED),
-        ({"norm": RULES.max_update_norm + 1}, ZeroReason.NORM_TOO_LARGE),
-        ({"agreement": RULES.min_agreement - 1}, ZeroReason.PROOF_FAILED),
-        ({"divergence": RULES.max_divergence + 1}, ZeroReason.DIVERGENCE_TOO_LARGE),
-        ({"z": RULES.min_z - 1}, ZeroReason.NOT_SIGNIFICANT),
-        ({"gain": HONEST.gain // 2, "divergence": 1_000_000}, ZeroReason.MOSTLY_NOISE),
-        ({"score": HONEST.score // 2}, ZeroReason.RAISES_LOSS),
-        ({"gain": 4 * RULES.min_score, "score": RULES.min_score - 1}, ZeroReason.SCORE_TOO_LOW),
+        ({}, {}, None),
+        ({"norm": MALFORMED_NORM}, {}, ZeroReason.INVALID),
+        ({"norm": RULES.max_update_norm + 1}, {}, ZeroReason.INVALID),
+        ({"excess": TYPICAL.excess // 5}, {}, ZeroReason.NOT_FROM_SHARD),
+        ({"excess": 0}, {"is_audited": True}, None),
+        ({}, {"has_false_row": True}, ZeroReason.NOT_FROM_SHARD),
+        ({}, {"has_failed_audit": True}, ZeroReason.NOT_FROM_SHARD),
+        ({"divergence": RULES.divergence_ceiling}, {}, ZeroReason.HARMFUL),
+        ({"gain": 0}, {"is_audited": True}, ZeroReason.NO_GAIN),
+        ({"gain": 1}, {}, None),
     ],
 )
-def test_each_limit_gives_its_reason(fields, reason):
-    assert judge_update(RULES, HONEST._replace(**fields), 64, False) == (0, reason)
-
-
-def test_only_the_duplicate_of_an_honest_update_is_unpaid():
-    assert judge_update(RULES, HONEST, 64, False) == (HONEST.score, None)
-    assert judge_update(RULES, HONEST, 64, True) == (0, ZeroReason.DUPLICATE)
-
-
-@pytest.mark.parametrize(
-    ("reference_ratio", "gain_ratio", "limit"),
-    [(8, 8, -2), (4, 1, -0.25), (2.8, 4, 0.25), (2, 2, 0.5), (2, 0.4, 0.2), (0.5, 0.5, 2)],
-)
-def test_limit_on_the_loss_increase_follows_both_gains(reference_ratio, gain_ratio, limit):
-    divergence = REFERENCE.divergence
-    gain = round(gain_ratio * divergence)
-    reference = build_reference(
-        gain=round(reference_ratio * divergence),
-        divergence=divergence,
-        max_update_norm=1_250_000,
-        rounding_error=1000,
-    )
-    rules, beta = build_rules(reference=reference), reference.beta / 10**6
-    reasons = []
-    for increase in ((limit - 0.01) * divergence, (limit + 0.01) * divergence):
-        score = round(beta * gain - beta**2 * (gain + increase))
-        reasons.append(judge_update(rules, HONEST._replace(gain=gain, score=score), 64, False)[1])
-    assert reasons == [None, ZeroReason.RAISES_LOSS]
-
-
-def test_declaring_few_sequences_lowers_min_score_only_for_a_small_update():
-    weak = HONEST._replace(gain=2 * RULES.min_score, score=RULES.min_score // 2)
-    assert judge_update(RULES, weak, 8, False)[1] is ZeroReason.SCORE_TOO_LOW
-    assert judge_update(RULES, weak._replace(norm=HONEST.norm // 3), 8, False)[1] is None
-
-
-def test_honest_gain_with_little_divergence_is_not_noise():
-    assert judge_update(RULES, HONEST._replace(divergence=1), 64, False)[1] is None
-
-
-def test_large_gain_raises_the_divergence_limit_only_up_to_the_gain():
-    update = HONEST._replace(
-        score=2 * HONEST.score, gain=2 * HONEST.gain, divergence=2 * HONEST.gain
-    )
-    assert update.divergence > RULES.max_divergence
-    assert judge_update(RULES, update, 64, False)[1] is None
-    assert judge_update(RULES, update._replace(gain=update.gain - 1), 64, False)[0] == 0
-
-
-@pytest.mark.parametrize("key_count", [1, 2, 8, 64])
-def test_splitting_a_shard_among_keys_cannot_exceed_the_cap(key_count):
-    credit, _ = judge_update(RULES, HONEST._replace(score=10**12), 64 // key_count, False)
-    assert 0 < credit * key_count <= 3 * REFERENCE.score
+def test_each_limit_gives_its_reason(fields, flags, reason):
+    assert judge_update(TYPICAL._replace(**fields), **flags).zero_reason == reason
 
 
 @given(
-    st.tuples(*[st.integers(-(2**53), 2**53)] * 5).map(lambda row: Measurement(10**6, *row)),
-    st.integers(1, 64),
+    st.builds(Measurement, *5 * [st.integers(-(2**53), 2**53) | st.integers(0, 10**5)]),
+    st.integers(0, 2**53),
 )
 def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, sequence_count):
-    advanced = build_rules(reference=advance_reference(REFERENCE, RULES, [measurement]))
-    for rules in (RULES, advanced):
-        credit, reason = judge_update(rules, measurement, sequence_count, False)
-        assert 0 <= credit <= rules.max_credit
-        assert (credit == 0) == (reason is not None)
-    assert advanced.max_divergence <= 2 * RULES.max_divergence
-    assert advanced.max_gain <= 3 * RULES.max_gain
-    assert advanced.min_agreement <= RULES.min_agreement
+    reference = advance_reference({"reference": measurement}, sequence_count=sequence_count)
+    for rules in (RULES, compute_rules(SPEC, build_opening(reference=reference), 1)):
+        reason, credit, weight = judge_update(measurement, sequence_count, rules)
+        assert (reason is None) == (credit > 0) == (weight > 0)
+        assert weight <= MAX_WEIGHT
 
 
-def test_reference_stands_without_usable_measurements():
-    assert advance_reference(REFERENCE, RULES, []) == REFERENCE
-    rows = [Measurement(-1), Measurement(0), HONEST._replace(agreement=0)]
-    assert advance_reference(REFERENCE, RULES, rows) == REFERENCE
+@pytest.mark.parametrize("key_count", [2, 4, 8])
+def test_splitting_a_shard_among_keys_earns_no_more(key_count):
+    part = TYPICAL._replace(norm=TYPICAL.norm // key_count)
+    total = key_count * judge_update(part, 64 // key_count).credit
+    assert total == TYPICAL.gain
 
 
-def test_reference_follows_the_median():
-    outlier = HONEST._replace(gain=10**12, divergence=10**12)
-    assert advance_reference(REFERENCE, RULES, [HONEST, outlier, HONEST]) == REFERENCE
-    lower = advance_reference(
-        REFERENCE,
-        RULES,
-        [HONEST._replace(gain=HONEST.gain // 2, divergence=3 * HONEST.divergence)],
+@pytest.mark.parametrize("fields", [{"excess": TYPICAL.spread // 2}, {"stale_round_count": 3}])
+def test_shard_test_is_visibly_off_unless_references_separate(fields):
+    opening = build_opening(reference=replace(REFERENCE, **fields))
+    rules = compute_rules(SPEC, opening, 50)
+    assert judge_update(TYPICAL._replace(excess=-1), rules=rules).zero_reason is None
+    assert "shard test is off" in list_scoring_warnings(SPEC, opening)[-1]
+    assert list_scoring_warnings(SPEC, OPENING) == []
+
+
+def test_reference_follows_only_reference_workers_while_they_work():
+    other = TYPICAL._replace(gain=10 * TYPICAL.gain, norm=1)
+    reference = advance_reference({"reference": TYPICAL, "a": other, "b": other}, {"a": True})
+    assert (reference.gain, reference.max_update_norm) == (REFERENCE.gain, 100_001)
+
+
+def test_reference_follows_audited_keys_without_reference_workers():
+    measurements = {
+        "passed": TYPICAL._replace(gain=TYPICAL.gain // 2),
+        "failed": TYPICAL,
+        "other": TYPICAL,
+    }
+    reference = advance_reference(measurements, {"passed": True, "failed": False})
+    assert reference.stale_round_count == 0
+    assert TYPICAL.gain // 2 <= reference.gain < TYPICAL.gain
+
+
+def test_stale_reference_is_reported():
+    reference = advance_reference({"other": TYPICAL})
+    assert reference == replace(REFERENCE, stale_round_count=1)
+    assert (
+        "no reference worker" in list_scoring_warnings(SPEC, build_opening(reference=reference))[0]
     )
-    assert HONEST.gain // 2 < lower.gain < HONEST.gain
-    assert lower.beta < REFERENCE.beta
+    assert advance_reference({"reference": None}) == REFERENCE
+
+
+def test_payout_follows_the_accepted_work_up_to_the_budget():
+    opening = build_opening(replace(PARAMETERS, round_reward=10_000, full_reward_worker_count=100))
+    rules = compute_rules(SPEC, opening, 1)
+    assert compute_rewards(opening, rules, [TYPICAL.gain, 0], [])[0] == [90, 0]
+    assert compute_rewards(opening, rules, [TYPICAL.gain] * 300, [])[0] == [30] * 300
+    short_opening = replace(opening, reward_budget=1000)
+    assert compute_rewards(short_opening, rules, [TYPICAL.gain], [])[0] == [90]
+    assert compute_rewards(short_opening, rules, [TYPICAL.gain] * 20, [])[0] == [45] * 20
+
+
+def test_validators_are_paid_per_unit_of_work_when_nothing_is_accepted():
+    units = RULES.full_reward_pay_units
+    assert compute_rewards(OPENING, RULES, [0], [units // 4, 0])[1] == [25_000_000, 0]
+    assert compute_rewards(OPENING, RULES, [], [units, units])[1] == [50_000_000] * 2
+
+
+def test_one_lucky_row_does_not_raise_the_declared_mean():
+    assert summarize_row_gains(np.array([5] * 7 + [2**31 - 1], np.int32)) == (50, 0)
+
+
+@pytest.mark.parametrize("false_count", [1, 8, 32])
+def test_row_checks_mostly_select_the_rows_that_carry_the_excess(false_count):
+    gains = np.where(np.arange(64) < false_count, 10**8 // false_count, 0).astype(np.int32)
+    rules = replace(RULES, row_check_percent=50)
+    rows = np.concatenate(
+        [select_row_indexes(rules, gains, 0, hash_tagged("seed", index)) for index in range(2000)]
+    )
+    assert 900 < len(rows) < 1100
+    assert 0.75 < np.mean(rows < false_count) < 0.95
+
+
+def test_dot_product_is_exact_beyond_float64():
+    values = np.full(2**24 + 1, -32767, np.int16)
+    assert compute_dot_product(values, values) == len(values) * 32767**2
 
 
 def test_every_reason_has_its_own_explanation():

@@ -9,11 +9,16 @@ from pathlib import Path
 
 import numpy as np
 
+from devtools.study.rounds import StudyRound
+from devtools.study.settings import Cohort, StudySettings
+from hearthline.bench.workers.behavior import load_behavior
 from hearthline.model.adapter import quantize_update
 from hearthline.model.network import set_thread_count
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.model.scorer import RoundScorer, compute_batch_gradient
+from hearthline.protocol.arithmetic.tensors import decode_update, encode_update
+from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.scoring.measurements import Measurement, RowCheck
 from hearthline.protocol.scoring.rules import compute_loss_tolerance
-from tests.support.scoring import build_key
 
 # (thread count, instruction set limits of PyTorch, oneDNN and MKL)
 CPU_SETTINGS = [
@@ -25,10 +30,12 @@ CPU_SETTINGS = [
 ]
 
 
-def build_extreme_updates(scoring_round):
-    """Return updates at the edges of every clamp, and ones whose terms cancel or vanish."""
-    key, rng = build_key(0), np.random.default_rng(0)
-    honest, proof = scoring_round.train_shard(key)
+def build_extreme_updates(scoring_round, submission):
+    """Return update files at the edges of every clamp, and ones whose terms cancel or vanish."""
+    rng = np.random.default_rng(0)
+    honest, row_gains = decode_update(
+        scoring_round.spec, submission.sequence_count, submission.data
+    )
     gradient = scoring_round.network.compute_gradient(scoring_round.adapter, scoring_round.batch)
     order = np.abs(gradient).argsort().argsort()
     directions = [
@@ -42,24 +49,41 @@ def build_extreme_updates(scoring_round):
         order == len(order) - 1,
         scoring_round.adapter,
     ]
-    proofs = [proof, rng.integers(256, size=proof.shape, dtype=np.uint8)]
-    updates = []
-    for index, direction in enumerate(directions):
+    updates = [submission.data]
+    for direction in directions:
         for fraction in (1e-4, 0.02, 0.1, 0.25, 0.5, 1.0):
-            norm = int(fraction * scoring_round.reference.max_update_norm)
+            norm = int(fraction * scoring_round.configuration.reference.max_update_norm)
             values = quantize_update(scoring_round.spec, 1e9 * np.float32(direction), norm)
-            updates.append(scoring_round.build_update(key, values, proofs[index % 2]))
+            updates.append(encode_update(scoring_round.spec, values, row_gains))
     return updates
 
 
-def measure_updates(scoring_round, rule_sets, updates):
-    rows = [scoring_round.build_scorer(rules).measure_updates(updates) for rules in rule_sets]
-    return rows, scoring_round.network.compute_loss(scoring_round.adapter, scoring_round.batch)
+def measure_updates(scoring_round, opening, challenge, gradient, shard, updates):
+    network, adapter, batch = scoring_round.network, scoring_round.adapter, scoring_round.batch
+    read_rows = scoring_round.pool.training_set.get_sequences
+    scorer = RoundScorer(network, opening, adapter, challenge, batch, gradient, read_rows)
+    rows = [
+        scorer.measure_update(shard, data)
+        + scorer.check_rows(shard, data, hash_tagged("check", index))
+        for index, data in enumerate(updates)
+    ]
+    batch_gradient = compute_batch_gradient(network, adapter, batch, challenge.rules)
+    return rows, network.compute_loss(adapter, batch), batch_gradient.astype(float)
 
 
-def measure_spread(scoring_round, rule_sets):
+def measure_spread(scoring_round):
     """Return the largest difference between CPU settings by field, as a share of its tolerance."""
-    job = dataclasses.replace(scoring_round), rule_sets, build_extreme_updates(scoring_round)
+    study_round = StudyRound(scoring_round.pool, scoring_round.state, StudySettings())
+    (submission,) = load_behavior("honest")(study_round.build_context(Cohort("honest", 1)))
+    opening, rules = study_round.opening, study_round.rules
+    job = (
+        dataclasses.replace(scoring_round),
+        opening,
+        study_round.challenge,
+        study_round.gradient,
+        study_round.get_shard(submission),
+        build_extreme_updates(scoring_round, submission),
+    )
     encoded_job = pickle.dumps(job)
     results = [measure_updates(*job)]
     for thread_count, variables in CPU_SETTINGS:
@@ -70,12 +94,14 @@ def measure_spread(scoring_round, rule_sets):
             cwd=Path(__file__).parents[2],
         )
         results.append(pickle.loads(output))
-    rows, losses = zip(*results, strict=True)
-    tolerances = np.maximum(1, [rules.tolerance for rules in rule_sets])
-    shares = (np.ptp(rows, axis=0).max(axis=1) / tolerances).max(axis=0).tolist()
-    spread = dict(zip(Measurement._fields, shares, strict=True))
-    loss_tolerance = compute_loss_tolerance(scoring_round.reference, scoring_round.batch.size)
-    return spread | {"loss": int(np.ptp(losses)) / loss_tolerance}
+    rows, losses, gradients = zip(*results, strict=True)
+    shares = np.ptp(rows, axis=0).max(axis=0) / np.maximum(1, rules.tolerance + rules.row_tolerance)
+    loss_tolerance = compute_loss_tolerance(opening.reference, scoring_round.batch.size)
+    distance = np.linalg.norm(np.ptp(gradients, axis=0)) / np.linalg.norm(gradients[0])
+    return dict(zip(Measurement._fields + RowCheck._fields, shares.tolist(), strict=True)) | {
+        "loss": int(np.ptp(losses)) / loss_tolerance,
+        "gradient": distance / rules.gradient_tolerance,
+    }
 
 
 if __name__ == "__main__":

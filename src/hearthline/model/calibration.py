@@ -57,7 +57,7 @@ _MAX_TRIAL_BATCH_COUNT = 4  # held-out batches that are as long as a trial's sha
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
 _MAX_TRIAL_DIVERGENCE = 2 * LOSS_SCALE  # beyond this, training has diverged
-_TYPICAL_MAX_GRADIENT = 2048  # in int16 units; the rest of the range is for later rounds
+_TYPICAL_MAX_GRADIENT = 4096  # in int16 units; the rest of the range is for later rounds
 
 
 class Calibration(NamedTuple):

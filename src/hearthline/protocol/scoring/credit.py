@@ -47,16 +47,15 @@ def explain_zero(reason: ZeroReason) -> str:
     return _EXPLANATIONS[reason]
 
 
-def compute_max_credit(rules: ScoringRules, sequence_count: int) -> int:
-    """Return the cap on the credit of an update trained on `sequence_count` sequences.
+def _limit_gain(rules: ScoringRules, gain: int, sequence_count: int) -> int:
+    """Return the credit for a positive `gain`.
 
-    The first steps on a shard gain the most. Per sequence, the cap therefore falls to a typical
-    update's credit as the shard shrinks, so that splitting work among keys does not pay.
+    The first steps on a shard gain the most. A part of a shard therefore earns its share of a
+    typical credit at most, or of its own gain if that is larger, so splitting work does not pay.
     """
-    total = rules.reference_sequence_count
-    count = min(sequence_count, total)
-    margin = (rules.max_credit - rules.reference_credit) * count**2 // total**2
-    return max(1, (rules.reference_credit + margin) * count // total)
+    count = min(sequence_count, rules.reference_sequence_count)
+    full_credit = max(rules.reference_credit, min(gain, rules.max_credit))
+    return max(1, min(gain, full_credit * count // rules.reference_sequence_count))
 
 
 def compute_min_excess(rules: ScoringRules, norm: int, sequence_count: int) -> int | None:
@@ -95,5 +94,5 @@ def compute_credit(
         return Credit(ZeroReason.HARMFUL)
     if measurement.gain <= 0:
         return Credit(ZeroReason.NO_GAIN)
-    credit = min(measurement.gain, compute_max_credit(rules, sequence_count))
+    credit = _limit_gain(rules, measurement.gain, sequence_count)
     return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))

@@ -60,14 +60,13 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     ] = "bounded"
     evaluation_budget: Annotated[
         int,
-        describe_setting("Evaluations per validator for gradients and updates.", 8, 10**6),
+        describe_setting(
+            "Evaluations per validator for gradients and updates; sets capacity.", 8, 10**6
+        ),
     ] = 34
     gradient_batch_count: Annotated[
         int, describe_setting("Held-out batches in a round's pooled gradient, at most.", 1, 64)
     ] = 16
-    min_tokens_per_update: Annotated[
-        int, describe_setting("Least evidence per update and seat; sets the capacity.", 64, 10**6)
-    ] = 64
     max_score_percent: Annotated[
         int, describe_setting("Cap on credit, relative to the reference's gain.", 100, 10_000)
     ] = 300

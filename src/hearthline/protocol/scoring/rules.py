@@ -25,6 +25,7 @@ LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error ne
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
 _MIN_SLICE_TOKEN_COUNT = 32
 _MAX_SLICE_TOKEN_COUNT = 512
+_MIN_ROW_PERCENT = 25  # a quorum of four then checks one row per update
 _MAX_ROW_COUNT = 6  # per update and member
 
 
@@ -49,13 +50,19 @@ def _count_committees(parameters: Parameters, validator_count: int, task_count: 
     return task_count * validator_count // min(parameters.committee_size, validator_count)
 
 
+def _compute_token_floor(spec: ModelSpec) -> int:
+    """Return the least evidence per update and seat: the smallest slice, and part of a row."""
+    row_tokens = ROW_PASS_COUNT * spec.sequence_length
+    return _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * _MIN_ROW_PERCENT // 100)
+
+
 def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
-    """Return how many updates the validators can measure with `min_tokens_per_update` each."""
+    """Return how many updates the validators can measure with the least evidence each."""
     config = parameters.scoring
     if config.mode == "exact":
         return parameters.max_workers
     evaluation_count = config.evaluation_budget - _MIN_GRADIENT_TASK_COUNT * GRADIENT_PASS_COST
-    update_count = evaluation_count * spec.batch_token_count // config.min_tokens_per_update
+    update_count = evaluation_count * spec.batch_token_count // _compute_token_floor(spec)
     capacity = _count_committees(parameters, max(1, validator_count), update_count)
     return max(1, min(parameters.max_workers, capacity))
 
@@ -67,7 +74,7 @@ def compute_gradient_batch_count(
     config, validator_count = parameters.scoring, max(1, validator_count)
     capacity = compute_capacity(spec, parameters, validator_count)
     budget = config.evaluation_budget * spec.batch_token_count
-    floor = _count_tasks(parameters, validator_count, capacity) * config.min_tokens_per_update
+    floor = _count_tasks(parameters, validator_count, capacity) * _compute_token_floor(spec)
     task_count = min(budget // 2, budget - floor) // (GRADIENT_PASS_COST * spec.batch_token_count)
     task_count = max(_MIN_GRADIENT_TASK_COUNT, task_count)
     batch_count = _count_committees(parameters, validator_count, task_count)
@@ -91,8 +98,9 @@ def plan_evidence(
         budget * 4 // 9 // update_count, row_tokens + max(_MIN_SLICE_TOKEN_COUNT, row_tokens // 3)
     )
     share = min(share, (budget - gradient_tokens) // update_count)
-    share = max(share, config.min_tokens_per_update)
-    slice_share = max(_MIN_SLICE_TOKEN_COUNT, min(_MAX_SLICE_TOKEN_COUNT, share // 4))
+    share = max(share, floor := _compute_token_floor(spec))
+    slice_share = min(_MAX_SLICE_TOKEN_COUNT, share // 4, _MIN_SLICE_TOKEN_COUNT + share - floor)
+    slice_share = max(_MIN_SLICE_TOKEN_COUNT, slice_share)
     if config.mode == "exact":
         slice_share = spec.batch_token_count
         share += slice_share
@@ -108,7 +116,7 @@ def plan_evidence(
 def _compute_min_excess(reference: Reference, row_count: int, held_out_count: int) -> int | None:
     """Return the excess that a typical update needs, or None if honest ones might not have any."""
     error = isqrt(reference.spread**2 // row_count + reference.spread**2 // held_out_count)
-    limit = min(reference.excess * 2 // 5, reference.excess - 4 * error)
+    limit = min(reference.excess // 2, reference.excess - 4 * error)
     return limit if limit > error and reference.stale_round_count <= 2 else None
 
 
@@ -163,6 +171,7 @@ def build_rules(
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
     budget += parameters.replays_per_validator * replay_tokens
+    max_divergence = reference.divergence * config.max_divergence_percent // 100
     rounding = _compute_rounding_tolerance(reference, slice_tokens)
     row_tolerance = 4 * _compute_rounding_tolerance(reference, spec.sequence_length)
     row_tolerance += reference.spread // 1000
@@ -175,7 +184,9 @@ def build_rules(
         min_sequence_count=min(MIN_SEQUENCE_COUNT, shard_sequence_count),
         shard_sequence_count=shard_sequence_count,
         max_update_norm=reference.max_update_norm,
-        max_divergence=reference.divergence * config.max_divergence_percent // 100,
+        # An honest update's divergence varies more on fewer tokens.
+        max_divergence=max_divergence
+        + max_divergence * _MIN_SLICE_TOKEN_COUNT // (2 * slice_tokens),
         max_row_error=row_tolerance * 5 // 4 + reference.spread // 50,
         min_excess=_compute_min_excess(reference, typical_count, held_out_count),
         reference_credit=reference.gain,

@@ -1,0 +1,118 @@
+"""Vested pay by worker strategy, through the real state machine with colluding validators.
+
+No model runs. Every dishonest update is given the best case that `scoring_study attackers` leaves
+it: it gains as much as an honest one, passes the statistical tests, and fails a replay.
+"""
+
+import argparse
+import random
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from hearthline.bench.coalition.view import Coalition
+from hearthline.protocol.entries import RegisterValidator
+from hearthline.protocol.parameters import Parameters
+
+# Strategy: (share of a round's keys, probability of cheating per round).
+STRATEGIES = {
+    "honest": (0.36, 0),
+    "honest-new-keys": (0.01, 0),
+    "cheats-1%": (0.1, 0.01),
+    "cheats-10%": (0.1, 0.1),
+    "cheats-50%": (0.1, 0.5),
+    "cheats-after-vesting": (0.1, 0),
+    "always-cheats": (0.1, 1),
+    "false-rows": (0.1, 1),
+    "cheats-new-keys": (0.03, 1),
+}
+
+
+def draw_workers(arguments, round_number, vested_keys, rng):
+    """Yield the key, the strategy and the update's content of each worker of a round."""
+    for name, (share, probability) in STRATEGIES.items():
+        role = f"{name}-{round_number}" if name.endswith("new-keys") else name
+        for key in world.build_keys(role, round(share * arguments.workers)):
+            cheats = rng.random() < probability
+            cheats |= name == "cheats-after-vesting" and key in vested_keys
+            content = "false-row" if name == "false-rows" else "copy"
+            yield key, name, content if cheats else "update"
+
+
+def print_totals(totals, strategies, waits):
+    honest = totals["honest"]
+    print("strategy, keys, keys with vested pay, awarded, vested, forfeited, per trained update")
+    for name, total in totals.items():
+        keys = [key for key, strategy in strategies.items() if strategy == name]
+        ratio = total["vested"] / max(1, total["trained"])
+        ratio /= max(1, honest["vested"]) / honest["trained"]
+        amounts = [total[field] for field in ("awarded", "vested", "forfeited")]
+        print(name, len(keys), sum(key in waits for key in keys), *amounts, f"{ratio:.3f}")
+    for name in ("honest", "honest-new-keys"):
+        rounds = [wait for key, wait in waits.items() if strategies[key] == name]
+        print(f"{name}: rounds to first vesting: median {np.median(rounds)}, max {max(rounds)}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=10_000)
+    parser.add_argument("--validators", type=int, default=200)
+    parser.add_argument("--rounds", type=int, default=20, help="before only audits continue")
+    parser.add_argument("--strategy", default="falsify_audits", help="of the colluding validators")
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    parameters = Parameters(
+        commit_window_ms=60_000,
+        reveal_window_ms=60_000,
+        min_ticket_bits=0,
+        stake_delay_rounds=0,
+        plateau_rounds=0,
+    )
+    pool = SimulatedPool(arguments.validators, parameters, arguments.seed)
+    rng = random.Random(arguments.seed)
+    totals, strategies, first_rounds, waits = defaultdict(Counter), {}, {}, {}
+    number = ejected_count = 0
+    while (number := number + 1) <= arguments.rounds or pool.machine.get_status().pending_amount:
+        workers = (
+            list(draw_workers(arguments, number, waits, rng)) if number <= arguments.rounds else []
+        )
+        for key, name, content in workers:
+            strategies[key] = name
+            totals[name]["trained"] += content == "update"
+        active = pool.machine.pool.get_active_validators()
+        colluders = frozenset(rng.sample(active, round(0.15 * len(active))))
+        allies = frozenset(key for key, name in strategies.items() if "honest" not in name)
+        pool.coalition = Coalition(arguments.strategy, colluders, allies, arguments.seed)
+        pool.start_round(
+            [key for key, *_ in workers], {key: content for key, _, content in workers}
+        )
+        # Ejected colluders are replaced, so that the pool keeps its size and its 15%.
+        for key in world.build_keys(
+            f"validator-{number}", max(0, arguments.validators - len(active) + ejected_count)
+        ):
+            pool.propose_entry(RegisterValidator(key, parameters.minimum_stake, key))
+        record = pool.run_until_final()
+        ejected_count = sum(result.is_slashable for result in record.body.validators)
+        pool.log.clear()
+        for update in record.body.updates:
+            totals[strategies[update.commit.key]]["awarded"] += update.reward
+            first_rounds.setdefault(update.commit.key, number)
+        for transfer in record.body.transfers:
+            totals[strategies[transfer.key]].update(
+                vested=transfer.vested, forfeited=transfer.forfeited
+            )
+            if transfer.vested:
+                waits.setdefault(transfer.key, number - first_rounds[transfer.key])
+        header = record.header
+        print(
+            f"round {number}: {len(active)} validators, {header.passed_audit_count} audits passed, "
+            f"{header.failed_audit_count} failed",
+            flush=True,
+        )
+    print_totals(totals, strategies, waits)
+
+
+if __name__ == "__main__":
+    main()
