@@ -7,7 +7,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 
 
 class ScriptedNodes:
-    """Nodes named by their behavior: "ok", "hang", "flaky" or an error code, plus a digit."""
+    """Nodes named "ok", "slow", "hang", "flaky" or an error code, plus a digit."""
 
     def __init__(self):
         self.started = []
@@ -22,15 +22,21 @@ class ScriptedNodes:
                 await asyncio.Event().wait()
             finally:
                 self.cancelled.append(attempt.name)
+        if behavior == "slow":  # succeeds once its hedge has started
+            while not attempt.is_hedged:
+                await asyncio.sleep(0.001)
+            behavior = "ok"
         if behavior == "flaky":
             behavior = "ok" if self.started.count(attempt.name) > 2 else "overloaded"
         if behavior != "ok":
             raise RefusedError(ErrorCode(behavior), "scripted")
         return attempt.name
 
-    async def run_operation(self, names, stall_timeout_s=0.05, **options):
+    async def run_operation(self, names, stall_timeout_s=0.05, fallback_names="", **options):
         policy = HedgePolicy(stall_timeout_s, **{"abandon_timeout_s": 600} | options)
-        operation = HedgedOperation(names.split(), self.run_attempt, policy, self.health)
+        operation = HedgedOperation(
+            names.split(), self.run_attempt, policy, self.health, fallback_names.split()
+        )
         return await operation.collect_results("the item")
 
 
@@ -47,7 +53,7 @@ async def test_quorum_passes_failed_and_stalled_nodes():
     ("names", "expected"),
     [
         ("", "not_found"),
-        ("not_found1 not_found2", "not_found: no storage node has the item"),
+        ("not_found1 not_found2", "not_found: no node has the item"),
         ("overloaded1 not_found1", "unavailable: .*overloaded1"),
         ("hang1", "unavailable: .*no progress"),
         ("reveal_late1 ok1", "reveal_late"),
@@ -55,26 +61,37 @@ async def test_quorum_passes_failed_and_stalled_nodes():
 )
 async def test_failures_are_summarized(names, expected):
     with pytest.raises(RefusedError, match=expected):
-        await ScriptedNodes().run_operation(names, abandon_timeout_s=0.2)
+        await ScriptedNodes().run_operation(names, abandon_timeout_s=0.2, skips_not_found=True)
 
 
 async def test_failed_node_is_retried_while_another_hangs():
     nodes = ScriptedNodes()
-    assert await nodes.run_operation("hang1 flaky1", retries_nodes=True) == ["flaky1"]
+    assert await nodes.run_operation("hang1 flaky1", retry_timeout_s=600) == ["flaky1"]
     assert nodes.started == ["hang1", "flaky1", "flaky1", "flaky1"]
 
 
-async def test_general_stall_hedges_only_a_few_operations():
+async def test_only_wasted_hedges_use_up_the_budget():
     nodes = ScriptedNodes()
-    operations = asyncio.gather(
-        *(nodes.run_operation("hang1 hang2", max_hedged_operations=3) for _ in range(50)),
-        return_exceptions=True,
-    )
-    while "hang2" not in nodes.started:
-        await asyncio.sleep(0.05)
-    await asyncio.sleep(0.2)
-    assert nodes.started.count("hang2") == 3
-    operations.cancel()
-    with pytest.raises(asyncio.CancelledError):
-        await operations
-    assert nodes.health.hedged_operation_count == 0
+    initial_tokens = nodes.health.hedge_tokens
+    for _ in range(20):
+        assert await nodes.run_operation("hang1 ok1", 0.001) == ["ok1"]
+    assert nodes.health.hedge_tokens == initial_tokens
+    for _ in range(10):
+        assert await nodes.run_operation("slow1 hang1", 0.001) == ["slow1"]
+    assert nodes.health.hedge_tokens < 2
+
+
+async def test_min_count_suffices_only_when_no_other_node_responds():
+    options = {"required_count": 3, "min_count": 2}
+    assert len(await ScriptedNodes().run_operation("ok1 ok2 hang1 ok3", **options)) == 3
+    assert len(await ScriptedNodes().run_operation("ok1 ok2 hang1 unavailable1", **options)) == 2
+    with pytest.raises(RefusedError, match="unavailable"):
+        await ScriptedNodes().run_operation("ok1 unavailable1 unavailable2", **options)
+
+
+async def test_fallback_nodes_replace_failed_nodes_but_not_stalled_ones():
+    nodes = ScriptedNodes()
+    options = {"fallback_names": "not_found1 ok1", "skips_not_found": True, "retry_timeout_s": 600}
+    assert await nodes.run_operation("slow1 not_found1", **options) == ["slow1"]
+    assert await nodes.run_operation("unavailable1 not_found1", **options) == ["ok1"]
+    assert nodes.started.count("ok1") == 1

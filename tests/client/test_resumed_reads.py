@@ -34,7 +34,9 @@ async def connect_to_faulty_node(fault, supports_range=True):
     application.router.add_get("/v1/blobs/{digest}", send_blob)
     async with (
         serve_application(application, "127.0.0.1:0") as port,
-        storage.StorageClient([StorageNode("node", f"http://127.0.0.1:{port}")]) as client,
+        storage.StorageClient(
+            [StorageNode("node", f"http://127.0.0.1:{port}")], timeout_s=0
+        ) as client,
     ):
         yield client
 
@@ -49,8 +51,7 @@ async def test_interrupted_read_resumes_at_its_offset(fault, monkeypatch, tmp_pa
         assert client.byte_count == 2 * len(DATA)
 
 
-async def test_response_that_ignores_the_range_is_not_appended(monkeypatch):
-    monkeypatch.setattr(storage, "_READ_RETRY_S", 0)
+async def test_response_that_ignores_the_range_is_not_appended():
     async with connect_to_faulty_node("disconnect", supports_range=False) as client:
         with pytest.raises(RefusedError, match="ignored the Range header"):
             await client.fetch_blob(BLOB)

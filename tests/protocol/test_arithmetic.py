@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from hearthline.bench.simulation import world
+from devtools.simulation import world
 from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT, compute_mean, compute_weighted_sum
 from hearthline.protocol.crypto import is_signature_valid, sign_message

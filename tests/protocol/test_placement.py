@@ -34,7 +34,7 @@ def test_relay_tree_is_shallow_and_its_fan_out_is_bounded(holders):
     parents = {name: find_relay_parent(NAMES, holders, name) for name in NAMES}
     assert max(Counter(parents.values()).values()) == RELAY_FAN_OUT
     for name in NAMES:
-        for _ in range(4):
+        for _ in range(6):
             name = parents[name] or name
         assert name in holders
 

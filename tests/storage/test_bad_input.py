@@ -21,11 +21,11 @@ def get_peak_memory(cluster):
         return next(1024 * int(line.split()[1]) for line in file if line.startswith("VmHWM"))
 
 
-async def test_internal_endpoints_need_the_operator_token(single_node_cluster):
-    routes = [("PUT", "files/" + "0" * 64)]
-    routes += [("POST", path) for path in ("replicas", "inventory", "losses")]
-    for token in (None, "0" * 64):
-        client = single_node_cluster.create_client(operator_token=token)
+async def test_internal_endpoints_need_the_peer_token(single_node_cluster):
+    routes = [("PUT", f"{path}/{'0' * 64}") for path in ("files", "replicas")]
+    routes += [("POST", path) for path in ("replicas/" + "0" * 64, "inventory", "losses")]
+    for token in (None, "0" * 64, single_node_cluster.pool.get_storage_token(NODE)):
+        client = single_node_cluster.create_client(peer_token=token)
         for method, path in routes:
             with pytest.raises(RefusedError, match="unauthorized"):
                 await client.send_request(NODE, method, f"/internal/v1/{path}", dict, data=b"{}")
@@ -42,16 +42,17 @@ async def test_mutated_requests_never_cause_a_server_error(single_node_cluster):
     cluster, rng = single_node_cluster, random.Random(0)
     (submission,) = await cluster.open_reveal_window()
     digest, worker = submission.blob.digest, submission.reveal.key
-    claim = cluster.sign_sum(SumTask(1, 0, (), (), (), 0), b"sum")
+    claim = cluster.sign_sum(SumTask(1, (), 0, 1, 0, 0), b"sum")
     requests = [
         (f"PUT /v1/reveals?offset={len(submission.data) - 3}", submission.reveal),
         ("PUT /v1/sums", claim),
         (f"GET /v1/reveals/1/{worker}", None),
-        (f"GET /v1/blobs/{digest}?size=5&holders=storage-0,x&for_relay=true", None),
+        (f"GET /v1/blobs/{digest}?size=5", None),
         (f"GET /v1/blobs/{cluster.pool.genesis.initial_model.digest}", None),
         (f"PUT /v1/blobs/{digest}?round_number=1&worker={worker}", None),
         (f"PUT /v1/blobs/{digest}?round_number=1", None),
         (f"POST /v1/blobs/{digest}/scrub", None),
+        (f"POST /v1/blobs/{digest}/items", None),
     ]
     host, port = cluster.pool.config.storage[0].listen.split(":")
     statuses = set()
@@ -74,25 +75,31 @@ async def test_mutated_requests_never_cause_a_server_error(single_node_cluster):
     await cluster.upload_reveals([submission])
 
 
-async def test_flood_of_invalid_uploads_is_refused_in_bounded_memory(single_node_cluster):
-    cluster = single_node_cluster
-    (submission,) = await cluster.open_reveal_window()
-    stranger = cluster.sign_submission(cluster.round_number, submission.blob, submission.data)
-    messages = [stranger.reveal, replace(submission.reveal, signature="0" * 128), submission.reveal]
-    initial_memory, body = get_peak_memory(cluster), bytes(2**20)
+async def test_flood_of_invalid_uploads_is_refused_in_bounded_memory(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=2**20) as cluster:
+        (submission,) = await cluster.open_reveal_window()
+        size = len(submission.data)
+        uncommitted = cluster.sign_submission(
+            cluster.round_number, submission.blob, submission.data
+        )
+        forged = replace(submission.reveal, signature="0" * 128)
+        requests = [(uncommitted.reveal, size), (forged, size), (submission.reveal, 2**40)]
+        initial_memory = get_peak_memory(cluster)
+        codes = set()
 
-    async def send_requests(message):
-        for _ in range(8):
-            reader, writer = await cluster.open_upload(NODE, "/v1/reveals", message, 2**40)
-            with contextlib.closing(writer):
-                writer.write(body)
-                response = await read_raw_response(reader)
-        return response["code"]
+        async def send_requests(message, length):
+            for _ in range(8):
+                reader, writer = await cluster.open_upload(NODE, "/v1/reveals", message, length)
+                with contextlib.closing(writer):
+                    writer.write(submission.data[: 2**20])
+                    codes.add((await read_raw_response(reader))["code"])
 
-    flood = asyncio.gather(*map(send_requests, messages * 40))
-    await cluster.upload_reveals([submission])
-    assert set(await flood) == {"no_commitment", "bad_signature", "too_large"}
-    assert get_peak_memory(cluster) - initial_memory < 150 * 2**20  # of 960 MiB sent
+        flood = asyncio.gather(*(send_requests(*request) for request in requests * 40))
+        await cluster.upload_reveals([submission])
+        await flood
+        # A request is `unavailable` if the next one of its key restarts the upload.
+        assert codes - {"unavailable"} == {"no_commitment", "bad_signature", "too_large"}
+        assert get_peak_memory(cluster) - initial_memory < 150 * 2**20  # of 960 MiB sent
 
 
 async def test_memory_of_a_whole_round_does_not_depend_on_the_update_size(tmp_path):

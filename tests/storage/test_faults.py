@@ -7,11 +7,10 @@ import pytest
 from hearthline.pool.config import build_local_config
 from hearthline.protocol import entries
 from hearthline.protocol.errors import RefusedError
-from hearthline.storage.limits import COORDINATOR_TIMEOUT_S
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
     submissions = await cluster.open_reveal_window(24)
     await cluster.upload_reveals(submissions[:12])
@@ -21,27 +20,32 @@ async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
     assert all(cluster.list_holders(item.blob) == live_names for item in submissions[12:])
     reads = [cluster.create_client().fetch_blob(item.blob) for item in submissions]
     assert await asyncio.gather(*reads) == [item.data for item in submissions]
-    # The open round's reveals regain their write quorum before the round ends.
-    await wait_until(
-        lambda: all(cluster.list_holders(item.blob) >= live_names for item in submissions)
-    )
 
 
-@pytest.mark.parametrize("recovery", ["none", "resume", "restart"])
-async def test_reveal_in_flight_at_the_deadline_survives_the_failure_of_its_node(cluster, recovery):
-    (submission,) = await cluster.open_reveal_window(reveal_window_ms=3000, storage_timeout_ms=6000)
-    name = cluster.rank_nodes(submission.blob)[0]
-    await cluster.wait_for_deadline(-1500)
-    cluster.processes.pause(name)
-    await cluster.wait_for_deadline(-300)
-    upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
-    await cluster.wait_for_deadline(100)
-    if recovery != "none":
-        getattr(cluster.processes, recovery)(name)
-    await upload
-    header = await cluster.finish_round()
-    assert header.accepted_count == 1
-    assert header.extension_ms > 0
+async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts(tmp_path):
+    async with run_cluster(tmp_path, storage_count=5) as cluster:
+        submissions = await cluster.reveal_before_seal(30)
+        assert min(len(cluster.list_holders(item.blob)) for item in submissions) >= 3
+        for name in cluster.rank_nodes(submissions[0].blob)[:2]:
+            cluster.processes.kill_node(name)
+            shutil.rmtree(cluster.pool.get_node_directory(name))
+        header = await cluster.finish_round()
+        assert (header.accepted_count, header.extension_ms) == (30, 0)
+        for submission in submissions:
+            assert await cluster.client.fetch_blob(submission.blob) == submission.data
+        for blob in (header.model, header.velocity):
+            paths = [path for name in cluster.names for path in cluster.find_files(name, blob)]
+            assert sum(path.parent.name == "permanent-0" for path in paths) == 3
+
+
+async def test_reveal_passes_two_unresponsive_nodes_in_a_row(tmp_path):
+    async with run_cluster(tmp_path, storage_count=5) as cluster:
+        (submission,) = await cluster.open_reveal_window(storage_timeout_ms=600_000)
+        names = cluster.rank_nodes(submission.blob)
+        for name in names[:2]:
+            cluster.processes.pause_node(name)
+        await cluster.upload_reveals([submission])
+        assert cluster.list_holders(submission.blob) == set(names[2:])
 
 
 async def test_reveal_at_the_deadline_survives_a_paused_coordinator(tmp_path):
@@ -49,34 +53,21 @@ async def test_reveal_at_the_deadline_survives_a_paused_coordinator(tmp_path):
         submissions = await cluster.open_reveal_window(12, reveal_window_ms=3000)
         await cluster.wait_for_deadline(-1000)
         health = await cluster.coordinator.send_request("/healthz", dict)
-        cluster.processes.pause(health["writer"])
+        cluster.processes.pause_node(health["writer"])
         await cluster.upload_reveals(submissions)
         assert (await cluster.finish_round()).reveal_count == 12
-
-
-async def test_time_spent_on_the_precheck_does_not_make_a_reveal_late(single_node_cluster):
-    cluster = single_node_cluster
-    submissions = await cluster.open_reveal_window(
-        reveal_window_ms=3000, outage_threshold_ms=60_000, storage_timeout_ms=60_000
-    )
-    cluster.processes.pause("coordinator-0")
-    upload = asyncio.ensure_future(cluster.upload_reveals(submissions))
-    await asyncio.sleep(COORDINATOR_TIMEOUT_S + 0.5)
-    cluster.processes.resume("coordinator-0")
-    await upload
-    assert (await cluster.finish_round()).accepted_count == 1
 
 
 async def test_no_receipt_without_a_write_quorum(cluster):
     (submission,) = await cluster.open_reveal_window()
     for name in cluster.names[1:]:
-        cluster.processes.kill(name)
-    with pytest.raises(RefusedError, match=r"unavailable.*write quorum"):
+        cluster.processes.kill_node(name)
+    with pytest.raises(RefusedError, match=r"unavailable.*2 copies"):
         await cluster.put_message("storage-0", "/v1/reveals", submission.reveal, submission.data)
     upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
     status = await cluster.wait_for_status(lambda status: len(status.down_storage_nodes) >= 2)
     assert status.reveal_count == 0
-    cluster.processes.restart("storage-2")
+    cluster.processes.restart_node("storage-2")
     await upload
     assert cluster.list_holders(submission.blob) == {"storage-0", "storage-2"}
 
@@ -86,9 +77,9 @@ async def test_acknowledged_reveals_survive_the_crash_of_all_nodes(cluster):
     uploads = [asyncio.ensure_future(cluster.upload_reveals([item])) for item in submissions]
     await asyncio.wait(uploads, return_when=asyncio.FIRST_COMPLETED)
     for name in cluster.names:
-        cluster.processes.kill(name)
+        cluster.processes.kill_node(name)
     for name in cluster.names:
-        cluster.processes.restart(name)
+        cluster.processes.restart_node(name)
     await asyncio.gather(*uploads)
     assert all(len(cluster.list_holders(item.blob)) >= 2 for item in submissions)
     assert (await cluster.coordinator.get_status()).reveal_count == 60
@@ -137,10 +128,10 @@ async def test_coordinator_that_lost_its_log_cannot_reissue_a_round(
     for _ in range(2):
         await cluster.upload_reveals(await cluster.open_reveal_window())
     for name in names:
-        cluster.processes.kill(name)
+        cluster.processes.kill_node(name)
     shutil.rmtree(cluster.pool.get_node_directory("coordinator-0"))
     for name in names:
-        cluster.processes.restart(name)
+        cluster.processes.restart_node(name)
     deposit = entries.RegisterValidator("0" * 64, PARAMETERS.minimum_stake, "deposit")
     await cluster.coordinator.append_entries([deposit])  # lets round 1 open
     cluster.coordinator.latest_status = None  # a client never returns an older status

@@ -26,8 +26,7 @@ async def sum_updates(cluster):
     """Return the mean's blob. The step is not chosen until the returned tasks are exhausted."""
     tasks = cluster.answer_tasks()
     task = await anext(tasks)
-    data = tensors.encode_sum(await cluster.compute_sum(task))
-    await cluster.client.upload_sum(cluster.sign_sum(task, data), data)
+    await cluster.upload_sum(task, await cluster.compute_sum(task))
     return (await cluster.wait_for_status(lambda status: status.mean)).mean, tasks
 
 
@@ -97,9 +96,9 @@ def run_storage_with_request_limit(pool, name):
 
 async def test_polls_expire_are_limited_and_end_when_their_round_is_skipped(single_node_cluster):
     cluster, (name,) = single_node_cluster, single_node_cluster.names
-    cluster.processes.stop(name)
+    cluster.processes.stop_node(name)
     target = f"{__name__}:run_storage_with_request_limit"
-    cluster.processes.start(name, target, {"pool": cluster.pool, "name": name})
+    cluster.processes.start_node(name, target, {"pool": cluster.pool, "name": name})
     await cluster.wait_until_healthy(name)
     await cluster.open_reveal_window()
     url = f"{cluster.client.urls[name]}/v1/means/{cluster.round_number}"

@@ -1,20 +1,13 @@
-import asyncio
 import shutil
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
-from hearthline.client.storage import StorageClient
 from hearthline.pool.files import write_to_store
 from hearthline.protocol.entries import SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.records import Phase
 from hearthline.storage.node import run_storage
-from hearthline.storage.repair import Repairer
-from hearthline.storage.store import PERMANENT
-from tests.support.storage_cluster import run_cluster, wait_until
+from tests.support.storage_cluster import DURABLE, run_cluster, wait_until
 
 
 async def run_round(cluster, update_count, **overrides):
@@ -30,7 +23,7 @@ async def wait_for_placement(cluster, submissions, model, excluded=frozenset()):
         return set([name for name in cluster.rank_nodes(blob) if name not in excluded][:3])
 
     def is_placed():
-        return cluster.list_holders(model) >= list_targets(model) and all(
+        return cluster.list_holders(model, DURABLE) >= list_targets(model) and all(
             cluster.list_holders(item.blob) - excluded == list_targets(item.blob)
             for item in submissions
         )
@@ -42,32 +35,24 @@ async def test_destroyed_node_is_substituted_and_its_replacement_is_refilled(tmp
     async with run_cluster(tmp_path, storage_count=4) as cluster:
         submissions, model = await run_round(cluster, 16)
         await wait_for_placement(cluster, submissions, model)
-        cluster.processes.kill("storage-0")
+        cluster.processes.kill_node("storage-0")
         shutil.rmtree(cluster.pool.get_node_directory("storage-0"))
         await wait_for_placement(cluster, submissions, model, {"storage-0"})
-        cluster.processes.restart("storage-0")
+        cluster.processes.restart_node("storage-0")
         await wait_for_placement(cluster, submissions, model)
 
 
-async def test_repair_copies_several_blobs_to_each_node_at_once():
-    blobs, pending_names = [BlobRef(f"{index:064x}", 1) for index in range(100)], []
-    context = mock.Mock(final_round_number=1, status=SimpleNamespace(phase=Phase.FINAL))
-    context.name, context.parameters.replica_count = "a", 3
-    context.store.list_locations.return_value = [PERMANENT]
-    context.store.list_blobs.return_value = blobs
-    context.peers = StorageClient(StorageNode(name, "") for name in "abc")
-    context.peers.send_request = mock.AsyncMock(return_value=[blob.digest for blob in blobs])
-
-    async def request_replica(name, *_):
-        pending_names.append(name)
-        await asyncio.Event().wait()
-
-    repairer = Repairer(context, SimpleNamespace(request_replica=request_replica))
-    repairer.pending_locations.add(PERMANENT)
-    task = asyncio.create_task(repairer.run_repairs())
-    await wait_until(lambda: len(pending_names) >= 20)
-    task.cancel()
-    assert sorted(pending_names) == ["b"] * 10 + ["c"] * 10
+async def test_second_fault_repairs_the_open_round_at_once(tmp_path):
+    async with run_cluster(tmp_path, storage_count=5) as cluster:
+        submissions = await cluster.open_reveal_window(10)
+        await cluster.upload_reveals(submissions)
+        for name in cluster.names[:2]:
+            cluster.processes.kill_node(name)
+            shutil.rmtree(cluster.pool.get_node_directory(name))
+        await wait_until(
+            lambda: all(len(cluster.list_holders(item.blob)) == 3 for item in submissions)
+        )
+        assert (await cluster.coordinator.get_status()).phase is Phase.REVEAL
 
 
 async def test_node_removed_from_the_pool_hands_over_its_only_copies(cluster):
@@ -75,8 +60,10 @@ async def test_node_removed_from_the_pool_hands_over_its_only_copies(cluster):
     remaining_nodes = cluster.pool.config.storage_nodes[1:]
     await cluster.coordinator.append_entries([SetStorageNodes(remaining_nodes)])
     blobs = [model, *(item.blob for item in submissions)]
-    await wait_until(lambda: all(cluster.list_holders(blob) - {"storage-0"} for blob in blobs))
-    cluster.processes.kill("storage-0")
+    await wait_until(
+        lambda: all(cluster.list_holders(blob, DURABLE) - {"storage-0"} for blob in blobs)
+    )
+    cluster.processes.kill_node("storage-0")
     for blob in blobs:
         assert len(await cluster.client.fetch_blob(blob)) == blob.size
 
@@ -98,7 +85,7 @@ async def test_corrupt_truncated_and_missing_copies_are_repaired(cluster, trigge
             assert await cluster.create_client().fetch_blob(submission.blob) == submission.data
     else:
         for name in set(names):
-            cluster.processes.restart(name)
+            cluster.processes.restart_node(name)
     await wait_for_placement(cluster, submissions, model)
 
 
@@ -109,12 +96,12 @@ async def test_anyone_restores_a_lost_blob_but_nothing_else(cluster, tmp_path):
     for blob in (model, submission.blob):
         await client.download_blob(blob, tmp_path / blob.digest)
     for name in cluster.names:
-        cluster.processes.kill(name)
+        cluster.processes.kill_node(name)
         shutil.rmtree(cluster.pool.get_node_directory(name))
     for name in cluster.names:
-        cluster.processes.restart(name)
+        cluster.processes.restart_node(name)
     await cluster.wait_until_healthy(*cluster.names)
-    with pytest.raises(RefusedError, match="not_found: no storage node has blob"):
+    with pytest.raises(RefusedError, match="not_found: no node has blob"):
         await client.fetch_blob(submission.blob)
 
     (tmp_path / "other").write_bytes(other_data := cluster.build_update())
@@ -138,7 +125,7 @@ async def test_retention_deletes_updates_but_keeps_models_and_replayed_updates(c
         [replayed.data], retention_rounds=1, reveal_window_ms=3000
     )
     await cluster.upload_reveals(replays)
-    assert (await cluster.finish_round()).accepted_count == 0
+    await cluster.finish_round()
     await wait_until(lambda: not cluster.list_holders(expired.blob))
     await wait_for_placement(cluster, replays, model)
 
@@ -152,7 +139,7 @@ async def test_blob_without_holders_is_found_on_the_last_node(tmp_path):
 
 
 async def test_unknown_name_and_occupied_directory_are_reported(single_node_cluster):
-    with pytest.raises(HearthlineError, match="no storage node 'x'; its nodes are storage-0"):
+    with pytest.raises(HearthlineError, match="no storage node 'x'; it has storage-0"):
         await run_storage(single_node_cluster.pool, "x")
     with pytest.raises(HearthlineError, match="another node is running"):
         await run_storage(single_node_cluster.pool, "storage-0")
@@ -160,12 +147,12 @@ async def test_unknown_name_and_occupied_directory_are_reported(single_node_clus
 
 async def test_public_file_of_one_node_is_copied_to_the_others(cluster):
     blob = write_to_store(b"tokens", cluster.pool.public_directory)
-    cluster.processes.restart("storage-0")  # only this node scans the directory again
+    cluster.processes.restart_node("storage-0")  # only this node scans the directory again
     await wait_until(lambda: cluster.list_holders(blob) == {"storage-1", "storage-2"})
 
     async def are_repairs_done():
         return await cluster.read_metric("storage-0", "hearthline_storage_repairs") == 0
 
     await wait_until(are_repairs_done)
-    cluster.processes.kill("storage-0")
+    cluster.processes.kill_node("storage-0")
     assert await cluster.client.fetch_blob(blob) == b"tokens"

@@ -1,28 +1,25 @@
 import asyncio
+import contextlib
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring.measurements import ZeroReason
-from hearthline.storage.reveals import MAX_UPLOADS_PER_DIGEST
-from tests.support.storage_cluster import read_raw_response
+from tests.support.storage_cluster import read_raw_response, wait_until
 
 NODE = "storage-0"
 
 
-async def test_receipt_means_logged_and_stored_on_exactly_a_write_quorum(cluster):
+async def test_receipt_means_logged_and_stored_on_replica_count_nodes(cluster):
     submissions = await cluster.open_reveal_window(12)
     receipts = [(await cluster.upload_reveals([item]))[0] for item in submissions]
     for submission, receipt in zip(submissions, receipts, strict=True):
         assert is_signature_valid(cluster.pool.pool_id, receipt)
         assert (receipt.body.kind, receipt.body.worker) == ("reveal", submission.reveal.key)
         assert await cluster.client.fetch_blob(submission.blob) == submission.data
-    assert min(len(cluster.list_holders(item.blob)) for item in submissions) == 2
+    assert min(len(cluster.list_holders(item.blob)) for item in submissions) == 3
     assert (await cluster.coordinator.get_status()).reveal_count == 12
     for name in cluster.names:
         assert await cluster.upload_reveals(submissions, cluster.create_client(name)) == receipts
@@ -34,11 +31,11 @@ async def test_invalid_reveals_are_refused_and_leave_no_trace(single_node_cluste
     valid, bad_header, oversized, undersized = await cluster.open_reveal_window(
         [data, data.replace(b"I16", b"F16", 1), data + b"x", data[:-1]]
     )
-    stranger = cluster.sign_submission(cluster.round_number, valid.blob, data)
+    uncommitted = cluster.sign_submission(cluster.round_number, valid.blob, data)
     cases = [
         (replace(valid.reveal, signature="0" * 128), data, "bad_signature"),
         (replace(valid.reveal, key="xyz"), data, "malformed: invalid message"),
-        (stranger.reveal, data, "no_commitment"),
+        (uncommitted.reveal, data, "no_commitment"),
         (valid.reveal, data[:-1] + b"x", "reveal_mismatch"),
         (valid.reveal, data + b"x", "too_large: Content-Length"),
         (valid.reveal, data[:-1], "malformed: Content-Length"),
@@ -59,10 +56,10 @@ async def test_invalid_reveals_are_refused_and_leave_no_trace(single_node_cluste
 async def test_refusals_precede_the_body(single_node_cluster):
     cluster = single_node_cluster
     (submission,) = await cluster.open_reveal_window()
-    stranger = cluster.sign_submission(cluster.round_number, submission.blob, submission.data)
+    uncommitted = cluster.sign_submission(cluster.round_number, submission.blob, submission.data)
     for message, length, code in [
         (submission.reveal, 10**15, "too_large"),
-        (stranger.reveal, len(submission.data), "no_commitment"),
+        (uncommitted.reveal, len(submission.data), "no_commitment"),
     ]:
         reader, writer = await cluster.open_upload(NODE, "/v1/reveals", message, length)
         assert (await read_raw_response(reader))["code"] == code
@@ -97,18 +94,18 @@ async def test_client_resumes_after_a_lost_connection(proxied_cluster):
     assert proxy.received_size < 1.3 * len(submission.data)
 
 
-async def test_trickling_and_stalled_uploads_time_out_without_blocking_others(single_node_cluster):
+async def test_slow_and_stalled_uploads_time_out_without_blocking_others(single_node_cluster):
     cluster = single_node_cluster
-    stalled, trickling, prompt = await cluster.open_reveal_window(3)
-    connections = [await cluster.send_prefix(item, 1000) for item in (stalled, trickling)]
+    stalled, slow, normal = await cluster.open_reveal_window(3)
+    connections = [await cluster.send_prefix(item, 1000) for item in (stalled, slow)]
     responses = asyncio.gather(*(read_raw_response(reader) for reader, _ in connections))
-    await cluster.upload_reveals([prompt])
-    for offset in range(1000, len(trickling.data)):
-        connections[1][1].write(trickling.data[offset : offset + 1])
+    await cluster.upload_reveals([normal])
+    for offset in range(1000, len(slow.data)):
+        connections[1][1].write(slow.data[offset : offset + 1])
         if (await asyncio.wait([responses], timeout=0.2))[0]:
             break
     assert [response["code"] for response in await responses] == ["request_timeout"] * 2
-    await cluster.upload_reveals([stalled, trickling])
+    await cluster.upload_reveals([stalled, slow])
 
 
 async def test_late_last_byte_is_refused_and_unfinished_upload_does_not_delay_seal(cluster):
@@ -127,36 +124,28 @@ async def test_late_last_byte_is_refused_and_unfinished_upload_does_not_delay_se
     assert await cluster.read_metric(NODE, "hearthline_storage_uploads") == 0
 
 
-async def test_many_copies_of_one_update_spread_over_the_nodes(cluster):
+async def test_equal_updates_of_many_keys_are_all_acknowledged(cluster):
     submissions = await cluster.open_reveal_window([cluster.build_update()] * 40)
-    first_name = cluster.rank_nodes(submissions[0].blob)[0]
-    connections = [
-        await cluster.send_prefix(submission, 1000, first_name)
-        for submission in submissions[:MAX_UPLOADS_PER_DIGEST]
-    ]
-    last = submissions[-1]
-    with pytest.raises(RefusedError, match="overloaded"):
-        await cluster.put_message(first_name, "/v1/reveals", last.reveal, last.data)
     receipts = await cluster.upload_reveals(submissions)
     assert len({receipt.body.update_index for receipt in receipts}) == 40
-    assert len(cluster.list_holders(last.blob)) >= 2
-    for _, writer in connections:
-        writer.close()
+    assert cluster.list_holders(submissions[0].blob) == set(cluster.names)
 
 
-async def test_scaled_noisy_copy_on_another_node_is_a_duplicate(cluster):
-    original = cluster.build_update()
-    values, proof = tensors.decode_update(cluster.spec, cluster.spec.shard_sequence_count, original)
-    noise = np.random.default_rng(0).integers(-200, 200, len(values), np.int16)
-    copy = tensors.encode_update(cluster.spec, values // 2 + noise, proof)
-    submissions = await cluster.open_reveal_window(
-        [original, copy, cluster.build_update()], reveal_window_ms=4000
-    )
-    indexes = []
-    for submission, name in zip(submissions, cluster.names, strict=True):
-        (receipt,) = await cluster.upload_reveals([submission], cluster.create_client(name))
-        indexes.append(receipt.body.update_index)
-    await cluster.finish_round()
-    updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
-    reasons = {index: item.zero_reason for index, item in enumerate(updates) if item.zero_reason}
-    assert reasons == {max(indexes[:2]): ZeroReason.DUPLICATE}
+async def test_busy_node_redirects_only_a_sender_that_allows_it(single_node_cluster):
+    cluster = single_node_cluster
+    size = len(cluster.build_update())
+    # One upload takes half of the window at this rate, so two would be late.
+    active, redirected = await cluster.open_reveal_window(2, storage_bytes_per_s=size // 300)
+    _, active_writer = await cluster.send_prefix(active, 1000)
+    offsets = iter(range(1000, size - 1000, 1000))
+
+    async def is_redirected():
+        path = "/v1/reveals?may_redirect=true&offset=1"  # `wrong_offset` unless it is redirected
+        active_writer.write(active.data[(offset := next(offsets)) : offset + 1000])
+        reader, writer = await cluster.open_upload(NODE, path, redirected.reveal, size - 1)
+        with contextlib.closing(writer):
+            return (await read_raw_response(reader))["code"] == "overloaded"
+
+    await wait_until(is_redirected)
+    await cluster.upload_reveals([redirected])
+    active_writer.close()

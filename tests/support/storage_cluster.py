@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import inspect
 import os
+import ssl
 from dataclasses import dataclass
 
 import aiohttp
@@ -14,51 +15,60 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 from nacl.signing import SigningKey
+from yarl import URL
 
-from hearthline.bench.coalition.knowledge import build_typical_measurement
-from hearthline.bench.simulation import world
+from devtools.simulation import world
+from devtools.simulation.validator import ScriptedValidator
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.local.pool import LocalPool
-from hearthline.pool.config import build_local_config, write_config
-from hearthline.pool.directory import PoolDirectory, derive_signing_key
+from hearthline.pool.config import TlsConfig, build_local_config, write_config
+from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_to_store
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.arithmetic.merge import compute_weighted_sum
 from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.subjects import build_claim, compute_sum_subject
 from hearthline.protocol.crypto import Signed, compute_digest, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, TensorSpec
 from hearthline.protocol.messages import (
     Commit,
-    Report,
+    Reservation,
     Reveal,
-    SumClaim,
     compute_commitment,
-    encode_rows,
 )
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
+from hearthline.protocol.scoring.measurements import ScoringConfig
+from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.tcp_proxy import TcpProxy
 
-SECRET = bytes(range(32))
-VALIDATOR_KEY = SigningKey(bytes(32))
+(VALIDATOR,) = world.build_keys("validator", 1)
+DURABLE = "[up]*"  # matches the directories of updates and of permanent blobs
 PARAMETERS = Parameters(
     commit_window_ms=500,
     reveal_window_ms=600_000,
-    max_ticket_bits=0,
+    min_ticket_bits=0,
+    draw_percent=0,
     stake_delay_rounds=0,
     task_timeout_ms=600_000,
+    committee_size=1,
+    quorum_size=1,
+    seats_per_validator=1,
+    scoring=ScoringConfig(mode="exact", gradient_batch_count=1),  # admits any number of workers
+    training=TrainingConfig(mode="open"),
 )
 
 
 @dataclass
 class Submission:
-    signing_key: SigningKey
+    reservation: Signed[Reservation]
     commit: Signed[Commit]
     reveal: Signed[Reveal]
     data: bytes
@@ -81,27 +91,52 @@ async def wait_until(predicate, timeout_s=120):
 def create_pool_directory(path, config, value_count):
     spec = replace(world.SPEC, layout=(TensorSpec("adapter", (value_count,)),))
     adapter = np.random.default_rng(0).standard_normal(value_count, np.float32)
-    genesis = world.build_genesis(0, config.parameters)
+    genesis = world.build_genesis(0, config.parameters, spec=spec)
     genesis = replace(
         genesis,
-        pool_key=get_public_key(derive_signing_key(SECRET)),
-        model=spec,
         initial_model=write_to_store(tensors.encode_model(spec, adapter), path / "public"),
         data=replace(genesis.data, held_out_digest=write_to_store(b"-", path / "held-out").digest),
     )
     (path / "genesis.json").write_bytes(msgspec.json.encode(genesis))
-    (path / "secret").write_text(SECRET.hex())
+    (path / "secret").write_text(world.SECRET.hex())
     write_config(path / "pool.toml", config)
     return PoolDirectory(path)
 
 
+def enable_tls(config, directory):
+    """Return `config` with https URLs, and with a certificate in `directory`."""
+    hosts = {URL(node.url).host for node in (*config.coordinators, *config.storage)}
+    files = write_credentials(os.urandom(32), hosts, directory)
+    tls = TlsConfig(*map(str, (files.certificate_file, files.key_file, files.authority_file)))
+
+    def use_https(node, *fields):
+        urls = {field: getattr(node, field).replace("http:", "https:") for field in fields}
+        return replace(node, **urls)
+
+    coordinators = tuple(use_https(node, "url", "internal_url") for node in config.coordinators)
+    storage = tuple(use_https(node, "url") for node in config.storage)
+    return replace(config, tls=tls, coordinators=coordinators, storage=storage)
+
+
 @contextlib.asynccontextmanager
-async def run_cluster(path, storage_count=3, value_count=100_000, config=None):
+async def run_cluster(
+    path,
+    storage_count=3,
+    value_count=100_000,
+    config=None,
+    uses_tls=False,
+    ca_file=None,
+    start_storage=LocalPool.start_storage,
+):
     config = config or build_local_config(1, storage_count, PARAMETERS)
+    config = enable_tls(config, path / "tls") if uses_tls else config
     pool = create_pool_directory(path, config, value_count)
     with LocalPool(pool) as processes:
-        processes.start_servers()
-        async with create_session() as session:
+        for node in config.coordinators:
+            processes.start_coordinator(node.name)
+        for node in config.storage:
+            start_storage(processes, node.name)
+        async with create_session(ca_file or config.ca_file) as session:
             cluster = StorageCluster(pool, processes, session)
             await cluster.prepare_pool()
             yield cluster
@@ -110,7 +145,7 @@ async def run_cluster(path, storage_count=3, value_count=100_000, config=None):
 
 
 @contextlib.asynccontextmanager
-async def run_proxied_cluster(path, storage_count=3):
+async def run_proxied_cluster(path, storage_count=3, **options):
     """Run storage nodes whose inbound connections pass `cluster.proxies[name]`."""
     config = build_local_config(1, 2 * storage_count, PARAMETERS)
     async with contextlib.AsyncExitStack() as stack:
@@ -119,7 +154,9 @@ async def run_proxied_cluster(path, storage_count=3):
             proxy = TcpProxy(*(int(item.listen.split(":")[1]) for item in (spare, node)))
             proxies[node.name] = await stack.enter_async_context(proxy)
             nodes.append(replace(node, url=spare.url))
-        async with run_cluster(path, config=replace(config, storage=tuple(nodes))) as cluster:
+        async with run_cluster(
+            path, config=replace(config, storage=tuple(nodes)), **options
+        ) as cluster:
             cluster.proxies = proxies
             yield cluster
 
@@ -141,8 +178,7 @@ class StorageCluster:
 
     async def prepare_pool(self):
         """Wait for the nodes, register the validator, and pause the pool."""
-        key = get_public_key(VALIDATOR_KEY)
-        deposit = entries.RegisterValidator(key, PARAMETERS.minimum_stake, "deposit")
+        deposit = entries.RegisterValidator(VALIDATOR, PARAMETERS.minimum_stake, "deposit")
         await self.wait_until_healthy(*self.names)
         await self.coordinator.append_entries([entries.SetPaused(True), deposit])
 
@@ -151,19 +187,25 @@ class StorageCluster:
         nodes = [node for node in self.pool.config.storage_nodes if not names or node.name in names]
         return StorageClient(nodes, session=self.session, **options)
 
+    async def create_operator_client(self):
+        return self.create_client(peer_token=(await self.coordinator.get_storage_keys()).peer_token)
+
     def rank_nodes(self, blob):
         return self.client.placement.rank_nodes(blob.digest)
 
-    def find_files(self, name, blob):
-        return list(self.pool.get_node_directory(name).glob(f"blobs-v1/*/{blob.digest}"))
+    def find_files(self, name, blob, directories="*"):
+        return list(
+            self.pool.get_node_directory(name).glob(f"blobs-v1/{directories}/{blob.digest}")
+        )
 
-    def list_holders(self, blob):
+    def list_holders(self, blob, directories="*"):
         """Return the nodes whose data directory has an intact file of `blob`."""
         holders = set()
         for name in self.names:
             with contextlib.suppress(FileNotFoundError):
                 digests = [
-                    compute_digest(path.read_bytes()) for path in self.find_files(name, blob)
+                    compute_digest(path.read_bytes())
+                    for path in self.find_files(name, blob, directories)
                 ]
                 holders.update([name] * (blob.digest in digests))
         return holders
@@ -198,26 +240,23 @@ class StorageCluster:
         )
 
     def build_update(self):
+        """Return a random update that the scripted validator accepts."""
         values = self._rng.integers(-3000, 3000, self.spec.value_count, np.int16)
-        proof_size = self.spec.sequence_length * tensors.PROOF_BYTES_PER_TOKEN
-        proof = np.zeros((self.spec.shard_sequence_count, proof_size), np.uint8)
-        return tensors.encode_update(self.spec, values, proof)
-
-    def build_distinct_updates(self, count):
-        """Return `count` rotations of one update, which is faster than drawing new values."""
-        data = self.build_update()
-        return [
-            b"".join([data[:1000], data[offset:], data[1000:offset]])
-            for offset in range(1000, 1000 + 2 * count, 2)
-        ]
+        while True:
+            gains = self._rng.integers(0, 1000, PARAMETERS.training.shard_sequence_count, np.int32)
+            data = tensors.encode_update(self.spec, values, gains)
+            if world.compute_true_measurement(compute_digest(data)).gain > world.REFERENCE.gain / 4:
+                return data
 
     def sign_submission(self, round_number, model, data):
+        """`data` is an update, or only its `BlobRef`."""
         signing_key, pool_id = SigningKey.generate(), self.pool.pool_id
-        reveal = Reveal(round_number, compute_digest(data), len(data), os.urandom(32).hex())
+        blob = data if isinstance(data, BlobRef) else BlobRef(compute_digest(data), len(data))
+        reveal = Reveal(round_number, blob.digest, blob.size, os.urandom(32).hex())
         commitment = compute_commitment(pool_id, model.digest, get_public_key(signing_key), reveal)
-        commit = Commit(round_number, commitment, self.spec.shard_sequence_count, 0, 0)
-        messages = [sign_message(signing_key, pool_id, body) for body in (commit, reveal)]
-        return Submission(signing_key, *messages, data)
+        commit = Commit(round_number, commitment, PARAMETERS.training.shard_sequence_count)
+        bodies = (Reservation(round_number, 0), commit, reveal)
+        return Submission(*(sign_message(signing_key, pool_id, body) for body in bodies), data)
 
     async def abandon_round(self):
         status = await self.coordinator.get_status()
@@ -247,10 +286,14 @@ class StorageCluster:
 
     async def _submit_commits(self, submissions):
         """Return False if the machine was too slow for the commit window."""
-        results = await asyncio.gather(
-            *(self.coordinator.submit_commit(item.commit) for item in submissions),
-            return_exceptions=True,
-        )
+
+        async def submit_commit(submission):
+            client = self.coordinator
+            while not (await client.submit_reservation(submission.reservation)).body.shard_seed:
+                await asyncio.sleep(0.01)
+            await client.submit_commit(submission.commit)
+
+        results = await asyncio.gather(*map(submit_commit, submissions), return_exceptions=True)
         errors = [result for result in results if isinstance(result, Exception)]
         assert all(error.code is ErrorCode.COMMIT_LATE for error in errors), errors
         return not errors
@@ -261,16 +304,6 @@ class StorageCluster:
             *(client.upload_reveal(item.reveal, item.data) for item in submissions)
         )
 
-    async def read_blob(self, blob, client=None):
-        """Download and verify `blob` without keeping it."""
-
-        async def discard_chunks(chunks):
-            async for _ in chunks:
-                pass
-
-        client = client or self.client
-        await client.read_blob(blob, client.list_likely_holders(blob), discard_chunks)
-
     async def put_message(self, name, path, message, data):
         """Send one upload request, without failover."""
         headers = {MESSAGE_HEADER: msgspec.json.encode(message).decode()}
@@ -278,8 +311,10 @@ class StorageCluster:
 
     async def open_upload(self, name, path, message, content_length):
         """Send only the head of an upload request, and return the connection's streams."""
-        host, port = self.client.urls[name].removeprefix("http://").split(":")
-        reader, writer = await asyncio.open_connection(host, port)
+        url, ca_file = URL(self.client.urls[name]), self.pool.config.ca_file
+        context = ssl.create_default_context(cafile=ca_file) if url.scheme == "https" else None
+        reader, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
+        path = url.path.rstrip("/") + path
         writer.write(self.encode_upload_head(path, message, content_length))
         return reader, writer
 
@@ -302,46 +337,50 @@ class StorageCluster:
         await wait_until(has_prefix)
         return reader, writer
 
-    def sign_sum(self, task, data):
-        claim = SumClaim(
-            self.round_number, task.task_id, compute_digest(data), len(data), task.divisor
-        )
-        return sign_message(VALIDATOR_KEY, self.pool.pool_id, claim)
+    def sign_sum(self, task, data, subject=None):
+        subject, digest = subject or compute_sum_subject(task), compute_digest(data)
+        claim = build_claim(self.spec, self.round_number, task, subject, digest, len(data))
+        return world.sign_body(self.pool.pool_id, VALIDATOR, claim)
 
     async def compute_sum(self, task):
-        files = await asyncio.gather(*map(self.client.fetch_blob, task.inputs))
-        count = self.spec.shard_sequence_count
-        vectors = [tensors.decode_update(self.spec, count, data)[0] for data in files]
-        return compute_weighted_sum(self.spec.value_count, zip(vectors, task.weights, strict=True))
+        async def fetch_term(item):
+            data = await self.client.fetch_blob(item.blob)
+            if item.sequence_count is None:
+                return tensors.decode_sum(item.value_count, data), item.weight
+            return tensors.decode_update(self.spec, item.sequence_count, data)[0], item.weight
+
+        terms = await asyncio.gather(*map(fetch_term, task.inputs))
+        return compute_weighted_sum(self.spec.value_count, terms)
 
     async def answer_tasks(self):
-        """Report scores and losses until the round is final; yield each sum task to the caller."""
-        number, cursor, is_finished = self.round_number, 0, False
-        opening = await self.coordinator.get_opening(number)
-        rules = (await self.coordinator.get_challenge(number)).rules
-        measurement = tuple(build_typical_measurement(opening.reference, rules))
-        while not is_finished:
-            feed = await self.coordinator.get_feed(number, get_public_key(VALIDATOR_KEY), cursor)
-            cursor, is_finished = cursor + len(feed.events), feed.is_finished
-            for event in feed.events:
-                match event:
-                    case tasks.ScoreTask():
-                        await self._submit_report(event, (measurement,) * len(event.update_indexes))
-                    case tasks.StepTask() | tasks.EvaluationTask():
-                        await self._submit_report(event, ((world.compute_true_loss(event),),))
-                    case tasks.SumTask():
-                        yield event
+        """Answer tasks until the round is final; yield the task of the root sum to the caller."""
+        number, client = self.round_number, self.coordinator
+        opening, challenge = await client.get_opening(number), await client.get_challenge(number)
+        validator = ScriptedValidator(self.pool.pool_id, opening, VALIDATOR, self.spec)
+        signing_key = world.get_signing_key(VALIDATOR)
+        while not (
+            feed := await client.get_feed(number, signing_key, validator.cursor)
+        ).is_finished:
+            for task in validator.read_events(feed.events):
+                message = validator.build_answer(task, challenge).message
+                if isinstance(task, tasks.ReportTask):
+                    await client.submit_reports([message])
+                elif isinstance(task, tasks.GradientTask):
+                    values = np.ones(self.spec.value_count, np.int16)
+                    await self.upload_sum(task, values, message.body.subject)
+                elif task.divisor and validator.feed.scoring:
+                    yield task
+                else:
+                    await self.upload_sum(task, await self.compute_sum(task))
 
-    async def _submit_report(self, task, rows):
-        report = Report(self.round_number, task.task_id, encode_rows(rows), 0)
-        message = sign_message(VALIDATOR_KEY, self.pool.pool_id, report)
-        await self.coordinator.submit_reports([message])
+    async def upload_sum(self, task, values, subject=None):
+        data = tensors.encode_sum(values)
+        await self.client.upload_sum(self.sign_sum(task, data, subject), data)
 
     async def finish_round(self):
         """Answer all tasks correctly and return the round's header."""
         async for task in self.answer_tasks():
-            data = tensors.encode_sum(await self.compute_sum(task))
-            await self.client.upload_sum(self.sign_sum(task, data), data)
+            await self.upload_sum(task, await self.compute_sum(task))
         return await self.coordinator.get_header(self.round_number, wait=True)
 
     async def reveal_before_seal(self, update_count, **overrides):

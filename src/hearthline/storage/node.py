@@ -212,7 +212,7 @@ class StorageServer:
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         query = service.read_parameters(request, _BlobQuery)
         with self._means.prioritize_read(query.digest):
-            return await self._sender.send_blob(request, query.digest, query.size is not None)
+            return await self._sender.send_blob(request, query.digest, query.size)
 
     async def _get_items(self, request: web.Request) -> web.StreamResponse:
         digest = service.read_parameters(request, _BlobQuery).digest

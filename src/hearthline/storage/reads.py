@@ -36,10 +36,10 @@ class BlobSender:
         self._relay = relay
 
     async def send_blob(
-        self, request: web.Request, digest: Digest, may_relay: bool
+        self, request: web.Request, digest: Digest, claimed_size: int | None
     ) -> web.StreamResponse:
-        """Answer a GET or HEAD `request` for `digest`."""
-        size, read_range = await self._open_blob(digest, may_relay)
+        """Answer a GET or HEAD `request` for `digest`. With `claimed_size`, it may be relayed."""
+        size, read_range = await self._open_blob(digest, claimed_size)
         response = web.StreamResponse(headers=_BLOB_HEADERS)
         offset, end = 0, size
         if "Range" in request.headers:
@@ -81,12 +81,12 @@ class BlobSender:
 
         return await send_chunks(request, web.StreamResponse(), read_pages(), size)
 
-    async def _open_blob(self, digest: Digest, may_relay: bool) -> tuple[int, RangeReader]:
+    async def _open_blob(self, digest: Digest, claimed_size: int | None) -> tuple[int, RangeReader]:
         store = self._store
         if (
-            may_relay
+            claimed_size
             and not store.get_path(digest)
-            and (blob := await self._relay.find_blob(digest))
+            and (blob := await self._relay.find_blob(digest, claimed_size))
         ):
             return blob.size, partial(self._relay.read_blob, blob)
         if self._bucket is not None and not store.get_path(digest):

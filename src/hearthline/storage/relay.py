@@ -9,6 +9,7 @@ import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator
 
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file
+from hearthline.protocol.arithmetic.tensors import build_mean_header
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -56,9 +57,10 @@ class BlobRelay:
             genesis.evaluation_set,
             *genesis.model.base_files.values(),
         ]
+        self._new_blob_sizes = (build_mean_header(genesis.model)[1], genesis.initial_model.size)
         self._pulls: dict[Digest, tuple[_Pull, asyncio.Task[None]]] = {}
 
-    async def find_blob(self, digest: Digest) -> BlobRef | None:
+    async def find_blob(self, digest: Digest, claimed_size: int) -> BlobRef | None:
         """Return the blob `digest` if this node relays it."""
         context = self._context
 
@@ -66,7 +68,8 @@ class BlobRelay:
             blobs = (*self._list_round_blobs(status), *self._genesis_blobs)
             return next((blob for blob in blobs if blob.digest == digest), None)
 
-        if context.status.phase not in (Phase.COMMIT, Phase.FINAL):
+        is_round_ending = context.status.phase not in (Phase.COMMIT, Phase.FINAL)
+        if is_round_ending and claimed_size in self._new_blob_sizes:
             await context.wait_for_status(find_in_status, _STATUS_LAG_S)
         return find_in_status(context.status)
 

@@ -208,8 +208,9 @@ class RevealReceiver:
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
         # Copies have no deadline, so they leave all links to the last uploads.
+        pause_s = _COPY_PAUSE_TRANSFER_COUNT * context.compute_transfer_s(blob.size)
         remaining_s = self._get_remaining_s()
-        if 0 < remaining_s < _COPY_PAUSE_TRANSFER_COUNT * context.compute_transfer_s(blob.size):
+        if 0 < remaining_s < min(pause_s, context.parameters.failover_ms / 1000):
             await asyncio.sleep(remaining_s)
         async with self._copy_slots:
             blob, (checksum, sketch) = await asyncio.gather(

@@ -1,0 +1,83 @@
+"""Relayed, ranged and partial reads."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hearthline.pool.files import write_to_store
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from tests.support.storage_cluster import run_proxied_cluster, wait_until
+
+
+async def count_pulled_bytes(cluster):
+    metric = "hearthline_storage_pulled_bytes"
+    return sum([await cluster.read_metric(name, metric) for name in cluster.names])
+
+
+async def test_no_request_makes_a_node_pull_what_the_pool_does_not_name(cluster, tmp_path):
+    (submission,) = await cluster.open_reveal_window(replica_count=1)
+    await cluster.upload_reveals([submission])
+    (tmp_path / "tokens").write_bytes(data := np.random.default_rng(0).bytes(300_000))
+    tokens = await (await cluster.create_operator_client()).upload_public_file(tmp_path / "tokens")
+    for blob, expected in [(submission.blob, submission.data), (tokens, data)]:
+        (holder,) = cluster.list_holders(blob)
+        other_name = min(set(cluster.names) - {holder})
+        for size in range(blob.size - 2, blob.size + 2):
+            path = f"/v1/blobs/{blob.digest}?size={size}&holders={holder}"
+            with pytest.raises(RefusedError, match="not_found"):
+                await cluster.client.send_request(other_name, "GET", path, dict)
+        assert await cluster.client.fetch_blob(blob, is_popular=True) == expected
+    assert await count_pulled_bytes(cluster) == 0
+
+
+async def test_node_forwards_the_mean_while_it_receives_it(tmp_path):
+    async with run_proxied_cluster(tmp_path, 2, value_count=1_000_000) as cluster:
+        holder, relay = cluster.names
+        await cluster.reveal_before_seal(1)
+        relay_url, cluster.client = cluster.client.urls[relay], cluster.create_client(holder)
+        task = await anext(cluster.answer_tasks())
+        total = await cluster.compute_sum(task)
+        cluster.client.urls[holder] = f"http://{cluster.pool.config.storage[0].listen}"
+        cluster.proxies[holder].bytes_per_s = 150_000
+        await cluster.upload_sum(task, total)
+        mean = (await cluster.wait_for_status(lambda status: status.mean)).mean
+
+        async def open_response():
+            response = await cluster.session.get(f"{relay_url}/v1/blobs/{mean.digest}?size=1")
+            return response if response.ok else None
+
+        response = await wait_until(open_response)
+        prefix = await response.content.readexactly(100_000)
+        assert cluster.list_holders(mean) == {holder}
+        cluster.proxies[holder].bytes_per_s = None
+        assert prefix + await response.content.read() == await cluster.client.fetch_blob(mean)
+
+
+async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_node_cluster):
+    cluster, data = single_node_cluster, np.random.default_rng(0).bytes(1_000_008)
+    blob, client = write_to_store(data, cluster.pool.public_directory), cluster.client
+    indexes = [999, 0, 5, 5, *range(300)]
+    expected = np.frombuffer(data, np.uint8, offset=8).reshape(1000, 1000)[indexes].tobytes()
+    assert await client.fetch_items(blob, 8, 1000, indexes) == expected
+    assert await client.fetch_items(blob, 8, 1000, []) == b""
+    assert client.byte_count == len(expected)
+    for arguments, message in [
+        ((blob, 9, 1000, [999]), "malformed: an item ends at byte 1000009"),
+        ((blob, 0, 1, [-1]), "malformed"),
+        ((blob, 0, 1_000_000, [0] * 17), "too_large"),
+        ((replace(blob, digest="0" * 64), 0, 1, [0]), "not_found"),
+    ]:
+        with pytest.raises(RefusedError, match=message):
+            await client.fetch_items(*arguments)
+    url = f"{client.urls['storage-0']}/v1/blobs/{blob.digest}"
+    for text, status, body in [
+        ("5-9", 206, data[5:10]),
+        ("-3", 206, data[-3:]),
+        ("1000000-2000000", 206, data[-8:]),
+        ("1000008-", 416, b""),
+        ("9-5", 416, b""),
+    ]:
+        async with cluster.session.get(url, headers={"Range": f"bytes={text}"}) as response:
+            assert (response.status, await response.read()) == (status, body)
+    with pytest.raises(HearthlineError, match="cannot write"):
+        await client.download_blob(blob, cluster.pool.path / "missing" / "blob")

@@ -1,0 +1,95 @@
+"""A pool behind real nginx, with the configuration of examples/nginx."""
+
+import asyncio
+import contextlib
+import io
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.client.authentication import fetch_authentic_pool
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.pool.config import build_local_config
+from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "nginx" / "hearthline.conf"
+NGINX = shutil.which("nginx", path=f"{os.environ['PATH']}:/usr/sbin")
+MAIN_CONFIG = """
+daemon off; master_process off; pid nginx.pid; events {}
+http {
+    access_log off;
+    client_body_temp_path body; proxy_temp_path proxy;
+    fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+    include hearthline.conf;
+}
+"""
+
+pytestmark = pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
+
+
+@contextlib.asynccontextmanager
+async def run_behind_nginx(path, monkeypatch, omitted_line=None):
+    config = build_local_config(1, 2, PARAMETERS)
+    (coordinator,), (storage, proxy) = config.coordinators, config.storage
+    files = write_credentials(os.urandom(32), {"127.0.0.1"}, path / "tls")
+    monkeypatch.setenv("SSL_CERT_FILE", str(files.authority_file))
+    text = EXAMPLE_PATH.read_text()
+    for old, new in [
+        ("server 127.0.0.1:7400", f"server {coordinator.listen}"),
+        ("server 127.0.0.1:7500", f"server {storage.listen}"),
+        ("listen 443", f"listen {proxy.listen}"),
+        ("/etc/ssl/hearthline/certificate.pem", str(files.certificate_file)),
+        ("/etc/ssl/hearthline/key.pem", str(files.key_file)),
+        *([(omitted_line, "")] if omitted_line else []),
+    ]:
+        assert old in text
+        text = text.replace(old, new)
+    (path / "hearthline.conf").write_text(text)
+    (path / "nginx.conf").write_text(MAIN_CONFIG)
+    url = f"https://{proxy.listen}"
+    coordinator = replace(coordinator, url=f"{url}/pool", internal_url="", internal_listen="")
+    config = replace(
+        config, coordinators=(coordinator,), storage=(replace(storage, url=f"{url}/storage"),)
+    )
+    command = [NGINX, "-p", path, "-e", path / "error.log", "-c", path / "nginx.conf"]
+    with subprocess.Popen(command) as process:
+        try:
+            options = {"value_count": 1_100_000, "ca_file": files.authority_file}
+            async with run_cluster(path / "pool", config=config, **options) as cluster:
+                yield cluster
+        finally:
+            process.kill()
+
+
+async def test_round_with_a_resumed_upload_passes_the_proxy(tmp_path, monkeypatch):
+    async with run_behind_nginx(tmp_path, monkeypatch) as cluster:
+        (submission,) = await cluster.open_reveal_window()
+        _, writer = await cluster.send_prefix(submission, 1_500_000)
+        writer.transport.abort()
+        path, remainder = "/v1/reveals?offset=1500000", io.BytesIO(submission.data[1_500_000:])
+        assert "signature" in await cluster.put_message(
+            "storage-0", path, submission.reveal, remainder
+        )
+
+        (submission,) = await cluster.reveal_before_seal(1)
+        worker = CoordinatorClient(cluster.processes.urls, session=cluster.session, role="worker")
+        await fetch_authentic_pool(worker, cluster.pool.pool_id)
+        statement, header = await asyncio.gather(
+            worker.wait_for_statement(cluster.round_number, submission.reveal.key),
+            cluster.finish_round(),
+        )
+        assert statement.header == header and statement.result.reward > 0
+        assert await cluster.client.fetch_blob(header.model, is_popular=True)
+
+
+async def test_default_body_limit_of_the_proxy_is_named_in_the_log(tmp_path, monkeypatch, caplog):
+    async with run_behind_nginx(tmp_path, monkeypatch, "client_max_body_size 0;") as cluster:
+        upload = asyncio.create_task(cluster.upload_reveals(await cluster.open_reveal_window()))
+        await wait_until(lambda: "HTTP status 413" in caplog.text)
+        assert "client_max_body_size" in caplog.text
+        upload.cancel()
