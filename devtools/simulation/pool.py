@@ -3,6 +3,7 @@
 import functools
 import math
 import random
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 
 from devtools.simulation import world
@@ -15,6 +16,7 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord
+from hearthline.protocol.shards import Shard
 from hearthline.scheduler import Scheduler
 
 BURST_SHARE = 0.7  # of the reveals, in the last quarter of the window
@@ -51,6 +53,7 @@ class SimulatedPool:
         self._rng = random.Random(seed)
         self._proposals: list[entries.Entry] = []
         self._unread: set[PublicKey] = set()
+        self._replayed_token_counts: Counter[tuple[PublicKey, Shard]] = Counter()
 
     def propose_entry(self, entry: entries.Entry) -> None:
         """Put `entry` into the next batch."""
@@ -136,6 +139,7 @@ class SimulatedPool:
             self._rng,
             self.propose_entry,
             self.down_storage_nodes,
+            self._replayed_token_counts,
         )
         self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
 

@@ -2,6 +2,7 @@
 
 import functools
 import random
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -15,6 +16,7 @@ from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundChallenge, RoundOpening
+from hearthline.protocol.shards import Shard
 
 _URGENT, _NORMAL, _IDLE = range(3)
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
@@ -43,6 +45,7 @@ class RoundContext:
     rng: random.Random
     propose_entry: Callable[[Entry], None]
     down_storage_nodes: set[str]
+    replayed_token_counts: Counter[tuple[PublicKey, Shard]]  # of all rounds, by auditor
     challenge: RoundChallenge | None = None
 
 
@@ -58,6 +61,7 @@ class TimedValidator:
         self.link = Resource(context.events, 1 / context.timing.bytes_per_ms)
         self._uplink = Resource(context.events, 1 / context.timing.bytes_per_ms)
         self._context = context
+        self._key = key
         self._script = ScriptedValidator(context.pool_id, opening, key, spec, context.view)
         self._storage_names = self._script.storage_names
         self._is_colluding = key in context.view.coalition.validator_keys
@@ -124,9 +128,11 @@ class TimedValidator:
             return self._open_tasks.get(task.task_id) is task
 
         def continue_task() -> None:
-            if passes:
-                priority = _IDLE if isinstance(task, tasks.AuditTask) else _URGENT
-                self.thread.submit_job(priority, passes.pop(), is_needed, continue_task)
+            if passes and isinstance(task, tasks.AuditTask):
+                context.replayed_token_counts[self._key, task.shard] += passes[-1]
+                self.thread.submit_job(_IDLE + task.task_id, passes.pop(), is_needed, continue_task)
+            elif passes:
+                self.thread.submit_job(_URGENT, passes.pop(), is_needed, continue_task)
             elif action.is_guess or self._measured_indexes.issuperset(indexes):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
                 events.schedule_call(delay_ms, functools.partial(self._send_answer, task, action))
@@ -156,6 +162,7 @@ class TimedValidator:
         match task:
             case tasks.AuditTask():
                 token_count = count_replay_tokens(spec, task.shard.sequence_count)
+                token_count -= self._context.replayed_token_counts[self._key, task.shard]
                 return [_REPLAY_CHUNK_SIZE] * -(-token_count // _REPLAY_CHUNK_SIZE)
             case tasks.GradientTask():
                 return [count_gradient_tokens(spec)]

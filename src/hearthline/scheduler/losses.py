@@ -48,13 +48,12 @@ class LossDetector:
         """Return whether the result of `task`, needed since `needed_ms`, is probably lost."""
         if task.is_open or task.entry is None:
             return False
-        done_ms = max(task.answered_ms.values())
-        if not self._has_holder_failed(task.entry.blob, done_ms):
+        if not self._has_holder_failed(task.entry.blob, task.entry_ms):
             timeout_ms += task.registry.parameters.task_timeout_ms
             timeout_ms *= UNEXPLAINED_TIMEOUT_COUNT
         reissue_count = len(self._reissued_ids.get(task, set()) - {task.task_id})
         timeout_ms <<= min(reissue_count, MAX_BACKOFF_EXPONENT)
-        return self._clock_ms >= max(needed_ms, done_ms) + timeout_ms
+        return self._clock_ms >= max(needed_ms, task.entry_ms) + timeout_ms
 
     def _list_lost_inputs(self, attempt: Attempt) -> list[Sum]:
         _, range_sums, root = attempt.tree.levels

@@ -100,6 +100,7 @@ class Sum(OpenTask):
         self.layout = layout
         self.holders = holders
         self.entry: SumEntry | None = None  # stays set while a lost result is recomputed
+        self.entry_ms = 0
         self._assigner = assigner
         self._assignee_count = assignee_count
         self.open_task()
@@ -145,7 +146,7 @@ class Sum(OpenTask):
         """Close the task, or suspend the author of a wrong sum."""
         assert isinstance(entry, SumEntry)
         if entry.checksum == self._checksum:
-            self.entry = entry
+            self.entry, self.entry_ms = entry, self.registry.clock_ms
             self.close_task()
             return
         reason = f"uploaded a sum with a wrong checksum for task {self.task_id}"
