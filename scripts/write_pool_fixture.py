@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hearthline.local.pool import LocalPool
-from hearthline.model.corpus_files import CorpusOptions
+from hearthline.model.corpus.options import CorpusOptions
 from hearthline.model.presets import PRESETS
 from tests.support.operations import invoke_command, invoke_json, run_training_round
 from tests.support.pools import create_tiny_pool

@@ -1,29 +1,27 @@
 """The `hearthline pool` commands on running pools."""
 
-import json
 import shutil
 
 import pytest
 
+from hearthline.client.coordinator import CoordinatorClient
 from hearthline.local.pool import LocalPool
 from hearthline.model.standard_library import list_pool_files
-from hearthline.operations.administration import fetch_storage_reports
 from hearthline.pool.config import find_free_ports, read_config
 from hearthline.pool.config_editing import write_parameters
+from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.liveness import wait_until
-from tests.support.operations import call_pool, invoke_json, run_round, run_training_round
+from tests.support.operations import (
+    call_pool,
+    invoke_json,
+    run_round,
+    run_training_round,
+    wait_for_storage,
+)
 from tests.support.pools import build_test_parameters, create_tiny_pool
 
 FILES = list_pool_files()
-
-
-def wait_for_storage(pool, name):
-    wait_until(
-        lambda: call_pool(
-            pool, lambda connection: fetch_storage_reports(connection.storage, [name])
-        )
-    )
 
 
 @pytest.fixture
@@ -70,7 +68,12 @@ def test_parameters_and_validators_change_at_a_round_boundary(nodes):
     assert invoke_json("pool", "apply", pool.path) == [change]
     assert invoke_json("pool", "apply", pool.path) == []
 
+    invoke_json("pool", "set", pool.path, "learning_rate=0.0001")
+    assert run_round(pool).body.opening.parameters.training.learning_rate == 0.0001
+
     command = ("pool", "register-validator", pool.path)
+    with pytest.raises(HearthlineError, match="below the minimum"):
+        invoke_json(*command, key, "--amount", pool.config.parameters.minimum_stake // 2)
     deposit = invoke_json(*command, key)
     assert invoke_json(*command, key) == deposit | {"is_new": False}
     stake = invoke_json(*command, key, "--amount=5", "--deposit-id=transfer-1")["stake"]
@@ -88,44 +91,43 @@ def test_parameters_and_validators_change_at_a_round_boundary(nodes):
     assert not invoke_json("pool", "resume", pool.path)["is_paused"]
 
 
-def test_interrupted_addition_is_completed_and_its_data_is_used(nodes):
-    pool, command = nodes.pool, ("pool", "add-data", nodes.pool.path)
-    before = invoke_json("pool", "forecast", pool.path)
-    nodes.kill("storage-0")
-    with pytest.raises(RefusedError):
-        invoke_json(*command, *FILES[:150])
-    assert invoke_json("pool", "forecast", pool.path) == before
-    nodes.restart("storage-0")
-    wait_for_storage(pool, "storage-0")
-    result = invoke_json(*command, *FILES[:150], "--held-out-percent=50")
-    assert (len(result["segments"]), result["document_count"]) == (1, 0)
-    assert result["forecast"]["remaining_round_count"] > before["remaining_round_count"]
-    assert invoke_json(*command, *FILES[:150])["segments"] == []
-    (segment,) = invoke_json(*command, *FILES[140:170])["segments"]
+def test_storage_machine_runs_on_its_token_until_that_is_rotated(nodes, tmp_path):
+    pool, path = nodes.pool, tmp_path / "machine"
+    outdated_config = pool.config_path.read_text()
 
-    cache_directory = pool.path / "empty-cache"
-    nodes.start_validator("validator-0", cache_directory=cache_directory)
-    for name in pool.list_node_names("reference"):
-        nodes.start_worker(name, cache_directory=cache_directory)
-    while (record := run_training_round(pool)).body.batches["step"][0] == 0:
-        pass
-    assert len(record.body.opening.data) == 3
-    assert invoke_json("verify", nodes.urls[0], "--first-round=1")[-1]["is_model_checked"]
+    def is_token_accepted():
+        async def fetch_keys(_):
+            token = PoolDirectory(path).get_storage_token("storage-0")
+            async with CoordinatorClient(nodes.urls, operator_token=token, timeout_s=60) as client:
+                return await client.get_storage_keys()
 
-    (pool.path / "corpus" / f"{segment['held_out_digest']}.json").unlink()
-    with pytest.raises(HearthlineError, match="no record of data segment 2"):
-        invoke_json(*command, *FILES)
+        try:
+            return bool(call_pool(pool, fetch_keys))
+        except RefusedError as error:
+            assert error.code == "unauthorized"
+            return False
 
+    invoke_json("pool", "storage-files", pool.path, "storage-0", path)
+    assert {child.name for child in path.iterdir()} == {
+        "genesis.json",
+        "pool.toml",
+        "public",
+        "tokens",
+    }
+    assert is_token_accepted()
+    invoke_json("pool", "rotate-token", pool.path, "storage-0")
+    assert not is_token_accepted()
+    invoke_json("pool", "storage-files", pool.path, "storage-0", path)
+    pool.config_path.write_text(outdated_config)
+    assert invoke_json("pool", "apply", pool.path) == []
+    assert is_token_accepted()
 
-def test_known_files_are_split_as_before_and_so_add_nothing(nodes):
-    command = ("pool", "add-data", nodes.pool.path)
-    (path,) = (nodes.pool.path / "corpus").glob("*.json")  # the record that `init` wrote
-    assert invoke_json(*command, *FILES[20:60], "--text-unit=paragraph")["document_count"] > 40
-    with pytest.raises(HearthlineError, match="different values of --text-unit"):
-        invoke_json(*command, *FILES[20:60])
-
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"text_unit": "paragraph"}))
-    assert invoke_json(*command, *FILES[20:60])["segments"] == []
+    nodes.stop_node("storage-0")
+    with LocalPool(PoolDirectory(path)) as machine:
+        machine.start_storage("storage-0")
+        wait_for_storage(pool)
+        run_round(pool)  # its seal needs the node's heartbeat
+        wait_until(lambda: not invoke_json("status", nodes.urls[0])["status"]["down_storage_nodes"])
 
 
 def test_rounds_verify_after_the_only_storage_node_is_replaced(nodes):
@@ -149,7 +151,7 @@ def test_rounds_verify_after_the_only_storage_node_is_replaced(nodes):
             assert error.code.is_retryable
 
     wait_until(try_removal)
-    nodes.kill("storage-0")
+    nodes.kill_node("storage-0")
     shutil.rmtree(pool.get_node_directory("storage-0"))
     assert [node.name for node in read_config(pool.config_path).storage] == ["storage-1"]
     run_training_round(pool)

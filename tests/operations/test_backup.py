@@ -67,9 +67,14 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
         async def list_batches(connection):
             numbers = [verdict["round_number"] for verdict in verdicts]
             records = [await connection.coordinator.get_record(number) for number in numbers]
-            return [batch for record in records for batch in record.body.batches.values()]
+            return [
+                batch
+                for record in records
+                for batch in (*record.body.score_batches, record.body.step_batch)
+                if batch
+            ]
 
-        assert min(call_pool(pool, list_batches)) > max(lost.body.batches.values())
+        assert min(call_pool(pool, list_batches)) > lost.body.step_batch
 
 
 def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):

@@ -1,36 +1,128 @@
-"""Pool directories of earlier releases, written by scripts/write_pool_fixture.py, still work."""
+"""Pools and backups that release 0.1.0 stored are upgraded, verify and continue."""
 
 import json
-import tarfile
-from pathlib import Path
+import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
 from hearthline.local.pool import LocalPool
-from hearthline.pool.config import build_local_config, read_config, write_config
 from hearthline.pool.directory import PoolDirectory
-from tests.support.operations import call_pool, invoke_json, run_training_round
+from hearthline.protocol.errors import HearthlineError
+from tests.support.fixtures import extract_fixture
+from tests.support.live_pool import run_command
+from tests.support.operations import (
+    call_pool,
+    invoke_command,
+    invoke_json,
+    run_training_round,
+    wait_for_storage,
+)
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
+
+def start_servers(nodes):
+    nodes.start_servers()
+    call_pool(nodes.pool, lambda connection: connection.coordinator.get_status())
+    changes = invoke_json("pool", "apply", nodes.pool.path)
+    assert {change["name"] for change in changes} <= {"storage.storage-0"}  # its new port
+    wait_for_storage(nodes.pool)
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
-def test_stored_pool_verifies_and_continues(tmp_path, release):
-    with tarfile.open(FIXTURE_DIRECTORY / f"pool-{release}.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    pool = PoolDirectory(tmp_path / "pool")
-    parameters = read_config(pool.config_path).parameters
-    write_config(pool.config_path, build_local_config(parameters=parameters))  # free ports
-    expected = json.loads((pool.path / "paid.json").read_text())
-    assert pool.pool_id == expected["pool_id"]
+def upgrade_and_train(nodes):
+    """Upgrade the running pool, train a round, and return the verification of all rounds."""
+    pool = nodes.pool
+    with pytest.raises(HearthlineError, match="pool upgrade"):
+        invoke_json("pool", "resume", pool.path)
+    assert invoke_json("pool", "upgrade", pool.path, "--set=shard_sequence_count=32")["changes"]
+    assert invoke_json("pool", "upgrade", pool.path)["changes"] == []
+    assert invoke_json("pool", "apply", pool.path) == []
+    for name in pool.list_node_names("validator")[:4]:
+        nodes.start_validator(name)
+    for name in pool.list_node_names("reference"):
+        nodes.start_worker(name)
+    procedure = run_training_round(pool).body.opening.procedure
+    assert (procedure.mode, procedure.shard_sequence_count) == ("replayed", 32)
+    return invoke_json("verify", nodes.urls[0], "--first-round=1")
+
+
+def check_accounts(pool, expected_path):
+    expected = json.loads(expected_path.read_text())
+    url = pool.config.coordinator_urls[0]
+    status = invoke_json("status", url)
+    assert status["pool_id"] == expected["pool_id"]
+    assert status["status"]["model"] == expected["status"]["model"]
+    assert invoke_json("pool", "validators", pool.path) == expected["stakes"]
+
+    async def fetch_accounts(connection):
+        paths = [f"/v1/accounts/{account['key']}" for account in expected["accounts"]]
+        return [await connection.coordinator.send_request(path, dict) for path in paths]
+
+    for account, stored in zip(call_pool(pool, fetch_accounts), expected["accounts"], strict=True):
+        assert account["balance"] == account["vested"] == stored["balance"]
+        assert account["payout_address"] == stored["payout_address"]
+
+
+def check_settlements(history, url):
+    for path in history.glob("settlement-*"):
+        _, first_round, last_round = path.stem.split("-")
+        options = ["--first-round", first_round, "--last-round", last_round]
+        options += ["--allow-revoked-addresses", *["--json"] * (path.suffix == ".json")]
+        assert invoke_command("settlement", url, *options).stdout_bytes == path.read_bytes()
+
+
+def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
+    pool = PoolDirectory(extract_fixture("history-0.1.0", tmp_path) / "pool")
     with LocalPool(pool) as nodes:
-        nodes.start_all()
-        url, last_round = nodes.urls[0], expected["last_round"]
-        assert call_pool(pool, lambda connection: connection.find_latest_round()) == last_round
-        invoke_json("pool", "apply", pool.path)
-        run_training_round(pool)
-        verdicts = invoke_json("verify", url, "--first-round=1")
-        assert len(verdicts) > last_round
-        assert all(verdict["is_model_checked"] for verdict in verdicts)
-        options = ["--first-round=1", f"--last-round={last_round}"]
-        assert invoke_json("settlement", url, *options) == expected
+        start_servers(nodes)
+        check_accounts(pool, tmp_path / "pool.json")
+        results = upgrade_and_train(nodes)
+        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [2]
+        assert all(result["is_model_checked"] for result in results)
+        check_settlements(tmp_path, nodes.urls[0])
+        status = invoke_json("status", nodes.urls[0])["status"]
+        assert status["lost_rounds"] == [[6, 6]]
+        balances = invoke_json("balances", nodes.urls[0])
+        assert status["spent_amount"] == sum(row["balance"] for row in balances)
+
+
+def test_trained_pool_with_three_validators_is_upgraded(tmp_path):
+    pool = PoolDirectory(extract_fixture("pool-0.1.0", tmp_path) / "pool")
+    expected = json.loads((pool.path / "paid.json").read_text())
+    with LocalPool(pool) as nodes:
+        start_servers(nodes)
+        assert len(upgrade_and_train(nodes)) > expected["last_round"]
+        options = ["--first-round=1", f"--last-round={expected['last_round']}"]
+        assert invoke_json("settlement", nodes.urls[0], *options) == expected
+
+
+def test_mid_round_backup_restores_with_its_log_tail(tmp_path):
+    extract_fixture("history-0.1.0", tmp_path)
+    options = ["--last-opened-round=9", "--keep-payout-addresses"]
+    path, backup_path = tmp_path / "restored", tmp_path / "mid-round-backup"
+    path.mkdir()
+    shutil.copy(tmp_path / "pool" / "pool.toml", path)
+    result = invoke_json("pool", "restore", path, backup_path, *options)
+    assert result == {"final_round_number": 8, "next_round_number": 10}
+    with LocalPool(pool := PoolDirectory(path)) as nodes:
+        start_servers(nodes)
+        invoke_json("pool", "upgrade", pool.path, "--set=shard_sequence_count=32")
+        check_accounts(pool, tmp_path / "mid-round-backup.json")
+        check_settlements(tmp_path, nodes.urls[0])
+        assert invoke_json("status", nodes.urls[0])["status"]["lost_rounds"] == [[6, 6], [9, 9]]
+        assert len(invoke_json("verify", nodes.urls[0], "--first-round=1", "--records-only")) == 7
+
+
+def test_pool_stopped_in_mid_round_is_left_for_its_own_release(tmp_path):
+    directory = extract_fixture("history-0.1.0", tmp_path) / "mid-round-coordinator"
+    shutil.copytree(directory, tmp_path / "original")
+    command = ["coordinator", tmp_path / "pool", "coordinator-0", "--data-directory", directory]
+    assert "round 9 was opened by release 0.1.0" in run_command(*command, exit_code=1).stderr
+    for name in ("coordinator.db", "log/log.sqlite"):
+        with (
+            closing(sqlite3.connect(tmp_path / "original" / name)) as original,
+            closing(sqlite3.connect(directory / name)) as database,
+        ):
+            tables = original.execute("SELECT name FROM sqlite_master WHERE type = 'table'")
+            for query in ["PRAGMA user_version", *(f"SELECT * FROM {row[0]}" for row in tables)]:
+                assert database.execute(query).fetchall() == original.execute(query).fetchall()

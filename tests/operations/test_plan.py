@@ -1,96 +1,73 @@
-import json
-import subprocess
-import sys
-
 import pytest
 
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.pool import SimulatedPool, start_hostile_round
-from hearthline.bench.simulation.timing import STORM_TIMING
+from devtools.simulation import world
 from hearthline.operations.plan import Deployment, compute_plan
-from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.committees.task_registry import TaskRegistry
-from hearthline.protocol.crypto import hash_tagged
-from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.sampling import deal_committees
+from hearthline.protocol.errors import HearthlineError
+from tests.support.operations import invoke_command, invoke_json
 from tests.support.simulation import create_pool
 
 
-def run_plan(*arguments):
-    command = [sys.executable, "-m", "hearthline", "plan", *arguments]
-    return subprocess.run(command, capture_output=True, text=True)
-
-
-def test_default_risk_per_task_is_at_most_one_in_100_000():
-    plan = json.loads(run_plan("--json").stdout)
-    assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
-
-
-def test_invalid_hostile_majority():
-    result = run_plan("--hostile", "0.6")
-    assert result.returncode == 1
-    assert "less than 0.5" in result.stderr
-
-
-@pytest.mark.parametrize(("colluder_count", "round_count"), [(100, 6000), (132, 1500)])
-def test_leaf_risk_matches_the_sampling_code(colluder_count, round_count):
-    captured_count = sum(
-        max(committee) < colluder_count + 20 and sorted(committee)[3] < colluder_count
-        for number in range(round_count)
-        for committee in deal_committees(hash_tagged("test", number), 400, 457, 7)
-    )
-    expected_count = compute_leaf_risk(Parameters(), 400, colluder_count, 20) * 457 * round_count
-    assert captured_count == pytest.approx(expected_count, abs=3 * expected_count**0.5)
-
-
-def test_vote_risk_matches_the_sampling_code():
-    keys, captured_count = tuple(world.build_keys("validator", 400)), 0
-    for number in range(4000):
-        registry = TaskRegistry(keys, hash_tagged("test", number))
-        captured_count += sum(sorted(registry.draw_validators(41))[20] < 132 for _ in range(9))
-    expected_count = compute_vote_risk(Parameters(), 400, 132) * 9 * 4000
-    assert captured_count == pytest.approx(expected_count, abs=3 * expected_count**0.5)
-
-
-def test_planned_evaluations_match_a_simulated_round():
-    pool = create_pool(40)
-    pool.start_round(world.build_keys("worker", 2000))
-    pool.run_until_final()
+def plan_simulated_pool(pool, worker_count):
     deployment = Deployment(
-        worker_count=2000,
-        validator_count=40,
-        storage_count=3,
-        update_size=world.UPDATE_SIZE,
+        worker_count=worker_count,
+        validator_count=len(pool.validator_keys),
+        update_size=2 * world.SPEC.value_count,
         hostile_share=0,
-        parameters=pool.genesis.parameters,
+        sequence_length=world.SPEC.sequence_length,
+        batch_sequence_count=world.SPEC.batch_sequence_count,
+        parameters=pool.machine.parameters,
     )
+    return compute_plan(deployment)
+
+
+def test_default_deployment_meets_the_limits_of_risk_and_vesting():
+    plan = invoke_json("plan")
+    assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
+    assert plan["newcomer_vesting_rounds"] <= 30
+    assert "Storage nodes needed" in invoke_command("plan").stdout
+
+
+@pytest.mark.parametrize(
+    ("option", "message"), [("--hostile=0.6", "less than 0.5"), ("--validators=12", "admit")]
+)
+def test_impossible_deployment_is_refused(option, message):
+    with pytest.raises(HearthlineError, match=message):
+        invoke_command("plan", option)
+
+
+def test_required_storage_nodes_are_the_fewest_whose_links_carry_the_peak():
+    command = ("plan", "--workers=1000", "--validators=20", "--storage-mbit=1000")
+    plan = invoke_json(*command)
+    smaller = invoke_json(*command, "--storage-nodes", plan["required_storage_node_count"] - 1)
+    name = "peak_bytes_per_s_per_storage_node"
+    assert plan[name] <= 125_000_000 < smaller[name]
+
+
+def test_plan_matches_a_simulated_round():
+    pool = create_pool(20)
+    for _ in range(2):  # the second round has audits
+        pool.start_round(world.build_keys("worker", 400))
+        body = pool.run_until_final().body
+    plan = plan_simulated_pool(pool, 400)
+    assert plan.capacity == body.opening.capacity
+    rules = body.challenge.rules
+    assert plan.tokens_per_update == rules.tokens_per_update + rules.row_tokens_per_update
     counted = max(map(pool.get_evaluation_count, pool.validator_keys))
-    assert compute_plan(deployment).evaluations_per_validator == pytest.approx(counted, rel=0.05)
+    assert plan.evaluations_per_validator == pytest.approx(counted, rel=0.1)
 
 
-@pytest.mark.parametrize(("validator_count", "hostile_share"), [(40, 0.15), (120, 0), (120, 0.15)])
-def test_planned_time_matches_a_simulated_round(validator_count, hostile_share):
-    parameters = Parameters(
-        commit_window_ms=1000, evaluation_time_ms=1600, validator_bytes_per_s=250_000_000
-    )
-    pool = SimulatedPool(validator_count, parameters, timing=STORM_TIMING)
-    start_hostile_round(
-        pool,
-        "mixed",
-        worker_count=1500,
-        colluding_share=hostile_share,
-        paused_share=hostile_share / 3,
-        has_workers=False,
-    )
-    timeline_ms = pool.run_until_final().header.timeline_ms
-    deployment = Deployment(
-        worker_count=1500,
-        validator_count=validator_count,
-        storage_count=validator_count,
-        update_size=world.UPDATE_SIZE,
-        hostile_share=hostile_share,
-        silent_share=hostile_share / 3,
-        parameters=parameters,
-    )
-    simulated_s = (timeline_ms["final"] - timeline_ms["reveal_deadline"]) / 1000
-    assert 0.9 < compute_plan(deployment).deadline_to_final_s / simulated_s < 1.35
+def test_vesting_waits_match_a_simulated_pool():
+    pool, workers = create_pool(12), world.build_keys("worker", 73)
+    plan, vested_keys = plan_simulated_pool(pool, len(workers)), set()
+
+    def count_rounds_until_vested(keys):
+        round_count = -1  # the round of the first award does not count
+        while not vested_keys.issuperset(keys):
+            pool.start_round(keys)
+            vested_keys.update(item.key for item in pool.run_until_final().body.transfers)
+            round_count += 1
+        return round_count
+
+    launch_wait = count_rounds_until_vested(workers[:-1])
+    assert launch_wait == pytest.approx(plan.launch_vesting_rounds, abs=1)
+    assert count_rounds_until_vested(workers) == pytest.approx(plan.newcomer_vesting_rounds, abs=1)

@@ -3,11 +3,17 @@
 import asyncio
 import json
 
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from hearthline.cli.main import app
+from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.connection import connect_operator
+from hearthline.protocol.crypto import derive_signing_key, sign_message
 from hearthline.protocol.entries import SetPaused
+from hearthline.protocol.messages import HeaderStatement
+from hearthline.protocol.records import compute_body_digest, compute_header_digest
+from tests.support.liveness import wait_until
 
 
 def invoke_command(*arguments):
@@ -30,6 +36,24 @@ def call_pool(pool, operation):
             return await operation(connection)
 
     return asyncio.run(run_operation())
+
+
+def sign_record(record, secret, pool_id):
+    """Return the modified `record` with a matching body digest and a valid signature."""
+    header = replace(record.header, body_digest=compute_body_digest(record.body))
+    statement = HeaderStatement(header.round_number, compute_header_digest(header))
+    signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
+    return replace(record, header=header, signature=signature)
+
+
+def wait_for_storage(pool, name="storage-0"):
+    """Wait until the pool lists the storage node `name`, and the node is healthy."""
+
+    async def is_healthy(connection):
+        storage = connection.storage
+        return name in storage.urls and await fetch_storage_reports(storage, [name])
+
+    wait_until(lambda: call_pool(pool, is_healthy))
 
 
 def run_round(pool):

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.committees.audits import PLANNED_BUDGET_PERCENT, compute_audits_per_round
+from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.committees.costs import compute_updates_per_validator, count_replay_tokens
 from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
@@ -74,8 +74,8 @@ def compute_plan(deployment: Deployment) -> Plan:
     jury_share = min(parameters.jury_size, count) / count
     token_count = evidence.tokens_per_validator
     token_count += round(colluder_count * jury_share * evidence.tokens_per_update)
-    replay_count = math.ceil(parameters.replays_per_validator * PLANNED_BUDGET_PERCENT / 100)
-    replay_tokens = replay_count * count_replay_tokens(spec, procedure.shard_sequence_count)
+    replay_tokens = count_replay_tokens(spec, procedure.shard_sequence_count)
+    replay_tokens *= parameters.replays_per_validator
     round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
     replay_ms = replay_tokens / spec.batch_token_count * parameters.evaluation_time_ms
 

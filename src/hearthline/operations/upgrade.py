@@ -13,7 +13,11 @@ from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
 from hearthline.operations.administration import Change, list_changes, set_paused
 from hearthline.operations.connection import Connection
-from hearthline.operations.init import fit_quorum_size
+from hearthline.operations.init import (
+    FORECAST_ROUND_COUNT,
+    fit_gradient_batch_count,
+    fit_quorum_size,
+)
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.config_editing import locate_parameter, override_parameters, upgrade_config
 from hearthline.pool.directory import PoolDirectory
@@ -51,7 +55,7 @@ async def upgrade_pool(
         return UpgradeResult(PROTOCOL_VERSION, [], ["The pool is already upgraded; no changes."])
     previous = await coordinator.get_parameters()
     parameters = override_parameters(
-        await _fit_quorum(connection, previous, report_line), assignments
+        await _fit_parameters(connection, previous, report_line), assignments
     )
     status = await set_paused(connection, True)
     report_line("Publishing the hash trees of the training data")
@@ -83,13 +87,18 @@ async def upgrade_pool(
     return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
 
 
-async def _fit_quorum(
+async def _fit_parameters(
     connection: Connection, parameters: Parameters, report_line: Callable[[str], None]
 ) -> Parameters:
-    """Record as `quorum_size` the majority that version 1 used implicitly in a small pool.
+    """Fit the gradient to the held-out data, and record a small pool's version 1 quorum.
 
     A pool that has shrunk to one or two validators keeps its quorum, and waits for more.
     """
+    remaining_count = (await connection.coordinator.get_status()).remaining_round_count
+    batch_count = remaining_count * (parameters.scoring.gradient_batch_count + 1)
+    parameters = fit_gradient_batch_count(
+        parameters, batch_count // FORECAST_ROUND_COUNT, report_line
+    )
     stakes = (await connection.coordinator.get_stakes()).values()
     count = sum(
         stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes

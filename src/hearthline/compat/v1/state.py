@@ -107,19 +107,25 @@ def apply_v1_batch(state: PoolState, time_ms: int, entries: list[msgspec.Raw]) -
         elif not (entry.get("is_initial") and state.storage_nodes):
             _apply_entry(state, entry)
     batch_count = sum(segment.held_out_batch_count for segment in state.data)
+    last_round = max([state.final_round_number, *(last for _, last in state.lost_rounds)])
     opens_round = (
-        not state.is_paused
+        state.next_round_number == last_round + 1
+        and not state.is_paused
         and bool(state.storage_nodes)
         and batch_count - state.used_batch_count >= _BATCHES_PER_ROUND
         and any(_is_active(state, stake) for stake in state.stakes.values())
     )
+    if opens_round:  # only a restore continues from here, and it skips the round
+        state.next_round_number += 1
+        state.used_batch_count += _BATCHES_PER_ROUND
+        state.status_version += _VERSIONS_PER_ROUND
     return V1BatchResult(addresses, opens_round)
 
 
 def describe_open_round(state: PoolState) -> str:
     """Return the error of a coordinator whose log has opened a version 1 round."""
     return (
-        f"round {state.next_round_number} was opened by release 0.1.0, and only that release can "
+        f"round {state.next_round_number - 1} was opened by release 0.1.0, which alone can "
         "finish it. Nothing is lost: start the nodes with 0.1.0, run `hearthline pool pause POOL "
         "--wait`, and install this release again"
     )
