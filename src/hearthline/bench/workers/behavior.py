@@ -26,7 +26,7 @@ POISONER = "poisoner"
 # These are zero in their own round whenever its statistical shard test is on.
 UNPAID_LABELS = (NOISE, COPIER, POISONER)
 # These can pass the tests of a round, so that only a replay rejects them.
-FORGER = "forger"  # a copier that declares as few false gains as possible
+FORGER = "forger"  # a copier that chooses its declaration to pass by chance
 ADAPTIVE_COPIER = "adaptive-copier"  # a copier that also uses gradients of its own shard
 SUBTLE_POISONER = "subtle-poisoner"
 BACKDOOR = "backdoor"
@@ -91,6 +91,7 @@ BEHAVIORS = {
         "coalition-mean": "copiers:submit_coalition_mean",
         "velocity-blend": "copiers:blend_with_velocity",
         "best-prefix": "forgers:declare_best_prefix",
+        "public-gradient": "forgers:submit_public_gradient",
         "false-declaration": "forgers:declare_fewest_false_gains",
         "own-gradient": "copiers:add_own_gradient",
         "cached-gradients": "copiers:add_cached_gradients",

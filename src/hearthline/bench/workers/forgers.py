@@ -17,12 +17,25 @@ from hearthline.bench.workers.toolkit import (
     declare_true_gains,
     declare_typical_gains,
     draw_training_tokens,
+    estimate_gradient,
     train_sample,
 )
-from hearthline.model.adapter import compute_update_norm
+from hearthline.model.adapter import (
+    Adapter,
+    compute_update_norm,
+    dequantize_update,
+    quantize_update,
+)
+from hearthline.model.effects import DivergenceEstimator
+from hearthline.model.slices import pack_targets
 from hearthline.protocol.scoring.credit import compute_min_excess
 from hearthline.protocol.scoring.declarations import compute_row_weights, summarize_row_gains
-from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ROW_GAIN_UNIT
+from hearthline.protocol.scoring.measurements import (
+    LOSS_SCALE,
+    MIN_SEQUENCE_COUNT,
+    ROW_GAIN_UNIT,
+    Measurement,
+)
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.tokens import Tokens
 
@@ -34,7 +47,7 @@ def _compute_required_excess(
     context: BehaviorContext, values: NDArray[np.int16], sequence_count: int
 ) -> int:
     rules = compute_rules(context.spec, context.opening, 0)
-    return compute_min_excess(rules, compute_update_norm(values), sequence_count) or 1
+    return compute_min_excess(rules, Measurement(compute_update_norm(values)), sequence_count) or 1
 
 
 def _generate_copies(context: BehaviorContext, declare_gains: Declarer) -> Iterator[Submission]:
@@ -120,3 +133,26 @@ def _declare_prefix(
 def declare_best_prefix(context: BehaviorContext) -> Iterator[Submission]:
     """Declare true gains, for the number of rows at which they look best by chance."""
     return _generate_copies(context, _declare_prefix)
+
+
+def _scale_public_gradient(context: BehaviorContext) -> Adapter:
+    """Return a gradient step with about twice the reference's divergence."""
+    reference, vector = context.opening.reference, -estimate_gradient(context)
+    tokens = pack_targets(draw_training_tokens(context, 8))
+    estimator = DivergenceEstimator(context.network, context.adapter, tokens)
+    for _ in range(4):
+        values = quantize_update(context.spec, vector, reference.max_update_norm)
+        ratio = estimator.measure_divergence(values) * LOSS_SCALE / (2 * reference.divergence)
+        vector = dequantize_update(context.spec, values) / np.float32(
+            np.clip(ratio, 0.01, 100) ** 0.5
+        )
+    return vector
+
+
+def submit_public_gradient(context: BehaviorContext) -> Iterator[Submission]:
+    """Declare the best prefix for a gradient of other rows, whose row gains vary the most."""
+    for key in context.keys:
+        vector = compute_once(context, _scale_public_gradient) * np.float32(
+            context.rng.uniform(0.1, 1)
+        )
+        yield build_submission(context, key, FORGER, "public-gradient", vector, _declare_prefix)

@@ -58,18 +58,24 @@ def _limit_gain(rules: ScoringRules, gain: int, sequence_count: int) -> int:
     return max(1, min(gain, full_credit * count // rules.reference_sequence_count))
 
 
-def compute_min_excess(rules: ScoringRules, norm: int, sequence_count: int) -> int | None:
+def compute_min_excess(
+    rules: ScoringRules, measurement: Measurement, sequence_count: int
+) -> int | None:
     """Return the excess that an update needs, or None while the statistical shard test is off.
 
-    Like the chance excess of a foreign update, the limit is proportional to `norm` over the root
-    of `sequence_count`. It has a floor, since a small norm can point in a sensitive direction.
+    Like the chance excess of a foreign update, the limit is proportional to the update's size over
+    the root of `sequence_count`. In a sensitive direction, the divergence shows that size.
     """
     if rules.min_excess is None:
         return None
-    by_norm = rules.min_excess * norm * NORM_LIMIT_PERCENT // (100 * rules.max_update_norm)
+    norm = measurement.norm * NORM_LIMIT_PERCENT // 100
+    squared_limit = max(
+        (rules.min_excess * norm // rules.max_update_norm) ** 2,
+        rules.min_excess**2 * measurement.divergence // rules.max_divergence,
+    )
     floor, typical_count = rules.min_excess * 3 // 4, rules.reference_sequence_count
     return max(
-        isqrt(by_norm**2 * typical_count // sequence_count),
+        isqrt(squared_limit * typical_count // sequence_count),
         isqrt(floor**2 * typical_count // max(typical_count, sequence_count)),
     )
 
@@ -86,12 +92,14 @@ def compute_credit(
     """Judge one update. A passed replay (`is_audited`) overrides the statistical shard test."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
         return Credit(ZeroReason.INVALID)
-    min_excess = compute_min_excess(rules, measurement.norm, max(1, sequence_count))
+    min_excess = compute_min_excess(rules, measurement, max(1, sequence_count))
     is_separated = min_excess is None or measurement.excess >= min_excess
-    if has_false_row or has_failed_audit or not (is_audited or is_separated):
+    if has_false_row or has_failed_audit:
         return Credit(ZeroReason.NOT_FROM_SHARD)
     if measurement.divergence > rules.max_divergence:
         return Credit(ZeroReason.HARMFUL)
+    if not (is_audited or is_separated):
+        return Credit(ZeroReason.NOT_FROM_SHARD)
     if measurement.gain <= 0:
         return Credit(ZeroReason.NO_GAIN)
     credit = _limit_gain(rules, measurement.gain, sequence_count)
