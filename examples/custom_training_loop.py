@@ -7,9 +7,6 @@ import argparse
 import asyncio
 import logging
 
-import hearthline.model  # noqa: F401  # pins the CPU kernels before any torch operation
-
-# isort: split
 import torch
 from peft import PeftModel
 

@@ -8,7 +8,9 @@ import torch
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter, compute_update_norm, quantize_update
-from hearthline.model.network import Network, limit_thread_count
+from hearthline.model.kernels import use_reproducible_kernels
+from hearthline.model.network import Network
+from hearthline.model.preconditioner import Preconditioner
 from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import draw_integers
@@ -17,13 +19,52 @@ from hearthline.protocol.training.procedure import TrainingProcedure
 
 RowReader = Callable[[Sequence[int]], Tokens]
 
+_PUBLIC_SEQUENCE_RANGE = (16, 128)
+_SEQUENCES_PER_PUBLIC_SEQUENCE = 16
+
 
 class TrainedUpdate(NamedTuple):
     """The result of the procedure on the first `sequence_count` sequences of a shard."""
 
     values: NDArray[np.int16]
-    state: NDArray[np.int16]  # of the optimizer; it cannot be derived from `values`
+    state: NDArray[np.int16]  # the RMS of all steps' gradients; `values` does not reveal it
     sequence_count: int
+
+
+class StepResults(NamedTuple):
+    """The fields of `TrainedUpdate`, in float32."""
+
+    difference: Adapter
+    state: NDArray[np.float32]
+    sequence_count: int
+
+
+@use_reproducible_kernels()
+def run_steps(
+    network: Network,
+    preconditioner: Preconditioner,
+    adapter: Adapter,
+    tokens: Tokens,
+    batch_size: int,
+    learning_rate: float,
+    should_stop: Callable[[], bool] | None = None,
+) -> StepResults:
+    """Take one preconditioned step of RMS `learning_rate` per batch of `tokens`."""
+    initial, values = network.load_vector(adapter), network.load_vector(adapter)
+    difference, gradient, squares = (torch.zeros_like(values) for _ in range(3))
+    factors = network.split_trainable_adapter(values, gradient)
+    sequence_count = 0
+    while len(batch := tokens[sequence_count:][:batch_size]):
+        network.accumulate_gradient(factors, batch)
+        squares.addcmul_(gradient, gradient)
+        preconditioner.transform_gradient(gradient)
+        difference.sub_(gradient, alpha=learning_rate)  # summed apart, small steps stay precise
+        torch.add(initial, difference, out=values)
+        gradient.zero_()
+        sequence_count += len(batch)
+        if should_stop is not None and should_stop():
+            break
+    return StepResults(difference.cpu().numpy(), np.sqrt(squares.cpu().numpy()), sequence_count)
 
 
 def measure_distance(values: NDArray[np.int16], expected: NDArray[np.int16]) -> float:
@@ -34,7 +75,8 @@ def measure_distance(values: NDArray[np.int16], expected: NDArray[np.int16]) -> 
 
 def count_public_sequences(procedure: TrainingProcedure) -> int:
     """Return the number of training sequences that all workers of a round share."""
-    return min(16, procedure.shard_sequence_count)
+    (minimum, maximum), count = _PUBLIC_SEQUENCE_RANGE, procedure.shard_sequence_count
+    return min(count, maximum, max(minimum, count // _SEQUENCES_PER_PUBLIC_SEQUENCE))
 
 
 def select_public_rows(opening: RoundOpening) -> list[int]:
@@ -59,32 +101,26 @@ class ProcedureTrainer:
         self._procedure = procedure
         self._adapter = adapter
         self._max_update_norm = max_update_norm
+        public_tokens = public_tokens[: count_public_sequences(procedure)]
+        self._preconditioner = Preconditioner(network, adapter, public_tokens)
 
     def train_shard(
         self, tokens: Tokens, should_stop: Callable[[], bool] | None = None
     ) -> TrainedUpdate:
         """Train on `tokens` in order. `should_stop` is polled after each optimizer step."""
-        network, procedure = self._network, self._procedure
-        values = network.load_vector(self._adapter)
-        gradient, first, second = (torch.zeros_like(values) for _ in range(3))
-        factors = network.split_trainable_adapter(values, gradient)
-        size = procedure.training_batch_size
-        with limit_thread_count(1):
-            for step, start in enumerate(range(0, len(tokens), size), 1):
-                gradient.zero_()
-                network.accumulate_gradient(factors, tokens[start : start + size])
-                first.lerp_(gradient, 0.1)
-                second.lerp_(gradient.square(), 0.001)
-                direction = first / (1 - 0.9**step) / ((second / (1 - 0.999**step)).sqrt() + 1e-8)
-                values -= procedure.learning_rate * direction
-                if should_stop is not None and should_stop():
-                    break
-        difference = values.cpu().numpy() - self._adapter
-        return TrainedUpdate(
-            quantize_update(network.spec, difference, self._max_update_norm),
-            (direction * 2048).round().to(torch.int16).cpu().numpy(),
-            min(len(tokens), start + size),
-        )
+        difference, state, sequence_count = self.compute_difference(tokens, should_stop)
+        difference *= np.float32(self._procedure.update_scale)
+        values = quantize_update(self._network.spec, difference, self._max_update_norm)
+        state *= np.float32(32767) / max(state.max(), np.float32(1e-20))
+        return TrainedUpdate(values, np.rint(state).astype(np.int16), sequence_count)
+
+    def compute_difference(
+        self, tokens: Tokens, should_stop: Callable[[], bool] | None = None
+    ) -> StepResults:
+        """Return the result of `train_shard` before it is scaled and rounded."""
+        batch_size, rate = self._procedure.training_batch_size, self._procedure.learning_rate
+        inputs = (self._network, self._preconditioner, self._adapter)
+        return run_steps(*inputs, tokens, batch_size, rate, should_stop)
 
 
 class Trainer(ProcedureTrainer):

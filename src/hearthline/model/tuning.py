@@ -2,35 +2,76 @@
 
 import math
 import time
+from functools import cache
 
+import numpy as np
 from msgspec.structs import replace
 
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Network, limit_thread_count
+from hearthline.model.kernels import limit_thread_count, use_reproducible_kernels
+from hearthline.model.network import Network
+from hearthline.model.preconditioner import Preconditioner
 from hearthline.model.presets import ModelOptions
+from hearthline.model.training import run_steps
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import Tokens
 from hearthline.protocol.training.procedure import TrainingConfig
+from hearthline.protocol.training.schedule import estimate_update_rms
 
-_TRAINING_SHARE = 0.6  # of the commit window
-_MIN_SHARD_COUNT = 64  # in the training data
+_TRAINING_SHARE = 0.4  # of the commit window; declaring the gains takes about as long again
+_MIN_SHARD_COUNT = 64  # in the training data; with fewer, shards overlap too much to tell apart
+_MIN_SHARD_SIZE = 16
+_MIN_BATCH_SIZE = 4
+_TIMED_PASS_COUNT = 3
+_TRIAL_SEQUENCE_COUNT = 16
+_FIRST_TRIAL_EXPONENT = -9
+_TRIAL_EXPONENTS = range(-20, -3)
+_UPDATE_RMS_UNITS = 512  # leaves a factor of 64 for large values
 
 
 def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) -> float:
     """Return the CPU time that one thread of this machine needs to train one sequence."""
-    times_s = []
+    passes = network.split_passes(tokens)[:_TIMED_PASS_COUNT]
     with limit_thread_count(1):
-        for rows in network.split_passes(tokens)[:3]:
-            start_s = time.thread_time()
+        network.compute_gradient(adapter, passes[0])  # compiles the kernels
+        start_s = time.thread_time()
+        for rows in passes:
             network.compute_gradient(adapter, rows)
-            times_s.append((time.thread_time() - start_s) / len(rows))
-    return max(1e-6, min(times_s))
+        return max(1e-6, time.thread_time() - start_s) / sum(map(len, passes))
 
 
 def choose_scale_exponent(config: TrainingConfig) -> int:
     """Return the `scale_exponent` of a new pool that trains with `config`."""
-    step_count = math.ceil(config.shard_sequence_count / config.training_batch_size)
-    return math.floor(math.log2(2048 / (step_count * config.learning_rate)))
+    return math.floor(math.log2(_UPDATE_RMS_UNITS / config.update_rms))
+
+
+def choose_batch_size(shard_sequence_count: int) -> int:
+    """Return a power of 2 near the square root of a quarter of `shard_sequence_count`."""
+    return max(_MIN_BATCH_SIZE, 1 << max(0, round(math.log2(shard_sequence_count / 4) / 2)))
+
+
+def search_learning_rate(network: Network, adapter: Adapter, tokens: Tokens) -> float:
+    """Return the rate at which a few steps on a third of `tokens` help another third the most."""
+    public_tokens, training_tokens, test_tokens = np.array_split(tokens, 3)
+    preconditioner = Preconditioner(network, adapter, public_tokens)
+
+    @cache
+    def compute_loss(exponent: int) -> int:
+        result = run_steps(
+            network, preconditioner, adapter, training_tokens, _MIN_BATCH_SIZE, 2.0**exponent
+        )
+        with use_reproducible_kernels():
+            return network.compute_loss(adapter + result.difference, test_tokens)
+
+    exponent = _FIRST_TRIAL_EXPONENT
+    for change in (1, -1):
+        while exponent + change in _TRIAL_EXPONENTS and (
+            compute_loss(exponent + change) < compute_loss(exponent)
+        ):
+            exponent += change
+    lower, middle, upper = (compute_loss(exponent + change) for change in (-1, 0, 1))
+    vertex = (lower - upper) / max(1, 2 * (lower + upper - 2 * middle))  # of a parabola
+    return float(f"{2.0 ** (exponent + min(0.5, max(-0.5, vertex))):.2g}")
 
 
 def tune_training(
@@ -41,19 +82,25 @@ def tune_training(
     training_sequence_count: int,
     options: ModelOptions | None = None,
 ) -> TrainingConfig:
-    """Return `parameters.training` with the values of `options`, and tuned ones for the rest."""
+    """Return `parameters.training` with the values of `options`, and tuned ones for the rest.
+
+    `tokens` is a sample of the pool's `training_sequence_count` sequences.
+    """
     options = options or ModelOptions()
-    window_s = _TRAINING_SHARE * parameters.commit_window_ms / 1000
-    shard_size = options.shard_sequence_count or max(
-        16,
-        min(
-            int(window_s / measure_sequence_time_s(network, adapter, tokens)),
-            training_sequence_count // _MIN_SHARD_COUNT,
-        ),
-    )
-    return replace(
+    row_count = 3 * _TRIAL_SEQUENCE_COUNT
+    rows = tokens[np.random.default_rng(0).choice(len(tokens), row_count, len(tokens) < row_count)]
+    shard_size, batch_size = options.shard_sequence_count, options.training_batch_size
+    if shard_size is None:
+        window_s = _TRAINING_SHARE * parameters.commit_window_ms / 1000
+        size = int(window_s / measure_sequence_time_s(network, adapter, rows))
+        size = max(_MIN_SHARD_SIZE, min(size, training_sequence_count // _MIN_SHARD_COUNT))
+        batch_size = batch_size or choose_batch_size(size)
+        shard_size = max(1, size // batch_size) * batch_size
+    config = replace(
         parameters.training,
         shard_sequence_count=shard_size,
-        training_batch_size=options.training_batch_size or math.ceil(shard_size / 8),
-        learning_rate=options.learning_rate or parameters.training.learning_rate,
+        training_batch_size=batch_size or choose_batch_size(shard_size),
+        learning_rate=options.learning_rate or search_learning_rate(network, adapter, rows),
     )
+    max_rms = _UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
+    return replace(config, update_rms=float(f"{min(estimate_update_rms(config), max_rms):.3g}"))

@@ -18,14 +18,34 @@ class TrainingConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         Meta(description='"replayed": audits repeat the training. "open": any optimizer.'),
     ] = "replayed"
     shard_sequence_count: Annotated[int, describe_setting("Sequences per worker shard.")] = 64
-    training_batch_size: Annotated[int, describe_setting("Sequences per optimizer step.")] = 8
-    learning_rate: Annotated[float, Meta(description="Initial inner rate.", gt=0)] = 3e-4
+    training_batch_size: Annotated[int, describe_setting("Sequences per optimizer step.")] = 4
+    learning_rate: Annotated[
+        float,
+        Meta(
+            description="RMS change of an adapter value per step, before the schedule.",
+            ge=1e-12,
+            le=1000,
+        ),
+    ] = 1e-3
+    schedule: Annotated[
+        Literal["adaptive", "constant"],
+        Meta(description='"adaptive": the rate follows the step search, and decays to max_rounds.'),
+    ] = "adaptive"
+    update_rms: Annotated[
+        float,
+        Meta(
+            description="Size to which updates are scaled to fit int16; 0 never scales.",
+            ge=0,
+            le=1000,
+        ),
+    ] = 0.0
 
 
 class ScheduleState(msgspec.Struct, frozen=True, kw_only=True):
     """What the pool has learned about its procedure from earlier rounds."""
 
-    trained_round_count: int = 0
+    trained_round_count: int = 0  # rounds that accepted an update
+    rate_factor: float = 1.0  # multiplies `learning_rate`
 
 
 class TrainingProcedure(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,8 +55,8 @@ class TrainingProcedure(msgspec.Struct, frozen=True, kw_only=True):
     shard_sequence_count: int
     training_batch_size: int
     learning_rate: float
-    step_candidates: tuple[int, ...]
-    momentum: int
+    step_candidates: tuple[int, ...]  # in thousandths of a scaled update
+    momentum: int  # in thousandths
     update_scale: float = 1.0  # an update is the change of the adapter times this
 
 
