@@ -65,13 +65,13 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             min_length=1,
             max_length=8,
         ),
-    ] = (350, 700)
+    ] = (600, 1200)
     momentum: Annotated[
         int,
         describe_setting(
             "Nesterov momentum across rounds, in thousandths; 0 disables it.", 0, MAX_MOMENTUM
         ),
-    ] = 900
+    ] = 800
 
     max_workers: Annotated[int, describe_setting("Commitments admitted per round.", 1, 10**6)] = (
         25_000
