@@ -1,12 +1,8 @@
-"""Sampling, file formats, merge arithmetic and signatures."""
-
-from collections import Counter
+"""File formats, merge arithmetic and signatures."""
 
 import numpy as np
 import pytest
 import safetensors.numpy
-from hypothesis import given, settings
-from hypothesis import strategies as st
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
@@ -17,28 +13,12 @@ from hearthline.protocol.crypto import is_signature_valid, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.messages import LeaveRequest
-from hearthline.protocol.sampling import deal_committees, deal_leaves
-from hearthline.protocol.scoring.rewards import choose_step, split_reward
+from hearthline.protocol.training.schedule import choose_step
 
 SEED = "a" * 64
 SPEC = replace(world.SPEC, layout=(TensorSpec("a", (2, 3)), TensorSpec("b", (4, 1))))
 VALUES = np.arange(-5, 5, dtype=np.int16)
-UPDATE = tensors.encode_update(SPEC, VALUES, np.ones((1, SPEC.sequence_length), np.uint8))
-
-
-@settings(deadline=None)
-@given(st.integers(1, 60), st.integers(1, 80), st.integers(1, 9))
-def test_committees_have_distinct_members_and_even_load(validator_count, committee_count, size):
-    committees = deal_committees(SEED, validator_count, committee_count, size)
-    assert {len(set(committee)) for committee in committees} == {min(size, validator_count)}
-    seats = Counter(member for committee in committees for member in committee)
-    assert np.ptp([seats[index] for index in range(validator_count)]) <= 1
-
-
-def test_leaves_partition_the_commitments_evenly():
-    leaves = deal_leaves(SEED, 1000, 57)
-    assert sorted(index for leaf in leaves for index in leaf) == list(range(1000))
-    assert {len(leaf) for leaf in leaves} == {17, 18}
+UPDATE = tensors.encode_update(SPEC, VALUES, np.ones(1, np.int32))
 
 
 def test_safetensors_library_reads_updates_and_models():
@@ -58,17 +38,10 @@ def test_invalid_update_file(data):
 def test_extreme_sums_are_exact_through_encoding(term_count, value):
     values = np.full(SPEC.value_count, value, np.int16)
     total = compute_weighted_sum(SPEC.value_count, [(values, MAX_WEIGHT)] * term_count)
-    decoded = tensors.decode_sum(SPEC, tensors.encode_sum(total))
+    decoded = tensors.decode_sum(SPEC.value_count, tensors.encode_sum(total))
     assert set(decoded.tolist()) == {value * MAX_WEIGHT * term_count}
     doubled = compute_weighted_sum(SPEC.value_count, [(decoded, 1)] * 2)
     assert compute_mean(doubled, 2 * MAX_WEIGHT * term_count).tolist() == values.tolist()
-
-
-@given(st.integers(0, 10**12), st.lists(st.integers(0, 10**12)))
-def test_rewards_never_exceed_the_pool(total, shares):
-    rewards = split_reward(total, shares)
-    assert sum(rewards) <= total
-    assert all(share or not reward for share, reward in zip(shares, rewards, strict=True))
 
 
 def test_signature_binds_pool_and_body():

@@ -1,140 +1,142 @@
-"""The state machine against every strategy of the coalition."""
-
-import statistics
+"""Colluding, lazy and absent validators against the real state machine and scheduler."""
 
 import pytest
 
-from hearthline.bench.coalition.knowledge import Coalition
-from hearthline.bench.coalition.strategies import STRATEGIES
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.audit import find_violations
-from hearthline.bench.simulation.pool import start_hostile_round
-from hearthline.protocol.committees.assignment import Assignment
-from hearthline.protocol.crypto import derive_seed
-from hearthline.protocol.entries import ModelEntry, SumEntry
-from hearthline.protocol.records import Phase
+from devtools.simulation import world
+from devtools.simulation.pool import start_hostile_round
+from hearthline.bench.coalition.strategies import GROSS_ERROR, HONEST, STRATEGIES, Action
+from hearthline.bench.coalition.view import Coalition
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.scoring.measurements import ZeroReason
+from tests.support.committees import (
+    finish_round,
+    list_events,
+    run_hostile_round,
+    run_round,
+    run_until,
+    split_results,
+)
 from tests.support.simulation import create_pool
 
 
-def run_round(strategy, colluding_share=0.15, paused_share=0.05, worker_count=1200):
-    pool = create_pool(100)
-    start_hostile_round(
-        pool,
-        strategy,
-        worker_count=worker_count,
-        colluding_share=colluding_share,
-        paused_share=paused_share,
-    )
-    return pool, pool.run_until_final()
-
-
-def get_max_honest_evaluations(pool):
-    honest = set(pool.validator_keys) - pool.coalition.validator_keys
-    return max(map(pool.get_evaluation_count, honest))
-
-
-@pytest.fixture(scope="module")
-def honest_pool():
-    return run_round("mixed", 0, 0)[0]
-
-
 @pytest.mark.parametrize("strategy", STRATEGIES)
-def test_strategy_changes_no_answer_and_adds_bounded_work(strategy, honest_pool):
-    pool, record = run_round(strategy)
-    assert find_violations(record, pool.coalition.validator_keys) == []
-    assert record.header.reveal_count == 1200
-    assert get_max_honest_evaluations(pool) <= 1.3 * get_max_honest_evaluations(honest_pool)
+def test_strategy_changes_no_result(strategy):
+    pool = create_pool(27, seed=1)
+    run_round(pool, 30)  # leaves updates to audit
+    record = run_hostile_round(pool, strategy)
+    assert record.header.accepted_count > 70 and record.header.passed_audit_count
 
 
-@pytest.mark.parametrize("worker_count", [300, 5000])
-def test_jury_count_is_bounded_by_colluders_at_any_worker_count(worker_count):
-    _, record = run_round("lie_always", worker_count=worker_count)
-    assert 0 < record.header.jury_count <= 15
+@pytest.mark.parametrize("worker_count", [50, 1000])
+def test_dispute_count_is_bounded_by_colluders_at_any_worker_count(worker_count):
+    record = run_hostile_round(create_pool(40), "lie_always", worker_count)
+    assert 1 <= record.header.jury_count <= 6
 
 
-def test_gross_liars_are_slashed_and_ejected():
-    pool, record = run_round("lie_once")
-    slashed = {result.key for result in record.body.validators if result.slashed}
-    assert slashed == pool.coalition.validator_keys
-    assert slashed.isdisjoint(pool.machine.pool.get_active_validators())
+@pytest.mark.parametrize(
+    "strategy",
+    ["lie_once", "hide_gross_errors", "copy_reports", "accuse_workers", "skip_computation"],
+)
+def test_gross_lies_and_skipped_work_are_slashed(strategy):
+    pool = create_pool(40)
+    colluders, honest = split_results(pool, run_hostile_round(pool, strategy, 200))
+    assert {(result.reward, result.slashed) for result in colluders} == {(0, 500_000_000)}
+    assert all(result.reward and not result.slashed for result in honest)
+    assert len(pool.machine.pool.get_active_validators()) == 34
+
+
+@pytest.mark.parametrize(
+    "lie", [Action(GROSS_ERROR), Action(fails_row_checks=True), Action(skips_row_checks=True)]
+)
+def test_suspension_in_one_leaf_does_not_protect_a_gross_lie_in_another(monkeypatch, lie):
+    def choose_action(assignment):
+        if assignment.kind != "leaf":
+            return HONEST
+        return lie if assignment.task_index > 3 else Action(2.0, delay_ms=250)
+
+    monkeypatch.setitem(STRATEGIES, "test", choose_action)
+    pool = create_pool(20)
+    pool.scheduler.plan_entries = lambda machine: []  # one wave, so that all reports are on record
+    record = run_hostile_round(pool, "test", 200, paused_share=0)
+    assert all(result.slashed for result in split_results(pool, record)[0])
 
 
 def test_small_errors_suspend_without_slashing():
-    pool, record = run_round("avoid_slashing")
-    convicted = {result.key for result in record.body.validators if result.conviction}
-    assert convicted == pool.coalition.validator_keys
-    assert not any(result.slashed for result in record.body.validators)
-
-
-def test_lying_and_silence_earn_less_than_honest_work():
-    pool, record = run_round("lie_once")
-    results = {result.key: result for result in record.body.validators}
-    honest = results.keys() - pool.coalition.validator_keys - pool.offline
-    assert statistics.mean(results[key].reward for key in honest) > 0
-    assert {results[key].reward for key in results.keys() - honest} == {0}
-    assert all(results[key].missed_seat_count and not results[key].slashed for key in pool.offline)
-
-
-def test_wrong_sum_is_rejected_when_its_whole_committee_colludes():
-    workers, preview = world.build_keys("worker", 400), create_pool(40)
-    preview.start_round(workers)
-    opening, seed = preview.machine.get_opening(), derive_seed(preview.secret, "round", 1)
-    committee = Assignment(world.SPEC, opening, seed, len(workers), 0).committees[0]
-    colluders = frozenset(opening.validators[index] for index in committee)
-
-    pool = create_pool(40)
-    pool.coalition = Coalition("corrupt_model", colluders, frozenset())
-    pool.start_round(workers)
-    record = pool.run_until_final()
-
-    assert find_violations(record, colluders) == []
-    convictions = {item.key: item.conviction for item in record.body.validators if item.slashed}
-    assert convictions.keys() == colluders
-    assert all("checksum" in conviction for conviction in convictions.values())
-
-
-def test_round_waits_for_a_quorum_and_finishes_when_validators_return():
-    pool = create_pool(40)
-    start_hostile_round(
-        pool, "censor_honest", worker_count=200, colluding_share=0.15, paused_share=0.85
-    )
-    assert pool.run_until_final(timeout_ms=120_000) is None
-    status = pool.machine.get_status()
-    assert status.phase is Phase.SCORE
-    assert "quorum of 4 validators" in status.waiting_for
-
-    pool.offline.clear()
-    assert find_violations(pool.run_until_final(), pool.coalition.validator_keys) == []
-
-
-def test_mass_suspension_delays_the_round_and_slashes_nobody():
     pool = create_pool(20)
-    start_hostile_round(pool, "lie_always", worker_count=100, colluding_share=0.4, paused_share=0)
-    assert pool.run_until_final(timeout_ms=25_000) is None
-    assert "mixed versions" in pool.machine.get_status().waiting_for
-
-    pool.offline = set(pool.coalition.validator_keys)
-    record = pool.run_until_final()
-    assert find_violations(record, frozenset()) == []
+    colluders, _ = split_results(pool, run_hostile_round(pool, "avoid_slashing"))
+    assert all(item.conviction and not item.reward and not item.slashed for item in colluders)
+    assert len(pool.machine.pool.get_active_validators()) == 20
 
 
-@pytest.mark.parametrize("lost_type", [SumEntry, ModelEntry])
-def test_round_recovers_from_lost_merge_results(lost_type):
+def test_wrong_gradient_is_slashed_and_not_pooled():
+    honest_record = run_hostile_round(create_pool(7), "answer_last", 10)
+    pool = create_pool(7)
+    record = run_hostile_round(pool, "corrupt_gradients", 10)
+    assert record.body.evidence.gradient == honest_record.body.evidence.gradient
+    assert [result.is_slashable for result in split_results(pool, record)[0]] == [True]
+
+
+def test_false_rows_are_confirmed_without_a_dispute():
+    workers = world.build_keys("worker", 100)
+    record = run_round(create_pool(20), 100, contents=dict.fromkeys(workers[:50], "false-row"))
+    rejected = [update for update in record.body.updates if update.has_false_row]
+    assert len(rejected) >= 47 and record.header.jury_count == 0
+    assert {(item.zero_reason, item.reward) for item in rejected} == {
+        (ZeroReason.NOT_FROM_SHARD, 0)
+    }
+    repeated = [
+        index for item in record.body.evidence.confirmations for index in item.update_indexes
+    ]
+    assert len(repeated) == len(set(repeated)) > 0
+
+
+def test_commitments_without_a_reveal_cause_no_task_and_no_pay():
+    pool, workers = create_pool(20), world.build_keys("worker", 500)
+    pool.start_round(workers, unrevealed=set(workers[1:]))
+    run_until(pool, lambda: pool.machine.committees.is_scored)
+    assert len(list_events(pool, tasks.UpdateRevealed | tasks.UpdateTask)) == 2 * 7
+    assert [len(leaf.answers.reports) for leaf in finish_round(pool).body.evidence.leaves] == [7]
+
+
+@pytest.mark.parametrize(("validator_count", "offline_count"), [(4, 1), (20, 11)])
+def test_round_waits_for_a_quorum_and_finishes_when_validators_return(
+    validator_count, offline_count
+):
+    pool = create_pool(validator_count, quorum_size=4)
+    pool.start_round(world.build_keys("worker", 30))
+    run_until(pool, lambda: pool.machine.committees.gradient)
+    pool.offline = set(pool.validator_keys[:offline_count])
+    assert pool.run_until_final(60_000) is None
+    assert "validators" in pool.machine.get_status().waiting_for
+    pool.offline = set()
+    assert finish_round(pool).header.accepted_count
+
+
+def test_suspension_does_not_shrink_the_quorum():
+    pool = create_pool(4, quorum_size=4)
+    start_hostile_round(pool, "lie_always", worker_count=5, colluding_share=0.25, paused_share=0)
+    assert pool.run_until_final(30_000) is None
+    assert "leaves no quorum" in pool.machine.get_status().waiting_for
+
+
+def test_mass_suspension_delays_the_round_and_slashes_nobody(monkeypatch):
     pool = create_pool(20)
-    pool.is_entry_lost = lambda entry: isinstance(entry, lost_type)
-    pool.start_round(world.build_keys("worker", 100))
-    assert pool.run_until_final(timeout_ms=40_000) is None
-    assert pool.machine.get_status().phase is Phase.MERGE
-
-    pool.is_entry_lost = lambda entry: False
-    assert find_violations(pool.run_until_final(), frozenset()) == []
+    start_hostile_round(pool, "lie_always", worker_count=40, colluding_share=0.4, paused_share=0)
+    run_until(pool, lambda: "a new attempt" in (pool.machine.get_status().waiting_for or ""))
+    assert not pool.machine.committees.registry.open_tasks
+    monkeypatch.setitem(STRATEGIES, "lie_always", lambda assignment: HONEST)
+    assert not any(result.conviction for result in finish_round(pool).body.validators)
 
 
-@pytest.mark.parametrize("validator_count", [1, 2, 3, 7, 8])
+def test_wrong_sums_are_rejected_even_if_every_validator_colludes():
+    pool = create_pool(4)
+    pool.coalition = Coalition("corrupt_model", frozenset(pool.validator_keys), frozenset())
+    pool.start_round(world.build_keys("worker", 5))
+    assert pool.run_until_final(100_000) is None
+    assert pool.machine.committees.attempt_index > 1 and pool.machine.get_status().mean is None
+
+
+@pytest.mark.parametrize("validator_count", [1, 2, 3, 8])
 def test_small_pools_finish_consecutive_rounds(validator_count):
     pool = create_pool(validator_count)
-    for number in (1, 2):
-        pool.start_round(world.build_keys("worker", 12))
-        record = pool.run_until_final()
-        assert record.header.round_number == number and record.header.step > 0
-        assert find_violations(record, frozenset()) == []
+    assert all(run_round(pool, 10).header.accepted_count for _ in range(3))

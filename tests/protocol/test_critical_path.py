@@ -1,114 +1,151 @@
-"""The order of dependent steps after the seal, in simulated time."""
+"""What the scheduler moves off the critical path, and how it recovers lost results."""
+
+from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from hearthline.bench.simulation import world
-from hearthline.bench.simulation.audit import find_violations
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from devtools.simulation.timing import Timing
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.assignment import Assignment
+from hearthline.protocol.committees.entries import (
+    AddAssignees,
+    ReissueTask,
+    RestartAttempt,
+    SumEntry,
+)
 from hearthline.protocol.committees.step_search import compute_step_part_count
-from hearthline.protocol.entries import HeartbeatEntry, ReportEntry, SumEntry
-from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.entries import ModelEntry
+from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.records import Phase
-from tests.support.simulation import apply_entry, create_pool
+from hearthline.scheduler import Scheduler
+from tests.support.committees import (
+    finish_round,
+    list_entries,
+    list_events,
+    predict_draws,
+    run_until,
+)
+from tests.support.simulation import build_parameters, create_pool, open_machine
 
-GRACE_MS = 2000
-WORKERS = world.build_keys("worker", 600)
+WORKERS = world.build_keys("worker", 400)
 
 
-def start_round(validator_count=100, **overrides):
-    """Return a pool in its reveal phase, and the keys of each leaf's committee."""
-    pool = create_pool(validator_count, grace_ms=GRACE_MS, **overrides)
+def test_early_reveals_are_scored_and_summed_before_the_deadline():
+    pool = create_pool(20, reveal_window_ms=60_000)
     pool.start_round(WORKERS)
-    opening, seed = pool.machine.get_opening(), pool.machine.get_challenge().seed
-    committees = Assignment(world.SPEC, opening, seed, len(WORKERS), 0).committees
-    return pool, [[opening.validators[index] for index in members] for members in committees]
+    run_until(pool, lambda: pool.machine.get_status().phase is not Phase.REVEAL)
+    sums = pool.machine.committees.attempt.tree.leaf_sums
+    summed_count = sum(len(item.terms) for item in sums if item.entry)
+    assert summed_count > 0.7 * finish_round(pool).header.accepted_count
 
 
-def run_until(pool, predicate):
-    while not predicate():
-        assert pool.run_until_final(timeout_ms=1) is None
+def test_backups_for_absent_members_download_during_the_reveal_window():
+    pool = create_pool(20, reveal_window_ms=60_000)
+    pool.offline = {
+        pool.validator_keys[item] for item in predict_draws(pool, 400).committees[0][:4]
+    }
+    pool.start_round(WORKERS)
+    leaves = pool.machine.committees.attempt.waves.leaves
+    run_until(pool, lambda: any(leaf.draw_count > 7 and not leaf.due_ms for leaf in leaves))
+    finish_round(pool)
 
 
-def list_events(pool, event_type):
-    feeds = (pool.machine.get_feed(1, key, 0).events for key in pool.validator_keys)
-    return {event for events in feeds for event in events if isinstance(event, event_type)}
-
-
-def finish_round(pool):
-    record = pool.run_until_final()
-    assert find_violations(record, frozenset()) == []
-    return record.header.timeline_ms
-
-
-def test_spares_of_a_short_leaf_run_beside_its_whole_grace_period():
-    pool, committees = start_round()
-    pool.offline = set(committees[0][:4])
-    timeline_ms = finish_round(pool)
-    assert timeline_ms["last_spare_seated"] < timeline_ms["nine_tenths_reported"] + GRACE_MS
-    assert timeline_ms["scored"] >= timeline_ms["majority_reported"] + 4 * GRACE_MS
-
-
-def test_spares_wait_while_many_leaves_are_short():
-    pool, committees = start_round()
-    pool.offline = set(pool.validator_keys[:40])
+def test_backups_do_not_shorten_the_grace_period_of_members():
+    pool = create_pool(20, grace_ms=5000)
+    member = pool.validator_keys[predict_draws(pool, 22).committees[0][0]]
+    pool.offline = {member}
+    pool.start_round(WORKERS[:22])
     run_until(pool, lambda: pool.machine.get_status().phase is Phase.SCORE)
-    assert pool.run_until_final(timeout_ms=1000) is None
-    assert len(list_events(pool, tasks.ScoreTask)) == len(committees)
-    assert "last_spare_seated" in finish_round(pool)
+    for task_id in pool.machine.committees.registry.open_tasks:
+        pool.propose_entry(AddAssignees(1, task_id, 20))
+    assert pool.run_until_final(4500) is None
+    pool.offline = set()
+    index = pool.validator_keys.index(member)
+    assert all(index in update.scorers for update in finish_round(pool).body.updates)
 
 
-def test_last_leaf_to_lock_is_an_input_of_the_root():
-    pool, committees = start_round()
+def test_a_pool_that_is_merely_slow_gets_few_backups():
+    parameters = build_parameters(evaluation_time_ms=1000)
+    pool = SimulatedPool(40, parameters, timing=Timing(speed_range=(1.0, 1.2)))
+    pool.start_round(WORKERS)
+    run_until(pool, lambda: pool.machine.committees.is_scored)
+    leaves = pool.machine.committees.attempt.waves.leaves
+    assert 16 * sum(leaf.draw_count > 7 for leaf in leaves) <= len(leaves)
 
-    def is_withheld(entry):
-        """The evaluation vote has task ID 0, so task 1 is the first leaf's."""
-        is_report = isinstance(entry, ReportEntry) and entry.message.body.task_id == 1
-        return is_report and entry.message.key == committees[0][0]
 
-    pool.is_entry_lost = is_withheld
-    run_until(pool, lambda: pool.machine.get_status().recipe)
-    *_, last_leaf, root = sorted(list_events(pool, tasks.SumTask), key=lambda task: task.task_id)
-    assert last_leaf.level == 0 and root.divisor
-    assert len(root.inputs) <= Parameters().merge_fan_in
+def test_no_validator_reads_whole_sums_of_a_large_model():
+    spec = replace(world.SPEC, layout=(TensorSpec("adapter", (20_000_000,)),))
+    pool = SimulatedPool(20, build_parameters(), spec=spec)
+    pool.start_round(WORKERS[:40])
+    run_until(pool, lambda: pool.machine.committees.mean)
+    sums = [task for _, task in list_events(pool, tasks.SumTask) if not task.part_length]
+    sizes = [sum((item.part or item.blob).size for item in task.inputs) for task in sums]
+    assert len(pool.machine.committees.attempt.tree.leaf_sums) > 20 and max(sizes) < 3 * 80_000_000
     finish_round(pool)
 
 
-def test_only_the_sums_of_a_restarted_storage_node_are_recomputed_at_the_first_timeout():
-    pool, _ = start_round(8, merge_fan_in=16)
-    pool.is_entry_lost = lambda entry: isinstance(entry, SumEntry) and entry.message.body.divisor
-    run_until(pool, lambda: any(task.divisor for task in list_events(pool, tasks.SumTask)))
-    first_tasks = list_events(pool, tasks.SumTask)
-    root = next(task for task in first_tasks if task.divisor)
-    (name,) = root.inputs[0].holders
-    apply_entry(pool.machine, HeartbeatEntry(name, 0, has_lost_uploads=True))
+@pytest.mark.parametrize("lost_type", [SumEntry, ModelEntry, AddAssignees])
+def test_round_recovers_from_lost_entries(lost_type):
+    pool = create_pool(20)
+    pool.start_round(WORKERS[:30])
+    run_until(pool, lambda: pool.machine.committees.gradient)
+    pool.offline = set(pool.validator_keys[:8])
+    pool.is_entry_lost = lambda entry: (
+        isinstance(entry, lost_type) and pool.machine.time_ms < 20_000
+    )
+    assert finish_round(pool).diagnostics.timeline_ms["final"] > 20_000
 
-    assert pool.run_until_final(timeout_ms=2 * Parameters().task_timeout_ms) is None
-    repeated = [task for task in list_events(pool, tasks.SumTask) - first_tasks if not task.level]
-    assert len(repeated) == sum(name in blob.holders for blob in root.inputs) < len(root.inputs)
-    pool.is_entry_lost = lambda entry: False
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
+    pool = create_pool(20)
+    pool.start_round(WORKERS[:30])
+    tree = pool.machine.committees.attempt.tree
+    run_until(pool, lambda: sum(item.entry is not None for item in tree.leaf_sums) > 10)
+    pool.down_storage_nodes.add("storage-0")
+    if forgets:
+        pool.scheduler.plan_entries = lambda machine: Scheduler().plan_entries(machine)
     finish_round(pool)
+    holders = {
+        item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)[::-1]
+    }
+    assert {holders[item.task_id] for item in list_entries(pool, ReissueTask)} == {("storage-0",)}
+
+
+@pytest.mark.parametrize("name", ["gradient", "mean"])
+def test_round_recovers_from_the_loss_of_a_pooled_result(name):
+    pool = create_pool(8)
+    pool.start_round(WORKERS[:10])
+    run_until(pool, lambda: getattr(pool.machine.committees, name))
+    pool.down_storage_nodes.update(getattr(pool.machine.committees, name).holders)
+    assert finish_round(pool).header.step and list_entries(pool, ReissueTask)
+
+
+def test_lost_gradient_uploads_restart_the_attempt():
+    pool = create_pool(8)
+    pool.start_round(WORKERS[:10])
+    gradients = pool.machine.committees.attempt.gradients
+    run_until(pool, lambda: gradients.total)
+    pool.down_storage_nodes.update(gradients.total.task.inputs[0].blob.holders)
+    assert finish_round(pool).header.step and len(list_entries(pool, RestartAttempt)) == 1
 
 
 def test_each_validator_measures_one_part_of_one_candidate_step():
-    pool, _ = start_round(jury_size=11)
-    run_until(pool, lambda: pool.machine.get_status().phase is Phase.MERGE)
-    assert {task.step for task in list_events(pool, tasks.StepTask)} == {0}
-    run_until(pool, lambda: pool.machine.get_status().recipe)
-    parts = {(task.step, task.part_index) for task in list_events(pool, tasks.StepTask)}
-    assert parts == {
-        (step, index) for step in (0, *Parameters().step_candidates) for index in range(4)
-    }
-    for key in pool.validator_keys:
-        events = pool.machine.get_feed(1, key, 0).events
-        assert sum(isinstance(event, tasks.StepTask) and event.step > 0 for event in events) <= 1
-    finish_round(pool)
+    pool = create_pool(60, jury_size=5)
+    pool.start_round(WORKERS[:10])
+    run_until(pool, lambda: pool.machine.committees.step_losses)
+    events = [(key, task) for key, task in list_events(pool, tasks.StepTask) if task.step]
+    assert set(Counter(key for key, _ in events).values()) == {1}
+    assert {task.part_count for _, task in events} == {4}
 
 
 @pytest.mark.parametrize(
     ("validator_count", "sequence_count", "expected_count"),
-    [(1, 64, 1), (327, 64, 1), (400, 64, 2), (500, 64, 2), (500, 9, 3), (400, 7, 1), (9000, 64, 4)],
+    [(163, 64, 1), (164, 64, 2), (250, 64, 2), (250, 6, 3), (400, 64, 4), (400, 7, 1)],
 )
 def test_step_batch_has_equal_parts(validator_count, sequence_count, expected_count):
-    parameters = Parameters(step_candidates=(500, 1000, 2000, 4000))
-    assert compute_step_part_count(parameters, validator_count, sequence_count) == expected_count
+    opening = open_machine(validator_count, step_candidates=(350, 700)).get_opening()
+    spec = replace(world.SPEC, batch_sequence_count=sequence_count)
+    assert compute_step_part_count(spec, opening) == expected_count

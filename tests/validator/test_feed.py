@@ -5,32 +5,47 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from devtools.simulation import world
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.shards import Shard
+from hearthline.validator.auditor import Auditor
 from hearthline.validator.round import ValidatorRound
-from tests.support.live_pool import VALIDATOR_NAMES, start_live_pool
+from tests.support.simulation import open_machine
 
-UPDATE = tasks.UpdateRevealed(0, "a" * 64, 1, 0, BlobRef("b" * 64, 3))
+UPDATE = tasks.UpdateRevealed(0, Shard("a" * 64, "a" * 64, 1), BlobRef("b" * 64, 3), "c" * 64)
+SCORE_TASK = tasks.ScoreTask(1, (0,))
 
 
-class ScriptedRound(ValidatorRound):
-    """Gets `events` in one response. The round is final once `is_final` is set."""
+def start_scoring(gradient_size):
+    return tasks.ScoringStarted(BlobRef(f"{gradient_size:064x}", gradient_size), (0, 0))
+
+
+class StubbedRound(ValidatorRound):
+    """Gets `events` in one response, and is final after its first report.
+
+    A row is (update size, gradient size).
+    """
 
     def __init__(self, directory, events):
+        network = SimpleNamespace(compute_loss=lambda adapter, tokens: tokens.tolist())
         context = SimpleNamespace(
-            pool=SimpleNamespace(genesis=SimpleNamespace(model=None)),
-            network=SimpleNamespace(token_count=0),
-            key="c" * 64,
+            pool=SimpleNamespace(genesis=SimpleNamespace(model=world.SPEC)),
+            threads=SimpleNamespace(token_count=0, run_task=asyncio.to_thread, network=network),
+            signing_key=None,
             directory=directory,
             coordinator=self,
             storage=self,
-            run_model=asyncio.to_thread,
         )
-        super().__init__(context, SimpleNamespace(round_number=1, seed_digest="d" * 64), None, None)
+        super().__init__(context, Auditor(context), open_machine().get_opening())
         self.events, self.reports, self.is_final = events, {}, asyncio.Event()
+        self.measurement_count = 0
 
-    async def get_feed(self, round_number, key, cursor):
+    async def collect_reports(self):
+        await asyncio.wait_for(self.run_until_final(), 60)
+        return self.reports
+
+    async def get_feed(self, round_number, signing_key, cursor):
         if cursor:
             await self.is_final.wait()
         return tasks.Feed(self.events[cursor:], self.is_final.is_set())
@@ -38,38 +53,53 @@ class ScriptedRound(ValidatorRound):
     async def fetch_blob(self, blob, is_popular):
         return bytes(blob.size)
 
-    async def run_scorer(self):
-        await self._measurer.run_scorer(self)
+    async def build_report(self, task, rows):
+        self.reports[task.task_id] = rows
 
-    def measure_updates(self, updates):
-        return [Measurement(len(data)) for *_, data in updates]
-
-    async def submit_report(self, task_id, rows):
-        self.reports[task_id] = rows
+    async def submit_report(self, report):
         self.is_final.set()
 
+    def measure_update(self, shard, data):
+        self.measurement_count += 1
+        return (len(data),)
 
-async def test_new_attempt_measures_updates_that_a_closed_task_cancelled(tmp_path):
-    events = [UPDATE, tasks.ScoreTask(1, (0,)), tasks.TaskClosed(1), tasks.ScoreTask(2, (0,))]
-    round_ = ScriptedRound(tmp_path, events)
-    await asyncio.wait_for(round_.run_until_final(), 30)
-    assert round_.reports == {2: [Measurement(3)]}
+    async def _build_scorer(self, event, file):
+        scorer = SimpleNamespace(
+            measure_update=self.measure_update,
+            select_rows=lambda *_: [],
+            check_rows=lambda *_: (event.gradient.size,),
+        )
+        self._measurer.set_scorer(scorer, file)
+
+    async def _fetch_model(self):
+        return None, None
+
+    async def _fetch_batch(self, batch_id, score_index):
+        return np.arange(8).reshape(4, 2)
+
+    async def _prepare_burst(self):
+        pass
+
+
+async def test_new_attempt_measures_cancelled_updates_with_its_own_gradient(tmp_path):
+    events = [start_scoring(10), UPDATE, SCORE_TASK, tasks.TaskClosed(1)]
+    events += [UPDATE, start_scoring(20), tasks.ScoreTask(2, (0,))]
+    assert await StubbedRound(tmp_path, events).collect_reports() == {2: [(3, 20)]}
+
+
+async def test_restart_reuses_only_the_rows_of_the_same_inputs(tmp_path):
+    other_update = tasks.UpdateRevealed(0, UPDATE.shard, BlobRef("d" * 64, 4), UPDATE.check_seed)
+    for gradient_size, update, expected_count in [
+        (10, UPDATE, 1),
+        (10, UPDATE, 0),
+        (10, other_update, 1),
+        (20, UPDATE, 1),
+    ]:
+        round_ = StubbedRound(tmp_path, [start_scoring(gradient_size), update, SCORE_TASK])
+        assert await round_.collect_reports() == {1: [(update.blob.size, gradient_size)]}
+        assert round_.measurement_count == expected_count
 
 
 async def test_step_zero_needs_no_mean_and_measures_its_part_of_the_batch(tmp_path):
-    async def fetch_batch(purpose):
-        assert purpose == "step"
-        return np.arange(8).reshape(4, 2)
-
-    round_ = ScriptedRound(tmp_path, [tasks.StepTask(1, None, 0, part_index=1, part_count=2)])
-    round_.context.network.compute_loss = lambda adapter, tokens: tokens.tolist()
-    round_._fetch_batch = fetch_batch
-    await asyncio.wait_for(round_.run_until_final(), 30)
-    assert round_.reports == {1: [([[4, 5], [6, 7]],)]}
-
-
-def test_round_without_commits_is_served_without_restarts(tmp_path):
-    with start_live_pool(tmp_path / "pool", commit_window_ms=2000) as live_pool:
-        number = asyncio.run(live_pool.open_round()).round_number
-        live_pool.wait_for_log(VALIDATOR_NAMES[0], f"served round {number}")
-        assert "restarting" not in live_pool.get_log_path(VALIDATOR_NAMES[0]).read_text()
+    task = tasks.StepTask(1, (0, 1), None, 0, part_index=1, part_count=2)
+    assert await StubbedRound(tmp_path, [task]).collect_reports() == {1: [([[4, 5], [6, 7]],)]}

@@ -3,7 +3,6 @@
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.validator import downloads
 from hearthline.validator.measurer import MeasurementFile
 
@@ -12,13 +11,13 @@ def test_measurements_survive_a_restart_but_not_damage_or_another_round(tmp_path
     path = tmp_path / "measurements.jsonl"
     file = MeasurementFile(path, "a" * 64)
     for index in range(3):
-        file.append_measurements({index: Measurement(1000 + index)})
+        file.append_row(str(index) * 64, (1000 + index, 0))
     path.write_bytes(path.read_bytes().replace(b"[1001,", b"[9001,")[:-10])
 
-    assert file.load_measurements() == {0: Measurement(1000)}
-    file.append_measurements({5: Measurement(5)})
-    assert file.load_measurements().keys() == {0, 5}
-    assert MeasurementFile(path, "b" * 64).load_measurements() == {}
+    assert file.load_rows() == {"0" * 64: (1000, 0)}
+    file.append_row("5" * 64, (5,))
+    assert file.load_rows().keys() == {"0" * 64, "5" * 64}
+    assert MeasurementFile(path, "b" * 64).load_rows() == {}
 
 
 class SingleUseStorage:

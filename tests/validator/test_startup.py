@@ -2,8 +2,12 @@ import asyncio
 import subprocess
 import sys
 
+import pytest
+
 from hearthline.client import retries
 from hearthline.pool.config import find_free_ports
+from hearthline.pool.keys import pin_pool_id
+from hearthline.protocol.errors import HearthlineError
 from hearthline.validator.node import run_validator
 from tests.support.liveness import wait_until
 from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
@@ -28,3 +32,12 @@ async def test_validator_refuses_a_pool_with_another_id(tmp_path):
         result = subprocess.run(command, capture_output=True, text=True, timeout=240, check=False)
     assert result.returncode == 1
     assert f"has ID {pool.pool_id}, expected {other_id}" in result.stderr
+
+
+async def test_validator_signs_only_for_the_first_pool_that_its_key_joined(tmp_path):
+    pool, directory = create_synthetic_pool(tmp_path / "pool"), tmp_path / "validator"
+    directory.mkdir()
+    pin_pool_id(directory, "0" * 64)
+    async with start_cluster(pool):
+        with pytest.raises(HearthlineError, match="belongs to pool 0000"):
+            await run_validator(pool.config.coordinator_urls, directory)

@@ -99,20 +99,24 @@ def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask,
     unresponsive = {index for index, item in enumerate(registry.statistics) if item.is_unresponsive}
     tasks = [task for task in tasks if task.count_missing(task.awaited)]
     leaf_count = progress.assignment_count // parameters.committee_size
-    is_wave_over = progress.end_ms is not None and clock_ms >= progress.end_ms
-    are_backups_cheap = is_wave_over and SHORT_LEAF_DIVISOR * len(tasks) <= leaf_count
-    due_ms = clock_ms - parameters.task_timeout_ms // (2 if is_wave_over else 1)
-    assigned_ms = clock_ms - progress.duration_ms
+    # Members may be replaced before they are due only if few leaves wait for them.
+    is_wave_over, replaced_ms = False, -1
+    if progress.start_ms is not None and progress.end_ms is not None:
+        is_wave_over = clock_ms >= max(
+            progress.end_ms, progress.start_ms + parameters.hedge_delay_ms
+        )
+        if is_wave_over and SHORT_LEAF_DIVISOR * len(tasks) <= leaf_count:
+            replaced_ms = progress.start_ms
+    delay_ms = parameters.task_timeout_ms // (2 if is_wave_over else 1)
+    due_ms = clock_ms - (parameters.hedge_delay_ms if replaced_ms >= 0 else delay_ms)
     counts: dict[OpenTask, int] = {}
     for task in tasks:
         absent = {
             item
             for item in task.awaited
             if item in unresponsive
-            or (
-                task.assigned_ms[item] <= assigned_ms
-                and (are_backups_cheap or task.due_ms.get(item, clock_ms) < due_ms)
-            )
+            or task.assigned_ms[item] <= replaced_ms
+            or task.due_ms.get(item, clock_ms) < due_ms
         }
         if count := task.count_missing(absent):
             counts[task] = count + 2 * is_wave_over  # so that one of the backups may be absent too

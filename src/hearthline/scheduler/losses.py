@@ -37,6 +37,7 @@ class LossDetector:
         if self._are_gradients_lost(attempt):
             return [RestartAttempt(number, committees.attempt_index)]
         lost = self._list_lost_inputs(attempt) + self._list_lost_results(committees, attempt)
+        lost += filter(self._are_uploads_lost, attempt.list_sums())
         for task in lost:
             self._reissued_ids.setdefault(task, set()).add(task.task_id)
         return [ReissueTask(number, task.task_id) for task in dict.fromkeys(lost)]
@@ -54,6 +55,14 @@ class LossDetector:
         reissue_count = len(self._reissued_ids.get(task, set()) - {task.task_id})
         timeout_ms <<= min(reissue_count, MAX_BACKOFF_EXPONENT)
         return self._clock_ms >= max(needed_ms, task.entry_ms) + timeout_ms
+
+    def _are_uploads_lost(self, task: Sum) -> bool:
+        """Return whether every validator has been drawn for `task` long ago."""
+        if task.draw_count < len(task.registry.keys) or not task.is_open:
+            return False
+        timeout_ms = task.registry.parameters.task_timeout_ms + estimate_sum_ms(task)
+        idle_ms = self._clock_ms - max(task.assigned_ms.values(), default=0)
+        return idle_ms >= UNEXPLAINED_TIMEOUT_COUNT**2 * timeout_ms
 
     def _list_lost_inputs(self, attempt: Attempt) -> list[Sum]:
         _, range_sums, root = attempt.tree.levels

@@ -11,7 +11,8 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.retries import wait_for_pool
 from hearthline.client.storage import StorageClient
-from hearthline.model.network import Network, set_thread_count
+from hearthline.model.kernels import set_thread_count
+from hearthline.model.network import Network
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key, pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key

@@ -64,9 +64,10 @@ class Attempt:
         return sums + [item for level in self.tree.levels for item in level]
 
     def reissue_sum(self, task_id: int) -> None:
-        """Compute the finished sum `task_id` again. Its result stays valid meanwhile."""
+        """Compute the sum `task_id` again. Any earlier result stays valid meanwhile."""
         for item in self.list_sums():
-            if item.task_id == task_id and not item.is_open:
+            if item.task_id == task_id:
+                item.close_task()
                 item.open_task()
                 self._reissued_sums.append(item)
 

@@ -1,5 +1,6 @@
 """Replay audits: votes on the sketches of a shard's training result. No round waits for one."""
 
+import dataclasses
 import functools
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -227,6 +228,12 @@ class Audits:
         ):
             self._open_audits.append(self._unstarted_audits.popleft())
             self._open_audits[-1].advance_vote()
+
+    def discard_results(self) -> None:
+        """Make the results so far inconclusive, since they may rely on discarded suspensions."""
+        for audit in self._audits:
+            if audit.result is not None:
+                audit.result = dataclasses.replace(audit.result, is_conclusive=False)
 
     def is_auditing(self, update_index: int) -> bool:
         """Return whether an update of this round has an open audit."""

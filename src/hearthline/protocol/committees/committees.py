@@ -169,19 +169,19 @@ class Committees:
             return
         if not self._is_mass_suspension():
             self._audits.advance_audits()
-        if self.attempt is None:
-            return
-        if not self._is_mass_suspension():
+        if self.attempt and not self._is_mass_suspension():
             self.attempt.advance_tasks()
         active_count = len(registry.keys) - len(registry.suspended)
         lacks_quorum = active_count < registry.parameters.quorum_size and not self.is_scored
-        if lacks_quorum or self._is_mass_suspension():
+        if self.attempt and (lacks_quorum or self._is_mass_suspension()):
             self._close_tasks()
-            self.attempt = None
             delay_ms = RETRY_TIMEOUT_COUNT * registry.parameters.task_timeout_ms
-            self._retry_ms = registry.clock_ms + delay_ms
-        elif self.attempt.is_complete:
+            self.attempt, self._retry_ms = None, registry.clock_ms + delay_ms
+        if self._retry_ms is not None or self._is_mass_suspension():
+            self._audits.discard_results()
+        elif self.attempt and self.attempt.is_complete:
             self.is_complete = True
+            registry.suspension_limit = compute_max_suspended_count(len(registry.keys))
             self._close_tasks()
 
     def get_feed(self, key: PublicKey, cursor: int) -> list[Event]:

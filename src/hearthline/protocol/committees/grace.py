@@ -41,11 +41,6 @@ class Progress:
         self.report_count = 0
         self.reporters: set[int] = set()
 
-    @property
-    def duration_ms(self) -> int:
-        """The time from `start_ms` to `end_ms`, or 0 until both are known."""
-        return 0 if self.start_ms is None or self.end_ms is None else self.end_ms - self.start_ms
-
     def add_report(self, validator: int, clock_ms: int) -> None:
         """Count one assignment of `validator`, which reported or was suspended at `clock_ms`."""
         assert self.start_ms is not None

@@ -42,6 +42,7 @@ class TaskRegistry:
         self.notified: set[int] = set()
         self.statistics = [ValidatorStatistics() for _ in keys]
         self.suspended: frozenset[int] = frozenset()
+        self.suspension_limit = len(keys)  # lowered once a new attempt is no longer possible
         self.open_tasks: dict[int, OpenTask] = {}
         # Time since the round opened, without log outages, during which nobody can answer.
         self.clock_ms = 0
@@ -62,6 +63,8 @@ class TaskRegistry:
     def suspend_validator(self, validator: int, reason: str, *, is_slashable: bool) -> None:
         """Suspend `validator` for the round. The first of its gravest reasons is recorded."""
         statistics = self.statistics[validator]
+        if len(self.suspended | {validator}) > self.suspension_limit:
+            return
         if validator not in self.suspended or is_slashable > statistics.is_slashable:
             statistics.suspension_reason, statistics.is_slashable = reason, is_slashable
             self.suspended |= {validator}

@@ -1,0 +1,93 @@
+"""Print the stages and costs of simulated rounds of the real state machine, by coalition strategy.
+
+Validators' links and model threads are modelled; coordinators and storage nodes are not. The times
+compare designs and strategies, and are lower bounds of those on real machines.
+"""
+
+import argparse
+import itertools
+import multiprocessing
+
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from devtools.simulation.checks import find_violations, is_honest_target
+from devtools.simulation.pool import SimulatedPool, start_hostile_round
+from devtools.simulation.timing import Timing
+from hearthline.bench.coalition.strategies import STRATEGIES
+from hearthline.protocol.committees.entries import CloseWave
+from hearthline.protocol.genesis import TensorSpec
+from hearthline.protocol.parameters import Parameters
+
+MILESTONES = ("majority_reported", "scored", "merged", "final")
+
+
+def simulate_round(options, strategy, seed):
+    """Return a line on the second round of a pool, which audits updates of the first."""
+    parameters = Parameters(
+        min_ticket_bits=0,
+        commit_window_ms=options.commit_window_s * 1000,
+        evaluation_time_ms=options.evaluation_ms,
+        validator_bytes_per_s=options.link_mb_s * 10**6,
+        committee_size=options.committee_size,
+        quorum_size=options.committee_size // 2 + 1,
+    )
+    spec = replace(
+        world.SPEC, layout=(TensorSpec("adapter", (round(options.update_mb * 500_000),)),)
+    )
+    timing = Timing(hop_ms=options.hop_ms, bytes_per_ms=options.link_mb_s * 1000)
+    pool = SimulatedPool(options.validators, parameters, seed, timing, spec)
+    pool.is_entry_lost = lambda entry: options.one_wave and isinstance(entry, CloseWave)
+    for colluding_share in (0, options.colluding):
+        shares = {"colluding_share": colluding_share, "paused_share": options.paused}
+        start_hostile_round(pool, strategy, worker_count=options.workers, seed=seed, **shares)
+        record = pool.run_until_final()
+    timeline_ms, audits = record.diagnostics.timeline_ms, record.body.audits
+    seconds = [(timeline_ms[name] - timeline_ms["reveal_deadline"]) / 1000 for name in MILESTONES]
+    honest_keys = pool.validators.keys() - pool.coalition.validator_keys
+    problems = find_violations(record, pool.coalition.validator_keys)
+    problems += [
+        "a copy passed" for item in audits if item.is_passed > is_honest_target(item.target)
+    ]
+    return (
+        f"{strategy:22}{seed:5}{''.join(f'{value:9.1f}' for value in seconds)}"
+        f"{record.header.jury_count:9}{len(audits):7}"
+        f"{sum(result.is_slashable for result in record.body.validators):8}"
+        f"{max(map(pool.get_evaluation_count, honest_keys)):12.1f}"
+        f"{max(pool.validators[key].link.unit_count for key in honest_keys) / 1e9:7.2f}"
+        f"  {'; '.join(problems)}"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--strategies", nargs="+", default=list(STRATEGIES), choices=STRATEGIES)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[0])
+    parser.add_argument("--one-wave", action="store_true", help="score nothing before the seal")
+    defaults = {
+        "workers": 20_000,
+        "validators": 400,
+        "colluding": 0.15,
+        "paused": 0.05,
+        "committee-size": 7,
+        "commit-window-s": 420,
+        "update-mb": 2.2,
+        "link-mb-s": 118,
+        "evaluation-ms": 1600,
+        "hop-ms": 60,
+        "processes": 4,
+    }
+    for name, default in defaults.items():
+        parser.add_argument(f"--{name}", type=type(default), default=default)
+    options = parser.parse_args()
+    print(
+        f"{'strategy':22} seed majority   scored   merged    final "
+        "disputes audits slashed evaluations     GB"
+    )
+    with multiprocessing.Pool(options.processes) as processes:
+        cases = itertools.product([options], options.strategies, options.seeds)
+        print(*processes.starmap(simulate_round, cases, chunksize=1), sep="\n")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,118 @@
+"""Replay audits: their budget, their results, and auditors that are slow, lazy or colluding."""
+
+import itertools
+from collections import Counter
+
+import pytest
+
+from devtools.simulation import world
+from devtools.simulation.checks import is_honest_target
+from hearthline.bench.coalition.view import Coalition
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.entries import AddAssignees
+from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.committees import (
+    get_finality_ms,
+    list_events,
+    run_hostile_round,
+    run_round,
+    run_until,
+    split_results,
+)
+from tests.support.simulation import create_pool
+
+
+def test_a_copy_gets_no_weight_in_its_own_round_if_the_budget_covers_it():
+    workers = world.build_keys("worker", 6)
+    pool = create_pool(4)
+    pool.coalition = Coalition("mixed", frozenset(), frozenset(workers[:1]))  # it reveals last
+    record = run_round(pool, 6, contents={workers[0]: "copy"})
+    assert (record.body.updates[0].zero_reason, record.body.updates[0].weight) == (
+        ZeroReason.NOT_FROM_SHARD,
+        0,
+    )
+    assert (record.header.passed_audit_count, record.header.failed_audit_count) == (5, 1)
+    assert record.header.vested_amount == record.header.worker_reward > 0
+
+
+def test_open_training_has_no_audits():
+    record = run_round(create_pool(4, training=TrainingConfig(mode="open")), 4)
+    assert record.header.accepted_count and not record.body.evidence.audits
+
+
+@pytest.mark.parametrize("worker_count", [100, 1000])
+def test_replays_per_validator_do_not_depend_on_the_worker_count(worker_count):
+    pool = create_pool(12)
+    run_round(pool, worker_count)
+    pool.start_round(world.build_keys("worker", 100))
+    run_until(pool, lambda: pool.machine.committees.is_complete)
+    counts = Counter(key for key, _ in list_events(pool, tasks.AuditTask))
+    assert counts == dict.fromkeys(pool.validator_keys, 8)
+
+
+def test_a_failure_needs_more_auditors_than_a_pass():
+    pool, workers = create_pool(30), world.build_keys("worker", 30)
+    run_round(pool, 30, contents=dict.fromkeys(workers[::3], "copy"))
+    body = run_round(pool, 0).body
+    counts = {item.shard: len(item.reports) for item in body.evidence.audits}
+    assert {(item.is_passed, counts[item.target.shard]) for item in body.audits} == {
+        (True, 6),
+        (False, 9),
+    }
+    assert all(item.is_passed == is_honest_target(item.target) for item in body.audits)
+
+
+@pytest.mark.parametrize("strategy", ["skip_replays", "falsify_audits"])
+def test_auditors_that_guess_are_slashed_and_change_no_result(strategy):
+    pool = create_pool(20)
+    run_hostile_round(pool, strategy)
+    record = run_hostile_round(pool, strategy)
+    assert all(result.slashed for result in split_results(pool, record)[0])
+    audits = record.body.audits + run_round(pool, 0).body.audits
+    assert {(item.is_passed, is_honest_target(item.target)) for item in audits} == {
+        (True, True),
+        (False, False),
+    }
+
+
+def test_further_draws_do_not_let_colluders_decide_while_honest_auditors_are_absent():
+    pool = create_pool(40, replays_per_validator=1)
+    run_round(pool, 10)
+    pool.coalition = Coalition("falsify_audits", frozenset(pool.validator_keys[:12]), frozenset())
+    pool.offline = set(pool.validator_keys[12:])
+    pool.scheduler.plan_entries = lambda machine: [
+        AddAssignees(machine.get_status().round_number, 0, 40)
+    ]
+    assert not any(run_round(pool, 0).body.audits for _ in range(3))
+
+
+def test_replays_that_outlast_a_round_finish_and_do_not_delay_finality():
+    options = {"shard_sequence_count": 8192}  # 19 to 38 s per replay, in rounds of 15 s
+    pool = create_pool(4, training=TrainingConfig(**options))
+    records = [run_round(pool, 2) for _ in range(6)]
+    assert not records[1].body.audits and any(item.header.vested_amount for item in records)
+    open_pool = create_pool(4, training=TrainingConfig(mode="open", **options))
+    assert max(map(get_finality_ms, records)) < get_finality_ms(run_round(open_pool, 2)) + 200
+
+
+@pytest.mark.parametrize("validator_count", [3, 4, 12])
+def test_an_absent_validator_does_not_stop_vesting(validator_count):
+    pool = create_pool(validator_count)
+    pool.offline = set(pool.validator_keys[:1])
+    reward = run_round(pool, 20).header.worker_reward
+    assert sum(run_round(pool, 0).header.vested_amount for _ in range(6)) == reward
+
+
+def test_a_validator_that_leaves_is_replaced_in_an_unfinished_audit():
+    pool = create_pool(12)
+    pool.scheduler.plan_entries = lambda machine: []
+    reward = run_round(pool, 14).header.worker_reward
+    pool.offline = set(pool.validator_keys[:1])
+    vested_amount = run_round(pool, 0).header.vested_amount
+    assert 0 < vested_amount < reward
+    pool.machine.pool.retire_validator(pool.validator_keys[0])
+    record = run_round(pool, 0)
+    reports = itertools.chain.from_iterable(item.reports for item in record.body.evidence.audits)
+    assert {report.body.round_number for report in reports} == {2, 3}
+    assert vested_amount + record.header.vested_amount == reward

@@ -1,0 +1,82 @@
+"""Replays yield to a round's tasks, stay within their budget, and may outlast a round."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+
+import numpy as np
+
+from hearthline.client.assets import link_base_directory
+from hearthline.model.network import Network
+from hearthline.protocol.committees.tasks import AuditTask
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.shards import Shard
+from hearthline.validator.auditor import Auditor
+from hearthline.validator.threads import ModelThreads
+from tests.support.pools import create_tiny_pool
+
+
+async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_result(tmp_path):
+    tiny_pool = await asyncio.to_thread(create_tiny_pool, tmp_path / "pool")
+    spec = tiny_pool.genesis.model
+    network = Network(spec, link_base_directory(spec, tiny_pool.public_directory))
+    rng = np.random.default_rng(0)
+    adapters = rng.normal(0, 0.01, (2, spec.value_count)).astype(np.float32)
+    tokens = rng.integers(0, 200, (2, spec.sequence_length), np.int32)
+    threads, has_started, gradients = ModelThreads(network, 1), threading.Event(), set()
+    expected_loss = await threads.run_task(network.compute_loss, adapters[1], tokens)
+
+    def replay_forever(replay_network):
+        assert replay_network.layers[0][0].weight is network.layers[0][0].weight
+        while True:
+            gradients.add(replay_network.compute_gradient(adapters[0], tokens).tobytes())
+            has_started.set()
+
+    def run_long_task():
+        start_count = threads.token_count - network.token_count
+        losses = {network.compute_loss(adapters[1], tokens) for _ in range(20)}
+        return losses, threads.token_count - network.token_count - start_count
+
+    replay = asyncio.create_task(threads.run_replay(replay_forever))
+    try:
+        for _ in range(3):
+            assert await asyncio.to_thread(has_started.wait, 60)
+            losses, replayed_count = await threads.run_task(run_long_task)
+            assert losses == {expected_loss} and replayed_count <= 3 * tokens.size
+            has_started.clear()
+        replay.cancel()
+        assert await threads.run_replay(lambda _: "idle") == "idle" and len(gradients) == 1
+    finally:
+        threads.close()
+
+
+class GatedAuditor(Auditor):
+    """A replay returns its shard's `sequence_count` once `may_finish` is set."""
+
+    def __init__(self):
+        super().__init__(None)
+        self.started_counts, self.may_finish = [], asyncio.Event()
+
+    async def compute_replay(self, round_number, shard):
+        self.started_counts.append(shard.sequence_count)
+        await self.may_finish.wait()
+        return shard.sequence_count
+
+    async def run_round(self, number, sequence_counts):
+        """Return the answers that are ready once nothing is runnable, and end the round."""
+        parameters = Parameters(replays_per_validator=2)
+        self.start_round(SimpleNamespace(round_number=number, parameters=parameters))
+        audits = [AuditTask(0, 1, Shard("a" * 64, "a" * 64, count)) for count in sequence_counts]
+        answers = [asyncio.create_task(self.replay_shard(audit)) for audit in audits]
+        for _ in range(100):
+            await asyncio.sleep(0)
+        return [answer.result() for answer in answers if not answer.cancel()]
+
+
+async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat():
+    auditor = GatedAuditor()
+    assert await auditor.run_round(2, [1, 2, 3, 4]) == []
+    auditor.may_finish.set()
+    assert await auditor.run_round(3, [1, 2, 3, 4]) == [1, 2, 3]
+    assert await auditor.run_round(4, [4]) == [4]
+    assert auditor.started_counts == [1, 2, 3, 4]
