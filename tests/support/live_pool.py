@@ -44,7 +44,7 @@ class LivePool(LocalPool):
         return directory
 
     def build_deposit(self, name):
-        amount = self.pool.genesis.parameters.minimum_stake
+        amount = self.pool.config.parameters.minimum_stake
         return RegisterValidator(derive_public_key(name), amount, name)
 
     def wait_for_log(self, name, text):
@@ -71,8 +71,8 @@ class LivePool(LocalPool):
 @contextlib.contextmanager
 def start_live_pool(path, **overrides):
     """Yield a paused pool of the tiny model whose three validators are ready."""
-    windows = {"commit_window_ms": 8_000, "reveal_window_ms": 5_000}
-    parameters = build_test_parameters(**windows | overrides)
+    defaults = {"quorum_size": 2, "commit_window_ms": 8_000, "reveal_window_ms": 5_000}
+    parameters = build_test_parameters(**defaults | overrides)
     pool = create_tiny_pool(path, parameters=parameters, secret=bytes(range(32)))
     with LivePool(pool) as live_pool:
         live_pool.preload_torch()

@@ -29,7 +29,7 @@ class ScriptedRound:
     def __init__(self, live_pool, connection):
         self.connection = connection
         self.pool = live_pool.pool
-        self.spec = connection.genesis.model
+        self.spec = self.pool.genesis.model
         self.files = {}
         self.messages = {}
         self.refusals = {}
@@ -61,20 +61,22 @@ class ScriptedRound:
             state.schedule = advance_schedule(record.body.opening, record.header)
         return build_opening(self.spec, state, self.round_seed)
 
-    def get_shard(self, name):
+    def derive_shard(self, name):
         key, count = derive_public_key(name), self.opening.procedure.shard_sequence_count
-        shard = Shard(key, derive_shard_seed(self.round_seed, key), count)
-        indexes = compute_shard_indexes(shard, self.training_set.sequence_count)
+        return Shard(key, derive_shard_seed(self.round_seed, key), count)
+
+    def get_shard_tokens(self, name):
+        indexes = compute_shard_indexes(self.derive_shard(name), self.training_set.sequence_count)
         return self.training_set.get_sequences(indexes)
 
     def train_update(self, name, sequence_count=None):
-        return self.trainer.train_shard(self.get_shard(name)[:sequence_count]).values
+        return self.trainer.train_shard(self.get_shard_tokens(name)[:sequence_count]).values
 
     def add_worker(self, name, values=None):
         """Give `name` an update file with true row gains, and return the file's values."""
         values = self.train_update(name) if values is None else values.astype(np.int16)
         self.files[name] = build_update_file(
-            self.network, self.adapter, values, self.get_shard(name)
+            self.network, self.adapter, values, self.get_shard_tokens(name)
         )
         return values
 

@@ -16,15 +16,15 @@ from msgspec.structs import replace
 
 from hearthline.model.adapter import build_lora_config, dequantize_update, unflatten_adapter
 from hearthline.model.network import MAX_LOSS, Network, load_base_model
-from hearthline.model.scorer import RoundScorer
+from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.crypto import hash_tagged, sign_message
 from hearthline.protocol.entries import RetireValidator
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring.credit import judge_update
+from hearthline.protocol.scoring.credit import compute_credit
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
+from hearthline.protocol.training.procedure import TrainingConfig
 from hearthline.worker.connection import connect_pool
 from hearthline.worker.round import TrainingRound
 from tests.support.live_pool import (
@@ -40,8 +40,8 @@ DTYPES = {"float32": torch.float32, "float16": torch.float16, "bfloat16": torch.
 
 
 def build_training_round(round_):
-    """Return the API's view of `round_`. Only `reference` of the opening is read."""
-    return TrainingRound(round_.spec, round_.pool.genesis, "", round_.adapter, None, 0.0)
+    """Return the API's view of `round_`."""
+    return TrainingRound(round_.spec, round_.opening, "", round_.adapter, None, 0.0)
 
 
 def build_peft_model(round_, adapter_name="default", **settings):
@@ -66,8 +66,9 @@ def sign_with_key(round_, name, message, **changes):
 
 
 def add_saved_adapter_workers(round_, directory):
+    scale = round_.opening.procedure.update_scale
     for name, dtype in DTYPES.items():
-        trained = round_.adapter + dequantize_update(round_.spec, round_.train_update(name)[0])
+        trained = round_.adapter + dequantize_update(round_.spec, round_.train_update(name)) / scale
         tensors = unflatten_adapter(round_.spec, trained)
         tensors = {key: tensor.to(dtype, copy=True) for key, tensor in tensors.items()}
         save_adapter(round_, directory, tensors)
@@ -76,17 +77,18 @@ def add_saved_adapter_workers(round_, directory):
 
 def add_invalid_files(round_):
     spec, data = round_.spec, round_.files["original"]
-    shape = f'"shape":[{spec.shard_sequence_count},{spec.sequence_length}]'.encode()
-    flat_shape = f'"shape":[{spec.shard_sequence_count * spec.sequence_length}]'.encode()
-    values, proof = round_.train_update("overclaim", spec.training_batch_size)
-    padded_proof = np.resize(proof, (spec.shard_sequence_count, spec.sequence_length))
+    shape = f'"shape":[{spec.value_count}]'.encode()
+    other_shape = f'"shape":[1,{spec.value_count}]'.encode()
+    header_size = int.from_bytes(data[:8], "little")
+    header = data[8 : 8 + header_size].replace(shape, other_shape).rstrip().ljust(header_size)
+    batch_size = round_.opening.procedure.training_batch_size
+    round_.add_worker("overclaim", round_.train_update("overclaim", batch_size))
     round_.files |= {
-        "wrong-shape": data.replace(shape, flat_shape.ljust(len(shape)), 1),
-        "wrong-name": data.replace(b'"proof"', b'"other"', 1),
+        "wrong-shape": len(header).to_bytes(8, "little") + header + data[8 + header_size :],
+        "wrong-name": data.replace(b'"update"', b'"others"', 1),
         "pickle": pickle.dumps({"update": [0]}).ljust(len(data)),
         "huge-header": (2**60).to_bytes(8, "little") + data[8:],
         "reserialized": safetensors.numpy.save(safetensors.numpy.load(data)),
-        "overclaim": encode_update(spec, values, padded_proof),
     }
 
 
@@ -102,6 +104,7 @@ async def run_first_round(round_, live_pool, directory):
     add_saved_adapter_workers(round_, directory)
     add_invalid_files(round_)
     await round_.open_round()
+    await round_.reserve_slot("commitment-copier")
     stolen = round_.messages["original"]
     await round_.send_commit(
         "commitment-copier", sign_with_key(round_, "commitment-copier", stolen.commit)
@@ -129,6 +132,7 @@ async def run_noise_round(round_, first_round):
     """One worker submits noise, and another repeats its commitment of the first round."""
     round_.add_worker("zeros-then-noise", draw_noise(round_))
     await round_.open_round()
+    await round_.reserve_slot("original")
     old = first_round.messages["original"]
     commit, reveal = (
         sign_with_key(round_, "original", message, round_number=round_.number)
@@ -154,18 +158,22 @@ async def run_rounds(live_pool, directory):
             round_.model_file = bytes(
                 await connection.storage.fetch_blob(round_.record.header.model)
             )
-            round_.batches = {}
-            for purpose in ("score", "step"):
-                batch = await connection.coordinator.get_batch(round_.number, purpose)
-                tokens = decode_held_out_batch(round_.spec, round_.opening.data, batch)
-                round_.batches[purpose] = tokens
+            round_.batches = []
+            indexes = range(len(round_.record.body.score_batches))
+            for purpose, index in [*(("score", index) for index in indexes), ("step", 0)]:
+                batch = await connection.coordinator.get_batch(round_.number, purpose, index)
+                round_.batches.append(
+                    decode_held_out_batch(round_.spec, round_.opening.data, batch)
+                )
             rounds.append(round_)
     return rounds
 
 
 @pytest.fixture(scope="module")
 def rounds(tmp_path_factory):
-    with start_live_pool(tmp_path_factory.mktemp("pool"), commit_window_ms=5_000) as live_pool:
+    training = TrainingConfig(mode="open")  # so that no replay backs up the checks of a round
+    path = tmp_path_factory.mktemp("pool")
+    with start_live_pool(path, commit_window_ms=5_000, training=training) as live_pool:
         rounds = asyncio.run(run_rounds(live_pool, tmp_path_factory.mktemp("adapter")))
         assert live_pool.get_exit_codes() == {}
     return rounds
@@ -177,20 +185,16 @@ def round_(rounds):
 
 
 def measure_files(round_, network, names):
-    scorer = RoundScorer(
-        network,
-        round_.adapter,
-        round_.batches["score"],
-        round_.record.body.challenge,
-        round_.shard_seed,
-        round_.training_set,
-    )
-    count = round_.spec.shard_sequence_count
-    updates = [
-        (derive_public_key(name), count, round_.derive_nonce(name), round_.files[name])
-        for name in names
+    challenge, batches = round_.record.body.challenge, round_.batches[:-1]
+    gradients = [
+        compute_batch_gradient(round_.network, round_.adapter, batch, challenge.rules)
+        for batch in batches
     ]
-    return dict(zip(names, scorer.measure_updates(updates), strict=True))
+    gradient = np.rint(np.mean(gradients, axis=0)).astype(np.int16)
+    scorer = UpdateScorer(network, round_.adapter, challenge, batches[0], gradient)
+    return {
+        name: scorer.measure_update(round_.derive_shard(name), round_.files[name]) for name in names
+    }
 
 
 def assert_refused(round_, name, code):
@@ -203,13 +207,14 @@ def test_finite_weights_that_overflow_earn_zero(round_):
     spec = replace(round_.spec, scale_exponent=-100)  # the same integers, as huge finite weights
     measurements = measure_files(round_, Network(spec, round_.base_directory), ["original"])
     rules = round_.record.body.challenge.rules
-    verdict = judge_update(rules, measurements["original"], spec.shard_sequence_count, False)
-    assert verdict == (0, "divergence_too_large")
+    findings = {"has_false_row": False, "has_failed_audit": False, "is_audited": True}
+    credit = compute_credit(rules, measurements["original"], rules.shard_sequence_count, **findings)
+    assert credit == ("harmful", 0, 0)
 
 
 def test_seeds_have_no_default(rounds):
     """An unset seed fell back to 0, which made the test batches constant and public."""
-    batches = [batch.tobytes() for round_ in rounds for batch in round_.batches.values()]
+    batches = [batch.tobytes() for round_ in rounds for batch in round_.batches]
     assert len(set(batches)) == len(batches)
     assert len({round_.record.body.challenge.seed for round_ in rounds}) == len(rounds)
     path = rounds[0].pool.path
@@ -221,7 +226,7 @@ def test_seed_and_batches_are_secret_while_they_could_be_exploited(round_):
     """Workers could derive the test data before they submitted, and overfitted to it."""
     for label in ("early seed", "early score batch", "early step batch"):
         assert round_.refusals[label].code == "not_found"
-    seed = round_.record.body.challenge.seed
+    seed = round_.record.body.seed
     assert hash_tagged("round-seed", seed) == round_.opening.seed_digest
 
 
@@ -239,9 +244,9 @@ def test_commitment_binds_the_worker_and_the_round(rounds):
     assert_refused(rounds[1], "original", "reveal_mismatch")
 
 
-def test_log_order_of_commits_decides_which_update_is_the_copy(round_):
+def test_shard_decides_which_update_is_the_copy(round_):
     """Priority followed a time that the copier controlled. Here the copy is uploaded first."""
-    assert round_.get_result("copy").zero_reason == "duplicate"
+    assert round_.get_result("copy").zero_reason == "not_from_shard"
     assert round_.get_result("original").zero_reason is None
 
 
@@ -254,7 +259,7 @@ def test_zeros_followed_by_noise_earn_zero(rounds):
 
 def test_extreme_update_does_not_disturb_validators(round_):
     """One update with extreme values hung the validator, and with it everyone's scores."""
-    assert round_.get_result("saturated").zero_reason == "norm_too_large"
+    assert round_.get_result("saturated").zero_reason == "invalid"
     assert round_.record.header.jury_count == 0
     assert not any(result.conviction for result in round_.record.body.validators)
 
@@ -270,7 +275,7 @@ def test_no_batch_is_empty(rounds):
     """A batch whose labels were all masked gave a NaN loss, which counted against the worker."""
     round_, spec = rounds[0], rounds[0].spec
     shape = (spec.batch_sequence_count, spec.sequence_length)
-    assert {batch.shape for other in rounds for batch in other.batches.values()} == {shape}
+    assert {batch.shape for other in rounds for batch in other.batches} == {shape}
     separators = np.full(shape, round_.network.model.config.eos_token_id, np.int32)
     assert 0 < round_.network.compute_loss(round_.adapter, separators) < MAX_LOSS * LOSS_SCALE
 
@@ -296,7 +301,9 @@ def test_measurements_depend_on_neither_order_nor_uptime(round_):
     new_network = Network(round_.spec, round_.base_directory)
     measurements = measure_files(round_, new_network, names)
     assert measure_files(round_, round_.network, names[::-1]) == measurements
-    tolerance = np.array(round_.record.body.challenge.rules.tolerance)
+    rules = round_.record.body.challenge.rules
+    gain_tolerance = rules.row_tolerance.error  # the pooled gradient was recomputed
+    tolerance = np.array(rules.tolerance._replace(gain=gain_tolerance, excess=gain_tolerance))
     for name, measurement in measurements.items():
         errors = np.subtract(measurement, round_.get_result(name).measurement)
         assert (abs(errors) <= tolerance / 16).all()
@@ -312,7 +319,7 @@ def test_new_validator_inherits_nothing_from_the_one_it_replaces(round_):
 def test_overstated_work_is_not_paid(round_):
     """Nodes reported their own rewards. The only number a worker states here is its work."""
     result = round_.get_result("overclaim")
-    assert (result.reward, result.zero_reason) == (0, "proof_failed")
+    assert (result.reward, result.zero_reason) == (0, "not_from_shard")
 
 
 def test_round_without_an_accepted_update_changes_nothing(rounds):
@@ -354,7 +361,7 @@ def test_published_adapter_has_the_loss_that_validators_measured(round_):
     assert {tensor.dtype for tensor in tensors.values()} == {torch.float32}
     model = build_peft_model(round_).eval()
     peft.set_peft_model_state_dict(model, tensors)
-    tokens = torch.tensor(round_.batches["step"], dtype=torch.int64)
+    tokens = torch.tensor(round_.batches[-1], dtype=torch.int64)
     loss = model(input_ids=tokens, labels=tokens).loss.item() * LOSS_SCALE
     assert header.step > 0
     assert loss == pytest.approx(dict(header.step_losses)[header.step], abs=LOSS_TOLERANCE)

@@ -18,6 +18,7 @@ EXPECTED_REFUSALS = {
     "other-pool-commit": ("bad_signature", "sign"),
     "oversized-commit": ("too_large", "bytes"),
     "future-commit": ("wrong_round", "has not opened"),
+    "no-reservation": ("no_reservation", "slot"),
     "no-commit": ("no_commitment", "no commitment"),
     "early-reveal": ("reveal_early", "still accepts commits"),
     "late-reveal": ("reveal_late", "round 1"),
@@ -46,6 +47,7 @@ async def send_commits(round_):
         other_pool: sign_message(derive_key(other_pool), "0" * 64, commits[other_pool].body),
         "oversized-commit": replace(commits["oversized-commit"], signature="0" * 100_000),
         "future-commit": sign_changed(round_, "future-commit", unsigned, round_number=2),
+        "no-reservation": round_.sign_file("no-reservation", round_.files["honest"]).commit,
         "second-commit": round_.sign_file("second-commit", b"another update").commit,
     }
     await asyncio.gather(*map(round_.send_commit, invalid_commits, invalid_commits.values()))
@@ -72,6 +74,7 @@ async def run_round(live_pool):
         round_.files["malformed-reveal"] = round_.files["malformed-reveal"][::-1]
         round_.files["truncated-reveal"] = round_.files["truncated-reveal"][:-1]
         round_.files["oversized-reveal"] *= 100
+        del round_.files["no-reservation"]
         await round_.open_round()
         await send_commits(round_)
         await round_.send_reveal("early-reveal")
@@ -108,7 +111,7 @@ def test_second_commitment_is_refused_and_the_first_stands(round_):
     assert round_.get_result("second-commit").reward > 0
 
 
-def test_honest_workers_share_the_whole_reward(round_):
+def test_honest_workers_get_all_that_the_round_pays(round_):
     rewards = [round_.get_result(name).reward for name in HONEST_NAMES]
     assert round_.refusals["honest"] is None
     assert min(rewards) > 0

@@ -30,7 +30,7 @@ from hearthline.bench.history import History, shorten_digest
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.watcher import compute_position
-from hearthline.bench.workers.behavior import HONEST, UNPAID_LABELS
+from hearthline.bench.workers.behavior import HONEST, NOISE, UNPAID_LABELS
 from hearthline.protocol.records import Phase, compute_header_digest
 
 MAX_CLOCK_SKEW_MS = 500  # between machines; reads on one machine are ordered exactly
@@ -121,6 +121,7 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
     number = final.header.round_number
     commits = {event.worker_index: event for event in history.select_events(CommitAttempt, number)}
     reveals = {event.worker_index: event for event in history.select_events(RevealAttempt, number)}
+    unpaid_labels = {NOISE, *TAMPERINGS, *(UNPAID_LABELS if final.has_shard_test else ())}
     for result in history.select_events(ResultRead, number):
         commit, reveal = commits.get(result.worker_index), reveals.get(result.worker_index)
         if commit is None or not (result.weight or result.reward):
@@ -128,7 +129,7 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
             subject = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{subject} was refused or never sent")
-        if commit.label in TAMPERINGS or (commit.label in UNPAID_LABELS and final.has_shard_test):
+        if commit.label in unpaid_labels:
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
 
