@@ -9,7 +9,7 @@ import msgspec
 from devtools.study.pool import create_study
 from devtools.study.rounds import run_rounds
 from devtools.study.settings import StudySettings, build_honest_cohorts
-from hearthline.model.network import set_thread_count
+from hearthline.model.kernels import set_thread_count
 from hearthline.model.presets import get_default_options
 from hearthline.operations.base_model import count_parameters, locate_model
 

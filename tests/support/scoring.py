@@ -11,7 +11,8 @@ from devtools.study.pool import StudyPool, StudyState
 from devtools.study.rounds import StudyRound, run_rounds
 from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts
 from hearthline.model.calibration import calibrate_model
-from hearthline.model.network import Network, set_thread_count
+from hearthline.model.kernels import set_thread_count
+from hearthline.model.network import Network
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.model.standard_library import list_pool_files
 from hearthline.pool.training_set import TrainingSet

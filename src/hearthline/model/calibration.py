@@ -42,7 +42,7 @@ from hearthline.protocol.scoring.measurements import (
     Reference,
     ScoringRules,
 )
-from hearthline.protocol.scoring.reference import summarize_samples
+from hearthline.protocol.scoring.reference import compute_path_length, summarize_samples
 from hearthline.protocol.scoring.rules import build_rules
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
@@ -195,8 +195,10 @@ def calibrate_reference(
     size, and a larger excess per row.
     """
     spec, shard_count = network.spec, procedure.shard_sequence_count
-    count = min(shard_count, _MAX_TRIAL_BATCH_COUNT * spec.batch_sequence_count)
-    batch_size = max(1, procedure.training_batch_size * count // shard_count)
+    step_count = -(-shard_count // procedure.training_batch_size)
+    batch_size = max(1, _MAX_TRIAL_BATCH_COUNT * spec.batch_sequence_count // step_count)
+    batch_size = min(batch_size, procedure.training_batch_size)
+    count = min(shard_count, step_count * batch_size)
     trial = replace(procedure, shard_sequence_count=count, training_batch_size=batch_size)
     pass_count = _TRIAL_COUNT * (GRADIENT_PASS_COST + ROW_PASS_COUNT) + GRADIENT_PASS_COST
 
@@ -207,7 +209,12 @@ def calibrate_reference(
     with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
         reference = _measure_reference(network, jobs, trial, adapter, training_tokens)
     excess = reference.excess * count // shard_count
-    return replace(reference, excess=excess, sequence_count=shard_count)
+    return replace(
+        reference,
+        excess=excess,
+        sequence_count=shard_count,
+        path_length=compute_path_length(procedure),
+    )
 
 
 def _build_configuration(

@@ -74,10 +74,8 @@ def compute_min_excess(
         rules.min_excess**2 * measurement.divergence // rules.max_divergence,
     )
     floor, typical_count = rules.min_excess * 3 // 4, rules.reference_sequence_count
-    return max(
-        isqrt(squared_limit * typical_count // sequence_count),
-        isqrt(floor**2 * typical_count // max(typical_count, sequence_count)),
-    )
+    limit = max(floor, isqrt(squared_limit * typical_count // min(typical_count, sequence_count)))
+    return limit * typical_count // max(typical_count, sequence_count)  # longer training forgets
 
 
 def compute_credit(

@@ -84,6 +84,7 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     excess: int = 0
     spread: int = 0
     sequence_count: int = 0  # trained by those updates; 0 stands for a whole shard
+    path_length: float = 0.0  # of their procedure, from `compute_path_length`; 0 is unknown
     stale_round_count: int = 0  # consecutive scored rounds without such an update
     rounding_error: int = 0  # RMS float32 error of one token's loss, measured by calibration
     gradient_exponent: int = 16  # a gradient is its int16 values times 2**-gradient_exponent

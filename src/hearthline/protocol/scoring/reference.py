@@ -1,5 +1,6 @@
 """The moving average of honest updates' measurements, which sets each round's limits."""
 
+from math import isqrt
 from statistics import median_high, median_low
 
 from msgspec.structs import replace
@@ -7,8 +8,29 @@ from msgspec.structs import replace
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.records import RoundBody
 from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, Measurement, Reference
+from hearthline.protocol.training.procedure import TrainingProcedure
 
 Sample = tuple[Measurement, int]  # of an honest update, with its sequence count
+
+_MAX_RELAXATION = 100
+
+
+def compute_path_length(procedure: TrainingProcedure) -> float:
+    """Return the learning rate times the steps of a whole shard."""
+    return procedure.learning_rate * procedure.shard_sequence_count / procedure.training_batch_size
+
+
+def relax_reference(reference: Reference, procedure: TrainingProcedure) -> Reference:
+    """Return a reference whose limits admit honest updates of a changed `procedure`.
+
+    A longer path forgets more of each row. A shorter one corrects less of its own overshoot.
+    """
+    if not reference.path_length:
+        return reference
+    ratio = compute_path_length(procedure) / reference.path_length
+    change = min(_MAX_RELAXATION, max(ratio, 1 / ratio))
+    excess, divergence = int(reference.excess / change), int(reference.divergence * change)
+    return replace(reference, excess=excess, divergence=divergence)
 
 
 def _select_samples(body: RoundBody, keys: set[PublicKey]) -> list[Sample]:
@@ -55,7 +77,9 @@ def compute_next_reference(body: RoundBody) -> Reference:
     latest = summarize_samples(reference, samples)
     return replace(
         latest,
-        gain=(reference.gain + latest.gain) // 2,
+        path_length=compute_path_length(body.opening.procedure),
+        # A geometric mean follows the steep fall of the first rounds.
+        gain=isqrt(reference.gain * max(latest.gain, reference.gain // 4)),
         divergence=(reference.divergence + latest.divergence) // 2,
         excess=min(latest.excess, (reference.excess + latest.excess) // 2),
         spread=(reference.spread + latest.spread) // 2,

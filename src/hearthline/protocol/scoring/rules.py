@@ -20,6 +20,7 @@ from hearthline.protocol.scoring.measurements import (
     RowCheck,
     ScoringRules,
 )
+from hearthline.protocol.scoring.reference import relax_reference
 
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
@@ -148,8 +149,9 @@ def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
 def compute_rules(spec: ModelSpec, opening: RoundOpening, commit_count: int) -> ScoringRules:
     """Return the rules of the round of `opening`, once it has `commit_count` commitments."""
     shard_count, validator_count = opening.procedure.shard_sequence_count, len(opening.validators)
+    reference = relax_reference(opening.reference, opening.procedure)
     return build_rules(
-        spec, opening.parameters, opening.reference, shard_count, validator_count, commit_count
+        spec, opening.parameters, reference, shard_count, validator_count, commit_count
     )
 
 
