@@ -118,7 +118,7 @@ def test_settlement_is_repeatable_and_matches_the_balances(trained, tmp_path):
     assert all(is_payment_valid(settlement, payment) for payment in settlement.payments)
     with (tmp_path / "a.csv").open(newline="") as file:
         rows = {row["key"]: row for row in csv.DictReader(file)}
-    balances = {row["key"]: row["balance"] for row in invoke_json("balances", trained.url)}
+    balances = {row["key"]: row["vested"] for row in invoke_json("balances", trained.url)}
     assert {key: int(row["amount"]) for key, row in rows.items()} == balances
     assert rows[key]["address"] == f"'{address}"
 

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from hearthline.client.assets import AssetCache
 from hearthline.model.calibration import calibrate_pool
@@ -94,6 +95,10 @@ async def _fit_parameters(
 
     A pool that has shrunk to one or two validators keeps its quorum, and waits for more.
     """
+    defaults = Parameters()  # values that suited version 1's optimizer overshoot with the new one
+    parameters = replace(
+        parameters, step_candidates=defaults.step_candidates, momentum=defaults.momentum
+    )
     remaining_count = (await connection.coordinator.get_status()).remaining_round_count
     batch_count = remaining_count * (parameters.scoring.gradient_batch_count + 1)
     parameters = fit_gradient_batch_count(

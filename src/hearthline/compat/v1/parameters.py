@@ -14,8 +14,6 @@ _RETUNED_DEFAULTS: dict[str, object] = {
     "max_ticket_bits": 18,
     "hedge_delay_ms": 300,
     "drain_timeout_ms": 20_000,
-    "step_candidates": [350, 700],
-    "momentum": 900,
 }
 _SCORING_DEFAULTS: dict[str, object] = {
     "mode": "bounded",
