@@ -129,7 +129,7 @@ REPETITIONS = {
     "larger unit": [
         {"text": "\n".join(TEXTS[start::30] + generate_texts(10, start + 2))} for start in range(30)
     ],
-    "conversation": build_conversations(TEXTS),
+    "conversation": [{"text": build_chat(text)} for text in TEXTS],
 }
 
 

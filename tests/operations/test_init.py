@@ -12,6 +12,7 @@ from hearthline.operations.init import choose_commit_window_ms
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
+from tests.support.corpus import CHAT_TEMPLATE, build_chat, generate_texts, write_json_lines
 from tests.support.operations import invoke_command, invoke_json
 
 DATA_OPTIONS = [f"--data={path}" for path in list_pool_files()[:20]]
@@ -37,18 +38,35 @@ def test_init_records_the_options_and_keeps_private_files_private(tmp_path, mode
     genesis, spec, parameters = pool.genesis, pool.genesis.model, pool.config.parameters
     assert (summary["pool_id"], summary["model"]) == (pool.pool_id, "my-model")
     assert (spec.rank, spec.alpha, spec.target_modules) == (4, 4, ("down_proj", "v_proj"))
-    assert parameters == genesis.parameters
+    assert parameters == genesis.configuration.parameters
     assert (parameters.evaluation_time_ms, parameters.reference_workers) == (1000, ("b" * 64,))
+    assert (parameters.quorum_size, parameters.scoring.gradient_batch_count) == (2, 1)
     assert len(genesis.stakes) == 2 and "a" * 64 in genesis.stakes
     assert pool.config.coordinators[1].etcd_peer_url == "https://b.example:7402"
     assert pool.config.ca_file == str(pool.path / "tls/ca.pem")
     assert spec.base_files.keys().isdisjoint({"credentials.json", "tokenizer_code.py"})
-    blobs = [genesis.initial_model, genesis.evaluation_set, genesis.data.training]
+    blobs = [genesis.initial_model, genesis.evaluation_set, *genesis.data.public_blobs]
     assert {path.name for path in pool.public_directory.iterdir() if path.is_file()} == {
         blob.digest for blob in (*blobs, *spec.base_files.values())
     }
     for path in (pool.path / "secret", *pool.held_out_directory.iterdir()):
         assert path.stat().st_mode & 0o077 == 0
+
+
+def test_chat_data_sets_the_sequence_length_and_is_previewed(tmp_path):
+    records = [
+        {"messages": build_chat(f"\x1b{text[:9]}", text[9:])} for text in generate_texts(200)
+    ]
+    (tmp_path / "chat.jinja").write_text(CHAT_TEMPLATE)
+    result = invoke_command(
+        *("init", tmp_path / "pool", "--model=tiny", "--batch-sequence-count=16"),
+        *("--data", write_json_lines(tmp_path / "chat.jsonl", [*records, {"messages": 1}])),
+        *("--chat-template", tmp_path / "chat.jinja", "--set=quorum_size=4"),
+    )
+    assert "Dropped 1: field 'messages' has type int" in result.stderr
+    assert "[user]\\x1b#0x" in result.stderr and "[assistant]>>>" in result.stderr
+    pool = PoolDirectory(tmp_path / "pool")
+    assert (pool.genesis.model.sequence_length, pool.config.parameters.quorum_size) == (128, 4)
 
 
 @pytest.mark.parametrize(
@@ -103,6 +121,20 @@ def test_incomplete_model_is_refused(tmp_path, model_directory, pattern, message
         path.unlink()
     with pytest.raises(HearthlineError, match=message):
         invoke_command("init", tmp_path / "pool", "--model", model_directory, *DATA_OPTIONS)
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("config.json", '{"model_type": "future"}', "config.json: .*model type `future`"),
+        ("tokenizer.json", '{"added_tokens": []}', "the model's tokenizer"),
+    ],
+)
+def test_library_failure_is_one_line(tmp_path, model_directory, name, content, message):
+    (model_directory / name).write_text(content)
+    with pytest.raises(HearthlineError, match=message) as caught:
+        invoke_command("init", tmp_path / "pool", "--model", model_directory, *DATA_OPTIONS)
+    assert "\n" not in str(caught.value)
 
 
 def test_truncated_weights_are_named(tmp_path, model_directory):

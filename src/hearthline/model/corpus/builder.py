@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from hearthline.model.corpus.documents import Document, DocumentKind, compute_fingerprint
 from hearthline.model.corpus.loader import read_documents
 from hearthline.model.corpus.options import CorpusOptions, DataReport
-from hearthline.model.corpus.overlap import OverlapFinder, StoredTokens
+from hearthline.model.corpus.overlap import OverlapFinder
 from hearthline.model.corpus.sources import Source, estimate_text_length
 from hearthline.model.corpus.spool import BLOCK_TOKEN_COUNT, Block, Mask, PendingDocument, Spool
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
@@ -131,8 +131,7 @@ class SegmentBuilder:
         """Write the files and the record for the new documents in `sources`."""
         with tempfile.TemporaryFile(dir=self._pool_path) as file:
             spool = Spool(file, self._tokenizer, self._read_new_documents(sources, options))
-            kept = self._select_documents(spool)
-            may_hold_out = kept
+            kept = may_hold_out = usable = self._select_documents(spool)
             if self._records:
                 kept, may_hold_out = self._compare_with_pool(spool, kept)
             held_out = self._choose_held_out(spool, kept, may_hold_out, options.held_out_percent)
@@ -140,7 +139,7 @@ class SegmentBuilder:
             self._describe_documents(spool, kept, kept & ~held_out)
         record = SegmentRecord(
             built.segment,
-            spool.fingerprints[kept].tobytes(),
+            spool.fingerprints[usable].tobytes(),  # repeating the call then adds nothing
             len(self._records),
             options.fields,
             options.text_unit or "file",
@@ -213,15 +212,20 @@ class SegmentBuilder:
     def _compare_with_pool(self, spool: Spool, kept: Mask) -> tuple[Mask, Mask]:
         """Return the documents that expose no held-out text, and those of them that are private."""
         finder = OverlapFinder(spool, self._tokenizer)
-        exposing = finder.find_exposing_documents(kept, self._read_held_out(), self._read_public())
+        exposing = finder.find_exposing_documents(kept, self._read_held_out(), self._read_public)
         shares = finder.measure_public_shares(kept, self._read_public(), max_occurrence_count=1)
         is_public = shares >= _PUBLIC_SHARE
         for record in self._records:
             if record.segment.is_withdrawn:
                 is_repeated = np.isin(spool.fingerprints, np.frombuffer(record.fingerprints, "<u8"))
                 is_public |= is_repeated & np.isnan(shares)
-        if not (kept & ~exposing & ~is_public).any():
-            self._report.duplicate_count += int(kept.sum())
+        is_known = kept & (exposing | is_public)
+        is_new = kept & ~is_known
+        # Known files always leave some text that is in neither split: it filled no whole batch.
+        min_row_count = _MIN_BATCH_COUNT * self._plan.batch_sequence_count
+        if spool.count_rows(is_new) < min_row_count and is_known.sum() >= is_new.sum():
+            self._report.duplicate_count += int(is_known.sum())
+            self._drop_documents(kept, is_new, "too few new documents for a segment")
             raise NoNewDocumentsError
         kept = self._drop_documents(kept, exposing, "the document repeats held-out text")
         return kept, kept & ~is_public
@@ -233,18 +237,15 @@ class SegmentBuilder:
             for rows in read_training_blocks(directory, record.segment, length, row_count):
                 yield _convert_rows(rows.reshape(1, -1))  # text continues in the next row
 
-    def _read_held_out(self) -> StoredTokens:
+    def _read_held_out(self) -> Iterator[Block]:
         shape = self._plan.batch_sequence_count, self._plan.sequence_length
-        groups: list[Iterable[Tokens]] = [self._evaluation_batches]
-        batch_count = len(self._evaluation_batches)
+        yield from map(_convert_rows, self._evaluation_batches)
         for segment in (record.segment for record in self._records):
             if not segment.is_withdrawn:
                 path = self._pool_path / HELD_OUT_DIRECTORY / segment.held_out_digest
                 check_stored_file(path)
-                groups.append(read_held_out_tokens(path, segment.held_out_batch_count, shape))
-                batch_count += segment.held_out_batch_count
-        blocks = map(_convert_rows, itertools.chain(*groups))
-        return StoredTokens(blocks, batch_count * math.prod(shape))
+                batches = read_held_out_tokens(path, segment.held_out_batch_count, shape)
+                yield from map(_convert_rows, batches)
 
     def _choose_held_out(
         self, spool: Spool, kept: Mask, eligible: Mask, percent: int | None

@@ -68,7 +68,11 @@ class ChatRenderer:
         if has_template:
             text = self._render_messages(messages, conversation.tools)
             self._check_rendering(conversation, text)
-            spans = [self._locate_message(conversation, index, text) for index in indexes]
+            verbatim = self._locate_verbatim_messages(conversation, indexes, text)
+            spans = []
+            for index in indexes:
+                start, end = verbatim.get(index) or self._locate_message(conversation, index, text)
+                spans.append((start, self._find_turn_end(messages[index : index + 2], text, end)))
         elif conversation.needs_template:
             raise HearthlineError("the model has no chat template; give one with --chat-template")
         else:
@@ -111,7 +115,8 @@ class ChatRenderer:
     @cached_property
     def _turn_end_pattern(self) -> re.Pattern[str]:
         ends = [*self._special_tokens, self._probe_text.partition(_PLACEHOLDER)[2].strip()]
-        return re.compile("|".join(map(re.escape, filter(None, ends))))
+        choices = "|".join(map(re.escape, filter(None, ends)))
+        return re.compile(f"({choices})({re.escape(self._tokenizer.eos_token or '')})?")
 
     def _check_rendering(self, conversation: Conversation, text: str) -> None:
         """Many templates silently omit tools, tool calls, system prompts or unknown roles."""
@@ -127,6 +132,29 @@ class ChatRenderer:
                 raise InvalidRecordError(
                     f"the chat template omits a message whose role is {message['role']!r:.40}"
                 )
+
+    def _locate_verbatim_messages(
+        self, conversation: Conversation, indexes: list[int], text: str
+    ) -> dict[int, tuple[int, int]]:
+        """Locate all plain messages in one rendering, unless the template edits them."""
+        messages = list(conversation.messages)
+        indexes = [index for index in indexes if messages[index].keys() == {"role", "content"}]
+        if len(indexes) < 2:
+            return {}
+        for index in indexes:
+            messages[index] = messages[index] | {"content": _PLACEHOLDER}
+        first, *pieces = self._render_messages(messages, conversation.tools).split(_PLACEHOLDER)
+        if len(pieces) != len(indexes) or not text.startswith(first):
+            return {}
+        spans, start = {}, len(first)
+        for index, piece in zip(indexes, pieces, strict=True):
+            content = conversation.messages[index]["content"]
+            content = content if text.startswith(content + piece, start) else content.strip()
+            if not text.startswith(content + piece, start):
+                return {}
+            spans[index] = start, start + len(content)
+            start += len(content) + len(piece)
+        return spans
 
     def _locate_message(self, conversation: Conversation, index: int, text: str) -> tuple[int, int]:
         """Return the range of `text` that the model generates for message `index`."""
@@ -146,10 +174,15 @@ class ChatRenderer:
         end = len(text) - _count_common_prefix(text[::-1], other[::-1])
         if end <= start:
             raise InvalidRecordError("the chat template omits an answer or a tool call")
+        return start, end
+
+    def _find_turn_end(self, messages: list[Message], text: str, end: int) -> int:
+        """Move `end`, the end of the first of `messages`, past the token that closes its turn."""
+        calls, after = messages[0].get("tool_calls"), messages[1:]
         if match := self._turn_end_pattern.search(text, end):
             gap = text[end : match.start()]
             is_call_suffix = calls and len(gap) <= _MAX_CALL_SUFFIX_LENGTH
             has_next_turn = after and after[0]["content"] and after[0]["content"] in gap
             if not gap.strip() or (is_call_suffix and not has_next_turn):
-                return start, match.end()
-        return start, end if after else len(text)
+                return match.end()
+        return end if after else len(text)

@@ -4,9 +4,10 @@ Fingerprints recognize a document only if it was cut and selected in the same wa
 comparison with the stored tokens also holds under another field, text unit or chat template.
 """
 
+import itertools
 import math
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,18 +21,12 @@ Hashes = NDArray[np.uint64]
 _NGRAM_LENGTH = 8  # about six words; a power of two
 _CHARACTER_NGRAM_LENGTH = 32
 _MAX_CHARACTER_VOCABULARY_SIZE = 512
-_MAX_INDEX_SIZE = 2**25  # n-grams; more are sampled by their hash
+_MAX_INDEX_SIZE = 2**25  # n-grams, which take 1 GB while they are sorted
+_THREAD_COUNT = 4
 _NGRAMS_PER_SHARE = 64  # on average per document; these estimate a share well enough
 _MAX_SHARE_STRIDE = 4  # unless the index would be too large, since some documents are short
 _EXPOSING_SHARE = 1 / 3
 _MULTIPLIER = 0x9E3779B97F4A7C15
-
-
-class StoredTokens(NamedTuple):
-    """Blocks that can be read once, and their total size."""
-
-    blocks: Iterable[Block]
-    token_count: int
 
 
 class _Index:
@@ -48,6 +43,7 @@ class _Index:
     def find_hashes(self, hashes: Hashes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the positions of the shared values in `hashes`, and those in the index."""
         candidates = np.flatnonzero(self._filter[self._select_bits(hashes)])
+        candidates = candidates[hashes[candidates].argsort()]  # ordered searches share cache lines
         slots = np.searchsorted(self.hashes, hashes[candidates]).clip(max=len(self.hashes) - 1)
         is_found = self.hashes[slots] == hashes[candidates]
         return candidates[is_found], slots[is_found]
@@ -62,37 +58,40 @@ class OverlapFinder:
         self._ngram_length = _CHARACTER_NGRAM_LENGTH if has_characters else _NGRAM_LENGTH
 
     def find_exposing_documents(
-        self, mask: Mask, held_out: StoredTokens, public: Iterable[Block]
+        self, mask: Mask, held_out: Iterator[Block], read_public: Callable[[], Iterator[Block]]
     ) -> Mask:
         """Return which documents in `mask` would publish text of `held_out`.
 
-        Only n-grams that are not in `public` are secret, which excludes templates and boilerplate.
+        Only n-grams that are not public are secret, which excludes templates and boilerplate.
         A document exposes text if a third of it is secret, or if it has a third of the secret
-        n-grams of a passage: the part of a held-out row between two end tokens.
+        n-grams of a passage: the part of a held-out row between two end tokens. Sampling would
+        miss short documents, so large held-out data is indexed part by part.
         """
-        stride = max(1, math.ceil(held_out.token_count / _MAX_INDEX_SIZE))
-        index, passages = self._index_passages(held_out.blocks, stride)
-        is_secret = ~self._mark_found(index, public, stride)
-        secret_counts = np.bincount(passages[is_secret])
-        # A few n-grams of a short passage match by chance.
-        limits = np.maximum(_EXPOSING_SHARE * secret_counts, self._ngram_length / 2 / stride)
-        is_exposing = np.zeros_like(mask)
-        for block in self._spool.read_blocks(mask):
-            hashes, _, owners = self._hash_ngrams(block, stride)
-            found, slots = index.find_hashes(hashes)
-            secret_owners, secret_slots = owners[found[is_secret[slots]]], slots[is_secret[slots]]
-            secret = np.bincount(secret_owners, minlength=len(block.indexes))
-            other = np.bincount(np.delete(owners, found), minlength=len(block.indexes))
-            is_exposing[block.indexes] = secret > _EXPOSING_SHARE * (secret + other)
-            # Each key has a document in its upper half, and an n-gram or a passage in its lower.
-            keys = np.unique(secret_owners << 32 | secret_slots)
-            keys = keys >> 32 << 32 | passages[keys & 0xFFFFFFFF]
-            keys, counts = np.unique(keys, return_counts=True)
-            is_exposing[block.indexes[keys[counts >= limits[keys & 0xFFFFFFFF]] >> 32]] = True
+        is_exposing, secret_counts = np.zeros_like(mask), np.zeros(len(mask), np.int32)
+        other_counts = self._spool.lengths - (self._ngram_length - 1)
+        for first_block in held_out:
+            index, passages = self._index_passages(itertools.chain([first_block], held_out))
+            is_secret = ~self._mark_found(index, read_public())
+            # A few n-grams of a short passage match by chance.
+            limits = np.maximum(
+                _EXPOSING_SHARE * np.bincount(passages[is_secret]), self._ngram_length / 2
+            )
+            for block in self._spool.read_blocks(mask):
+                hashes, _, documents = self._list_ngrams(block)
+                found, slots = index.find_hashes(hashes)
+                np.subtract.at(other_counts, documents[found], np.int32(1))
+                documents, slots = documents[found[is_secret[slots]]], slots[is_secret[slots]]
+                np.add.at(secret_counts, documents, np.int32(1))
+                # A key has a document in its upper half, and an n-gram or a passage in its lower.
+                keys = np.unique(documents << 32 | slots)
+                keys = keys >> 32 << 32 | passages[keys & 0xFFFFFFFF]
+                keys, counts = np.unique(keys, return_counts=True)
+                is_exposing[keys[counts >= limits[keys & 0xFFFFFFFF]] >> 32] = True
+        is_exposing |= secret_counts > _EXPOSING_SHARE * (secret_counts + other_counts.clip(0))
         return is_exposing
 
     def measure_public_shares(
-        self, mask: Mask, public: Iterable[Block], max_occurrence_count: int
+        self, mask: Mask, public: Iterator[Block], max_occurrence_count: int
     ) -> NDArray[np.float32]:
         """Return, per document, the share of its distinctive n-grams that are in `public`.
 
@@ -104,9 +103,9 @@ class OverlapFinder:
         stride = max(1, stride, math.ceil(2 * token_count / _MAX_INDEX_SIZE))
         hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
         for block in self._spool.read_blocks(mask):
-            hashes, _, owners = self._hash_ngrams(block, stride)
+            hashes, _, owners = self._list_ngrams(block, stride)
             hash_parts.append(hashes)
-            owner_parts.append(block.indexes[owners].astype(np.int32))
+            owner_parts.append(owners.astype(np.int32))
         index, documents, starts = _sort_hashes(hash_parts, owner_parts)
         counts = np.diff(starts, append=len(documents))
         is_distinctive = (counts <= max_occurrence_count).repeat(counts)
@@ -116,44 +115,58 @@ class OverlapFinder:
             shares /= np.bincount(documents[is_distinctive], minlength=len(mask))
         return shares
 
-    def _index_passages(
-        self, blocks: Iterable[Block], stride: int
-    ) -> tuple[_Index, NDArray[np.int32]]:
-        """Return the index of the n-grams in `blocks`, and a passage that has each of them."""
-        hash_parts, passage_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
+    def _index_passages(self, blocks: Iterable[Block]) -> tuple[_Index, NDArray[np.int32]]:
+        """Consume `blocks` until the index is full. Return it, and a passage for each n-gram."""
+        hash_parts, passage_parts, token_count = [], [], 0
         passage_count = 0
         for block in blocks:
-            hashes, positions, _ = self._hash_ngrams(block, stride)
+            hashes, positions, _ = self._list_ngrams(block)
             is_start = (block.tokens & ~UNSCORED_FLAG) == self._end_token
             is_start[block.lengths.cumsum() - block.lengths] = True
             numbers = passage_count + is_start.cumsum(dtype=np.int32)
             hash_parts.append(hashes)
             passage_parts.append(numbers[positions])
             passage_count = int(numbers[-1])
+            if (token_count := token_count + len(block.tokens)) >= _MAX_INDEX_SIZE:
+                break
         index, passages, starts = _sort_hashes(hash_parts, passage_parts)
         return index, passages[starts]
 
-    def _mark_found(self, index: _Index, blocks: Iterable[Block], stride: int) -> Mask:
+    def _mark_found(self, index: _Index, blocks: Iterator[Block], stride: int = 1) -> Mask:
+        def find_slots(block: Block) -> NDArray[np.int64]:
+            hashes = self._hash_ngrams(block)
+            return index.find_hashes(hashes[_sample_hashes(hashes, stride)])[1]
+
         is_found = np.zeros(len(index.hashes), np.bool_)
-        for block in blocks:
-            is_found[index.find_hashes(self._hash_ngrams(block, stride)[0])[1]] = True
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            while group := list(itertools.islice(blocks, 16 * _THREAD_COUNT)):
+                for slots in executor.map(find_slots, group):
+                    is_found[slots] = True
         return is_found
 
-    def _hash_ngrams(
-        self, block: Block, stride: int
-    ) -> tuple[Hashes, NDArray[np.int64], NDArray[np.int64]]:
-        """Return one in `stride` n-grams: their hashes, positions and documents in `block`."""
+    def _hash_ngrams(self, block: Block) -> Hashes:
+        """Return the hash of the n-gram at each position, by repeatedly doubling its length."""
         hashes = (block.tokens | UNSCORED_FLAG).astype(np.uint64) * np.uint64(_MULTIPLIER)
         hashes ^= hashes >> np.uint64(29)
         width = 1
         while width < self._ngram_length:
             hashes = hashes[:-width] * np.uint64(pow(_MULTIPLIER, width, 2**64)) + hashes[width:]
             width *= 2
-        positions = np.flatnonzero(hashes <= np.uint64((2**64 - 1) // stride))
-        ends = block.lengths.cumsum()
+        return hashes
+
+    def _list_ngrams(
+        self, block: Block, stride: int = 1
+    ) -> tuple[Hashes, NDArray[np.int64], NDArray[np.int64]]:
+        """Return one in `stride` n-grams of `block`: their hashes, positions and documents."""
+        hashes, ends = self._hash_ngrams(block), block.lengths.cumsum()
+        positions = np.flatnonzero(_sample_hashes(hashes, stride))
         owners = np.searchsorted(ends, positions, "right")
         is_inside = positions + self._ngram_length <= ends[owners]
-        return hashes[positions[is_inside]], positions[is_inside], owners[is_inside]
+        return hashes[positions[is_inside]], positions[is_inside], block.indexes[owners[is_inside]]
+
+
+def _sample_hashes(hashes: Hashes, stride: int) -> Mask:
+    return hashes <= np.uint64((2**64 - 1) // stride)
 
 
 def _sort_hashes(

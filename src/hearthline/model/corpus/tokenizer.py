@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,8 @@ from hearthline.model.library_errors import explain_library_errors
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.tokens import UNSCORED_FLAG, split_tokens
 
+_OffsetLookup = Callable[[int], tuple[int, int]]  # token index -> range of characters
+
 
 class CorpusTokenizer:
     """The tokenizer in `base_directory`. `chat_template` replaces its own Jinja template."""
@@ -28,7 +30,9 @@ class CorpusTokenizer:
             self.embedding_count: int = config.vocab_size
         self.max_sequence_length: int = getattr(config, "max_position_embeddings", 0) or 2**31
         with explain_library_errors("cannot load the model's tokenizer"):
-            self._tokenizer: Any = AutoTokenizer.from_pretrained(base_directory, **options)
+            self._tokenizer: Any = AutoTokenizer.from_pretrained(
+                base_directory, clean_up_tokenization_spaces=False, **options
+            )
             if not self._tokenizer.encode("a", add_special_tokens=False):
                 raise HearthlineError("the model has no tokenizer files; add tokenizer.json to it")
         self.chat = ChatRenderer(self._tokenizer, chat_template)
@@ -52,8 +56,8 @@ class CorpusTokenizer:
             for (has_special_tokens, needs_offsets), indexes in groups.items():
                 texts = [documents[index].text for index in indexes]
                 encoded = self._encode_texts(texts, has_special_tokens, needs_offsets)
-                for index, (token_ids, offsets) in zip(indexes, encoded, strict=True):
-                    results[index] = self._build_tokens(documents[index], token_ids, offsets)
+                for index, encoding in zip(indexes, encoded, strict=True):
+                    results[index] = self._build_tokens(documents[index], *encoding)
         return [results[index] for index in range(len(documents))]
 
     def describe_tokens(self, tokens: NDArray[np.int32]) -> list[ExamplePart]:
@@ -68,19 +72,18 @@ class CorpusTokenizer:
 
     def _encode_texts(
         self, texts: list[str], has_special_tokens: bool, needs_offsets: bool
-    ) -> list[tuple[list[int], list[tuple[int, int]] | None]]:
+    ) -> Iterator[tuple[list[int], _OffsetLookup | None]]:
         if self._backend is None:
             options = {"add_special_tokens": False, "split_special_tokens": not has_special_tokens}
-            return [
+            return (
                 (self._tokenizer.encode(text, verbose=False, **options), None) for text in texts
-            ]
+            )
         self._backend.encode_special_tokens = not has_special_tokens
         encode = self._backend.encode_batch if needs_offsets else self._backend.encode_batch_fast
-        encodings = encode(texts, add_special_tokens=False)
-        return [(item.ids, item.offsets if needs_offsets else None) for item in encodings]
+        return ((item.ids, item.token_to_chars) for item in encode(texts, add_special_tokens=False))
 
     def _build_tokens(
-        self, document: Document, token_ids: list[int], offsets: list[tuple[int, int]] | None
+        self, document: Document, token_ids: list[int], get_offsets: _OffsetLookup | None
     ) -> NDArray[np.int32]:
         prefix = self._prefix if document.is_first else []
         tokens = np.array(prefix + token_ids + (self._suffix if document.is_last else []), np.int32)
@@ -88,16 +91,23 @@ class CorpusTokenizer:
             body = tokens[len(prefix) : len(prefix) + len(token_ids)]
             body |= UNSCORED_FLAG
             for span in document.scored_spans:
-                body[self._locate_tokens(document, span, offsets)] &= ~UNSCORED_FLAG
+                body[self._locate_tokens(document, span, len(body), get_offsets)] &= ~UNSCORED_FLAG
         return tokens
 
     def _locate_tokens(
-        self, document: Document, span: tuple[int, int], offsets: list[tuple[int, int]] | None
+        self,
+        document: Document,
+        span: tuple[int, int],
+        token_count: int,
+        get_offsets: _OffsetLookup | None,
     ) -> slice:
         """Return the tokens that overlap the characters `span` of `document`."""
-        if offsets is None:
+        if get_offsets is None:
             prefixes = [document.text[: span[0]].rstrip(" "), document.text[: span[1]]]
             encoded = self._encode_texts(prefixes, document.has_special_tokens, False)
             return slice(*(len(token_ids) for token_ids, _ in encoded))
-        start = bisect.bisect_right(offsets, span[0], key=lambda offset: offset[1])
-        return slice(start, bisect.bisect_left(offsets, span[1], key=lambda offset: offset[0]))
+        indexes = range(token_count)
+        return slice(
+            bisect.bisect_right(indexes, span[0], key=lambda index: get_offsets(index)[1]),
+            bisect.bisect_left(indexes, span[1], key=lambda index: get_offsets(index)[0]),
+        )
