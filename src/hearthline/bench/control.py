@@ -11,10 +11,11 @@ from typing import Literal
 
 import msgspec
 
-from hearthline.bench.plan import MachineContext
+from hearthline.bench.plan import REFERENCE_COUNT, MachineContext
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
+from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.entries import (
     OperatorEntry,
@@ -24,6 +25,7 @@ from hearthline.protocol.entries import (
     SetPaused,
 )
 from hearthline.protocol.messages import PayoutAddress
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 
 Barrier = Literal["ready", "finished"]
@@ -94,6 +96,8 @@ class RunControl:
         scenario, parameters = self._plan.scenario, self._parameters
         time_ms = max(parameters.evaluation_time_ms, round(scenario.evaluation_floor_s * 1000))
         parameters = msgspec.structs.replace(parameters, evaluation_time_ms=time_ms)
+        if scenario.in_round_audits:
+            parameters = self._fit_in_round_audits(parameters)
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
             slack_ms = _COMMIT_SLACK_MS + parameters.reveal_window_ms // 12
             window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + slack_ms
@@ -105,6 +109,20 @@ class RunControl:
         )
         await asyncio.sleep(start_time_s - time.time())
         await self._append_entries([SetParameters(parameters), SetPaused(False)])
+
+    def _fit_in_round_audits(self, parameters: Parameters) -> Parameters:
+        """Return `parameters` with the budget and time for each validator to replay every key."""
+        spec, key_count = self._context.pool.genesis.model, self._plan.scenario.workers
+        key_count += REFERENCE_COUNT
+        token_count = count_replay_tokens(spec, parameters.training.shard_sequence_count)
+        window_ms = (
+            key_count * token_count * parameters.evaluation_time_ms // spec.batch_token_count
+        )
+        return msgspec.structs.replace(
+            parameters,
+            replays_per_validator=2 * key_count,
+            reveal_window_ms=max(parameters.reveal_window_ms, window_ms),
+        )
 
     def _build_deposits(self, keys: Iterable[PublicKey]) -> list[RegisterValidator]:
         return [RegisterValidator(key, self._parameters.minimum_stake, key) for key in keys]

@@ -110,6 +110,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     commit_window_s: Seconds | None = None  # None: sized from the measured training time
     reveal_window_s: Seconds | None = None
     evaluation_floor_s: Seconds = 0.0
+    in_round_audits: bool = False  # sizes the audit budget and the reveal window for every update
 
     attackers: Fraction = 0.0
     attacker_mix: dict[str, Annotated[float, Meta(gt=0)]] = msgspec.field(default_factory=dict)

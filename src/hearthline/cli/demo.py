@@ -18,8 +18,9 @@ if TYPE_CHECKING:
 HONEST_COUNT = 2  # beside the pool's three reference workers
 ATTACKERS = ("noise", "sign-flip", "replay-disguised", "backdoor", "stolen-commitment")
 VALIDATOR_COUNT = 3
-REPLAYS_PER_VALIDATOR = 10  # every update is then audited in its own round
-SHARD_SEQUENCE_COUNT = 32  # half the stand-in's default: ten workers share as few as two cores
+# Ten workers and three validators share as few as two cores.
+_STAND_IN_OPTIONS = {"shard_sequence_count": 16, "batch_sequence_count": 16}
+_PARAMETERS = {"scoring": {"gradient_batch_count": 2, "evaluation_budget": 12}}
 
 
 def run_demo(
@@ -53,9 +54,10 @@ def run_demo(
         rounds=rounds,
         model=model,
         seed=seed,
-        init={"shard_sequence_count": SHARD_SEQUENCE_COUNT} if model == "stand-in" else {},
-        parameters={"replays_per_validator": REPLAYS_PER_VALIDATOR},
+        init=_STAND_IN_OPTIONS if model == "stand-in" else {},
+        parameters=_PARAMETERS,
         scoring="bounded",
+        in_round_audits=True,
         reveal_window_s=6.0,
         audit_fraction=0.0,
         placement=PlacementOptions(generators_per_machine=2),
