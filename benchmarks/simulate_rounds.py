@@ -30,7 +30,7 @@ def simulate_round(options, strategy, seed):
         evaluation_time_ms=options.evaluation_ms,
         validator_bytes_per_s=options.link_mb_s * 10**6,
         committee_size=options.committee_size,
-        quorum_size=options.committee_size // 2 + 1,
+        quorum_size=options.quorum_size,
     )
     spec = replace(
         world.SPEC, layout=(TensorSpec("adapter", (round(options.update_mb * 500_000),)),)
@@ -70,6 +70,7 @@ def main():
         "colluding": 0.15,
         "paused": 0.05,
         "committee-size": 7,
+        "quorum-size": 4,
         "commit-window-s": 420,
         "update-mb": 2.2,
         "link-mb-s": 118,

@@ -4,6 +4,7 @@ Lateness is measured against the assignees that have answered, and against the p
 only until some have. Drawing more validators in a pool that is merely slow would slow it further.
 """
 
+import itertools
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -36,9 +37,10 @@ def plan_draws(committees: Committees) -> Iterator[tuple[OpenTask, int]]:
     for progress, tasks in agreements.items():
         counts |= _count_backups(progress, tasks)
     if attempt is not None:
+        open_tasks = set(registry.open_tasks.values())
         gradient_sums = [attempt.gradients.total] if attempt.gradients.total else []
         for sums in (gradient_sums, *attempt.tree.levels):
-            counts |= _count_sum_assignees(sums)
+            counts |= _count_sum_assignees(sums, open_tasks)
     return (item for item in counts.items() if item[1] and item[0].draw_count < len(registry.keys))
 
 
@@ -56,13 +58,13 @@ def _compute_idle_ms(task: OpenTask, validator: int) -> int:
 
 
 def _compute_latency_ms(tasks: Iterable[OpenTask]) -> int | None:
-    """Return the median latency of the latest answers to `tasks`."""
-    samples = sorted(
-        (answered_ms, answered_ms - task.assigned_ms[validator])
+    """Return the median latency of the answers to `tasks`."""
+    samples = [
+        answered_ms - task.assigned_ms[validator]
         for task in tasks
         for validator, answered_ms in task.answered_ms.items()
-    )[-LATENCY_SAMPLE_COUNT:]
-    return statistics.median_high(latency_ms for _, latency_ms in samples) if samples else None
+    ]
+    return statistics.median_high(samples) if samples else None
 
 
 def _count_auditors(audit: Audit) -> int:
@@ -96,8 +98,12 @@ def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask,
     """Replace members that are known to be absent at once, even while their wave is open."""
     registry = tasks[0].registry
     parameters, clock_ms = registry.parameters, registry.clock_ms
-    unresponsive = {index for index, item in enumerate(registry.statistics) if item.is_unresponsive}
-    tasks = [task for task in tasks if task.count_missing(task.awaited)]
+    unresponsive = registry.unresponsive
+    tasks = [
+        task
+        for task in tasks
+        if (task.due_ms or not unresponsive.isdisjoint(task.assigned_ms)) and not task.has_quorum
+    ]
     leaf_count = progress.assignment_count // parameters.committee_size
     # Members may be replaced before they are due only if few leaves wait for them.
     is_wave_over, replaced_ms = False, -1
@@ -123,10 +129,11 @@ def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask,
     return counts
 
 
-def _count_sum_assignees(sums: list[Sum]) -> dict[OpenTask, int]:
+def _count_sum_assignees(sums: list[Sum], open_tasks: set[OpenTask]) -> dict[OpenTask, int]:
     """Double the assignees of the slow ones among `sums`, which are of one kind."""
-    open_sums = [task for task in sums if task.is_open]
-    latency_ms = _compute_latency_ms(sums) if open_sums else None
+    open_sums = [task for task in sums if task in open_tasks]
+    done_sums = (task for task in reversed(sums) if task not in open_tasks)
+    latency_ms = _compute_latency_ms(itertools.islice(done_sums, LATENCY_SAMPLE_COUNT))
     counts: dict[OpenTask, int] = {}
     for task in open_sums:
         parameters, unused_count = task.registry.parameters, len(task.holders) - task.draw_count

@@ -14,6 +14,11 @@ UNEXPLAINED_TIMEOUT_COUNT = 4  # after which a sum is recomputed although its ho
 MAX_BACKOFF_EXPONENT = 5
 
 
+def _get_last_answer_ms(task: Sum) -> int:
+    """Return when any validator last answered any task in the round of `task`."""
+    return max(item.last_answer_ms or 0 for item in task.registry.statistics)
+
+
 class LossDetector:
     """Recomputes the inputs of stalled work, sooner if their storage node has failed."""
 
@@ -22,7 +27,6 @@ class LossDetector:
         self._lost_upload_counts: Counter[str] = Counter()
         self._failure_ms: dict[str, int] = {}  # when each storage node last failed
         self._reissued_ids: dict[Sum, set[int]] = {}
-        self._last_progress = (0, 0)  # the count of finished work, and when it was reached
 
     def plan_recovery(self, machine: StateMachine, committees: Committees) -> list[SchedulerEntry]:
         """Return the entries that replace lost results."""
@@ -36,8 +40,9 @@ class LossDetector:
         number = committees.registry.opening.round_number
         if self._are_gradients_lost(attempt):
             return [RestartAttempt(number, committees.attempt_index)]
-        lost = self._list_lost_inputs(attempt) + self._list_lost_results(committees, attempt)
-        lost += filter(self._are_uploads_lost, attempt.list_sums())
+        sums = [task for task in committees.registry.open_tasks.values() if isinstance(task, Sum)]
+        lost = self._list_lost_inputs(sums) + self._list_lost_results(attempt)
+        lost += filter(self._are_uploads_lost, sums)
         for task in lost:
             self._reissued_ids.setdefault(task, set()).add(task.task_id)
         return [ReissueTask(number, task.task_id) for task in dict.fromkeys(lost)]
@@ -58,16 +63,15 @@ class LossDetector:
 
     def _are_uploads_lost(self, task: Sum) -> bool:
         """Return whether every validator has been drawn for `task` long ago."""
-        if task.draw_count < len(task.registry.keys) or not task.is_open:
+        if task.draw_count < len(task.registry.keys):
             return False
         timeout_ms = task.registry.parameters.task_timeout_ms + estimate_sum_ms(task)
         idle_ms = self._clock_ms - max(task.assigned_ms.values(), default=0)
         return idle_ms >= UNEXPLAINED_TIMEOUT_COUNT**2 * timeout_ms
 
-    def _list_lost_inputs(self, attempt: Attempt) -> list[Sum]:
-        _, range_sums, root = attempt.tree.levels
+    def _list_lost_inputs(self, open_sums: list[Sum]) -> list[Sum]:
         lost = []
-        for task in (item for item in range_sums + root if item.is_open and item.assigned_ms):
+        for task in (item for item in open_sums if item.assigned_ms and not item.holders):
             needed_ms = min(task.assigned_ms.values())
             timeout_ms = task.registry.parameters.hedge_delay_ms + estimate_sum_ms(task)
             if self._clock_ms >= needed_ms + timeout_ms:
@@ -75,19 +79,23 @@ class LossDetector:
                 lost += [item for item in sources if self._is_lost(item, needed_ms, timeout_ms)]
         return lost
 
-    def _list_lost_results(self, committees: Committees, attempt: Attempt) -> list[Sum]:
+    def _list_lost_results(self, attempt: Attempt) -> list[Sum]:
         """Return the mean or the pooled gradient if the sealed round has stalled on it."""
         task = attempt.tree.root if attempt.is_scored else attempt.gradients.total
         if task is None or not attempt.tree.is_sealed:
             return []
-        if (count := committees.count_finished_work()) != self._last_progress[0]:
-            self._last_progress = (count, self._clock_ms)
         parameters = task.registry.parameters
         timeout_ms = parameters.task_timeout_ms + 4 * attempt.context.download_ms
         timeout_ms += (
             len(task.registry.opening.procedure.step_candidates) * parameters.evaluation_time_ms
         )
-        return [task] if self._is_lost(task, self._last_progress[1], timeout_ms) else []
+        return (
+            [task]
+            if self._is_lost(
+                task, max(attempt.waves.closed_ms, _get_last_answer_ms(task)), timeout_ms
+            )
+            else []
+        )
 
     def _are_gradients_lost(self, attempt: Attempt) -> bool:
         task = attempt.gradients.total
@@ -101,5 +109,5 @@ class LossDetector:
             timeout_ms *= UNEXPLAINED_TIMEOUT_COUNT**2
         return (
             self._clock_ms
-            >= max(self._last_progress[1], min(task.assigned_ms.values())) + timeout_ms
+            >= max(_get_last_answer_ms(task), min(task.assigned_ms.values())) + timeout_ms
         )

@@ -1,5 +1,7 @@
 """Plans the entries with which the writer keeps a round moving."""
 
+import statistics
+
 from hearthline.protocol.committees.attempt import Attempt
 from hearthline.protocol.committees.entries import AddAssignees, CloseWave, SchedulerEntry
 from hearthline.protocol.machine import StateMachine
@@ -7,7 +9,8 @@ from hearthline.protocol.records import Status
 from hearthline.scheduler.hedging import plan_draws
 from hearthline.scheduler.losses import LossDetector
 
-PLAN_INTERVAL_MS = 40  # a plan takes time linear in the open tasks
+PLAN_INTERVAL_MS = 200  # a plan takes time linear in the open tasks
+FINALIZING_PLAN_INTERVAL_MS = 50
 REPEAT_INTERVAL_MS = 1000  # before an entry that has not taken effect is planned again
 # A wave closes when 1/divisor of the reveal window remains. The last one is then small.
 WAVE_DIVISORS = (4, 12, 40)
@@ -34,7 +37,8 @@ class Scheduler:
             self._planned_ms, self._losses = {}, LossDetector()
         if clock_ms < self._next_plan_ms:
             return []
-        self._next_plan_ms = clock_ms + PLAN_INTERVAL_MS
+        interval_ms = FINALIZING_PLAN_INTERVAL_MS if machine.is_finalizing else PLAN_INTERVAL_MS
+        self._next_plan_ms = clock_ms + interval_ms
         entries: list[SchedulerEntry] = [
             AddAssignees(number, task.task_id, task.draw_count + count)
             for task, count in plan_draws(committees)
@@ -56,6 +60,8 @@ def _is_wave_due(attempt: Attempt, status: Status) -> bool:
         return False
     window_ms = context.registry.parameters.reveal_window_ms
     remaining_ms = status.reveal_deadline_ms - status.now_ms
+    if statistics.median_low(context.backlog.end_ms) - context.registry.clock_ms > 2 * remaining_ms:
+        return False  # the wave would end long after the deadline, and its sums add to the backlog
     age_ms = context.registry.clock_ms - waves.closed_ms
     return remaining_ms > window_ms // (2 * WAVE_DIVISORS[-1]) and any(
         remaining_ms <= window_ms // divisor < remaining_ms + age_ms for divisor in WAVE_DIVISORS

@@ -6,6 +6,7 @@ a fixed secret order and get a grace period too, so further draws never make tha
 
 import functools
 import itertools
+import math
 from abc import abstractmethod
 from collections.abc import Iterable, Set
 
@@ -79,6 +80,12 @@ class Agreement(OpenTask):
         """The index of each row's update."""
         return tuple(update.update_index for update in self.updates)
 
+    @property
+    def has_quorum(self) -> bool:
+        """Whether enough unsuspended assignees have reported."""
+        quorum_size = self.registry.parameters.quorum_size
+        return len(self.reports) >= quorum_size and not self.count_missing(self.awaited)
+
     @abstractmethod
     def get_subject(self, validator: int) -> Digest | None:
         """Return the subject of `validator`'s report, or None while none is due."""
@@ -87,12 +94,10 @@ class Agreement(OpenTask):
         """Return the backups that complete the quorum, which grows with their number."""
         parameters = self.registry.parameters
         assignee_count = len(self.assigned_ms.keys() - self.registry.suspended)
-        return next(
-            count
-            for count in itertools.count()
-            if assignee_count + count - len(absent)
-            >= compute_quorum(parameters, assignee_count + count)
-        )
+        count, report_count = 0, assignee_count - len(absent)
+        while report_count + count < compute_quorum(parameters, assignee_count + count):
+            count += 1
+        return count
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept a report of one row per update."""
@@ -117,12 +122,10 @@ class Agreement(OpenTask):
 
     def is_lockable(self) -> bool:
         """Return whether a quorum has reported, nobody dissents, and the grace period is over."""
-        if len(self.reports) < self.registry.parameters.quorum_size:
-            return False
-        awaited, suspended = self.awaited, self.registry.suspended
+        suspended = self.registry.suspended
         return (
-            self._is_grace_over(awaited)
-            and not self.count_missing(awaited)
+            self.has_quorum
+            and self.registry.clock_ms >= self._compute_grace_end_ms()
             and not any(suspended.isdisjoint(conflict.rows) for conflict in self._conflicts)
         )
 
@@ -154,20 +157,20 @@ class Agreement(OpenTask):
         overrides = tuple((index, override[0]) for index, override in self._overrides.items())
         return Answers(self.draw_count, reports, overrides)
 
-    def _is_grace_over(self, awaited: set[int]) -> bool:
-        if not awaited:
-            return True
+    def _compute_grace_end_ms(self) -> float:
+        if not (awaited := self.awaited):
+            return 0
         registry, parameters, progress = self.registry, self.registry.parameters, self.progress
-        if progress.end_ms is None or registry.clock_ms < progress.end_ms:
-            return False
+        if progress.end_ms is None:
+            return math.inf
         # An unresponsive validator has already had a whole grace period in this round.
-        due_ms = [
-            self.due_ms[item] for item in awaited if not registry.statistics[item].is_unresponsive
-        ]
-        end_ms = max([progress.end_ms, *due_ms]) + parameters.grace_ms * len(due_ms)
-        if due_ms and 2 * len(progress.reporters) <= min(len(registry.keys), parameters.jury_size):
+        due_ms = [self.due_ms[item] for item in awaited - registry.unresponsive]
+        if not due_ms:
+            return 0
+        end_ms = max(progress.end_ms, *due_ms) + parameters.grace_ms * len(due_ms)
+        if progress.missing_reporter_count:
             end_ms += parameters.task_timeout_ms  # so few reporters may all collude
-        return registry.clock_ms >= end_ms
+        return end_ms
 
     def _get_row(self, validator: int, row_index: int) -> Row:
         return tuple(self.reports[validator][row_index, : len(self._tolerance)].tolist())

@@ -34,18 +34,21 @@ class Progress:
     start a grace period.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, min_reporter_count: int) -> None:
+        self.missing_reporter_count = min_reporter_count
         self.start_ms: int | None = None  # when the wave closed
         self.end_ms: int | None = None
         self.assignment_count = 0
         self.report_count = 0
-        self.reporters: set[int] = set()
+        self._reporters: set[int] = set()
 
     def add_report(self, validator: int, clock_ms: int) -> None:
         """Count one assignment of `validator`, which reported or was suspended at `clock_ms`."""
         assert self.start_ms is not None
         self.report_count += 1
-        self.reporters.add(validator)
+        if self.missing_reporter_count and validator not in self._reporters:
+            self._reporters.add(validator)
+            self.missing_reporter_count -= 1
         if 2 * self.report_count > self.assignment_count:
             self.record_majority(clock_ms)
         if self.end_ms is not None and 10 * self.report_count >= 9 * self.assignment_count:

@@ -111,7 +111,8 @@ class Leaf(Agreement):
         self._uncounted_members = set(context.draws.committees[committee_index])
         self._failed_rows: dict[int, set[int]] = {}  # by reporter
         self._shared_rows: dict[tuple[int, int], list[int]] = {}  # by (member, seed owner)
-        self._checked_state = (0, 0)
+        self._checked_state: tuple[int | None, ...] = ()
+        self._next_check_ms = 0.0  # unless the state changes; this runs for every leaf and batch
         self.extend_draws(context.draws.committee_size)
         self.draw_missing(len(self.registry.keys))
 
@@ -132,24 +133,32 @@ class Leaf(Agreement):
 
     def advance_leaf(self) -> bool:
         """Open the confirmations and backups that are needed; return whether the leaf locks."""
-        registry = self.registry
-        state = (len(self.reports), len(registry.suspended))
-        if state != self._checked_state:
-            self._checked_state = state
-            for validator in sorted(self._uncounted_members & registry.suspended):
-                self._count_progress(validator)
-            self.draw_missing(len(registry.keys))
-            self._open_confirmations()
-        self.advance_confirmations()
-        if any(
-            item.is_open and item.checker not in registry.suspended for item in self.confirmations
-        ):
+        registry, progress, suspended = self.registry, self.progress, self.registry.suspended
+        state = (
+            len(self.reports),
+            len(suspended),
+            progress.end_ms,
+            progress.missing_reporter_count,
+            len(registry.unresponsive),
+        )
+        if state == self._checked_state and registry.clock_ms < self._next_check_ms:
             return False
-        if not self.is_lockable() or len(registry.suspended) != state[1]:
+        if state[:2] != self._checked_state[:2]:
+            if not suspended.isdisjoint(self.assigned_ms.keys() | self._uncounted_members):
+                for validator in sorted(self._uncounted_members & suspended):
+                    self._count_progress(validator)
+                self.draw_missing(len(registry.keys))
+            self._open_confirmations()
+        self._checked_state, self._next_check_ms = state, self._compute_grace_end_ms()
+        if self.confirmations and not self.advance_confirmations():
+            self._next_check_ms = 0
+            if any(item.is_open and item.checker not in suspended for item in self.confirmations):
+                return False
+        if registry.clock_ms < self._next_check_ms or not self.is_lockable():
             return False
         for validator in self.awaited:
             registry.statistics[validator].missed_count += 1
-            registry.statistics[validator].is_unresponsive = True
+            registry.unresponsive.add(validator)
         rows = self.lock_rows().tolist()
         failed_rows = set().union(*(self._failed_rows[item] for item in self.counted))
         self.results = [

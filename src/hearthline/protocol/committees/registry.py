@@ -20,7 +20,6 @@ class ValidatorStatistics:
     """What one validator has done in the round."""
 
     last_answer_ms: int | None = None
-    is_unresponsive: bool = False  # it let a grace period pass, and has not answered since
     missed_count: int = 0
     dispute_count: int = 0
     token_count: int = 0
@@ -43,6 +42,7 @@ class TaskRegistry:
         self.statistics = [ValidatorStatistics() for _ in keys]
         self.suspended: frozenset[int] = frozenset()
         self.suspension_limit = len(keys)  # lowered once a new attempt is no longer possible
+        self.unresponsive: set[int] = set()  # missed a grace period, and have not answered since
         self.open_tasks: dict[int, OpenTask] = {}
         # Time since the round opened, without log outages, during which nobody can answer.
         self.clock_ms = 0
@@ -100,7 +100,7 @@ class TaskRegistry:
         validator = self.indexes[entry.message.key]
         task, statistics = self.open_tasks[entry.message.body.task_id], self.statistics[validator]
         task.answered_ms[validator] = statistics.last_answer_ms = self.clock_ms
-        statistics.is_unresponsive = False
+        self.unresponsive.discard(validator)
         if isinstance(entry, ReportEntry):
             statistics.token_count = max(statistics.token_count, entry.message.body.token_count)
         task.add_answer(validator, entry)

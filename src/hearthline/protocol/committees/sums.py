@@ -80,9 +80,9 @@ class SumAssigner:
                     yield validator
 
     def _is_responsive(self, validator: int) -> bool:
-        statistics = self.registry.statistics[validator]
-        is_absent = statistics.last_answer_ms is None or statistics.is_unresponsive
-        return not is_absent and validator not in self.registry.suspended
+        registry = self.registry
+        is_excluded = validator in registry.unresponsive or validator in registry.suspended
+        return registry.statistics[validator].last_answer_ms is not None and not is_excluded
 
 
 class Sum(OpenTask):

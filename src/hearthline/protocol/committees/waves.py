@@ -23,7 +23,9 @@ class Waves:
         self.closed_ms = 0  # when the last wave closed
         self.open_update_count = 0  # of the wave that takes reveals
         self._context = context
-        self._progress = self._closed_progress = Progress()
+        registry = context.registry
+        self._min_reporter_count = min(len(registry.keys), registry.parameters.jury_size) // 2 + 1
+        self._progress = self._closed_progress = Progress(self._min_reporter_count)
         self._filling_leaves: dict[int, Leaf] = {}  # by committee index
         self._unlocked_leaves: dict[Progress, list[Leaf]] = {}  # by closed wave
         self._confirming_leaves: list[Leaf] = []  # locked, with a suspended checker's confirmation
@@ -51,7 +53,7 @@ class Waves:
         leaves = self._unlocked_leaves[self._progress] = list(self._filling_leaves.values())
         for leaf in leaves:
             leaf.request_reports()
-        self._closed_progress, self._progress = self._progress, Progress()
+        self._closed_progress, self._progress = self._progress, Progress(self._min_reporter_count)
         self._filling_leaves, self.open_update_count = {}, 0
         self.closed_count += 1
 
@@ -61,9 +63,7 @@ class Waves:
         locked = []
         for progress, leaves in list(self._unlocked_leaves.items()):
             # Backups can complete every quorum although most members of a small wave are absent.
-            if progress.end_ms is None and not any(
-                leaf.count_missing(leaf.awaited) for leaf in leaves
-            ):
+            if progress.end_ms is None and all(leaf.has_quorum for leaf in leaves):
                 progress.record_majority(self._context.registry.clock_ms)
             locked += [leaf for leaf in leaves if leaf.advance_leaf()]
             leaves[:] = [leaf for leaf in leaves if not leaf.results]
