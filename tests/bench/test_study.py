@@ -46,9 +46,11 @@ def test_newcomers_are_paid(behavior):
     ],
 )
 def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_count):
+    reference = run_honest_study()[1][-1].reference
     for update in judge_cohort(Cohort(behavior, key_count)):
         assert not update.has_false_row
-        assert update.zero_reason == (None if update.label == HONEST else ZeroReason.NOT_FROM_SHARD)
+        assert (update.zero_reason is None) == (update.label == HONEST)
+        assert (update.measurement.excess > reference.excess // 4) == (update.label == HONEST)
 
 
 @pytest.mark.parametrize(

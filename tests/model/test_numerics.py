@@ -39,7 +39,9 @@ def network():
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
 def test_self_test_fails_in_half_precision(network, dtype):
-    network.model.to(dtype)
+    for layer in network.model.modules():
+        if isinstance(layer, layers.LoraLinear):
+            layer.register_forward_hook(lambda _layer, _inputs, outputs: outputs.to(dtype).float())
     with pytest.raises(HearthlineError, match="self-test failed"):
         run_self_test(network)
 
@@ -50,7 +52,7 @@ def test_self_test_fails_with_tf32_products(network, monkeypatch):
 
     monkeypatch.setattr(
         layers,
-        "multiply_transposed",
+        "apply_weight",
         lambda left, right: round_to_tf32(left) @ round_to_tf32(right).T,
     )
     with pytest.raises(HearthlineError, match="self-test failed"):

@@ -27,7 +27,7 @@ from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import UNSCORED_FLAG
 from tests.support.scoring import calibrate_round, get_tiny_round
 
-SEEDS = [hash_tagged("test-check", index) for index in range(12)]
+SEEDS = [hash_tagged("test-check", index) for index in range(20)]
 
 
 @cache

@@ -168,8 +168,8 @@ def test_unrevealed_commits_do_not_change_honest_pay():
         ({}, {"has_false_row": True}, ZeroReason.NOT_FROM_SHARD),
         ({}, {"has_failed_audit": True}, ZeroReason.NOT_FROM_SHARD),
         ({"divergence": RULES.divergence_ceiling}, {}, ZeroReason.HARMFUL),
-        ({"gain": 0}, {"is_audited": True}, ZeroReason.NO_GAIN),
-        ({"gain": 1}, {}, None),
+        ({"gain": -RULES.gain_margin}, {"is_audited": True}, ZeroReason.NO_GAIN),
+        ({"gain": 1 - RULES.gain_margin}, {}, None),
     ],
 )
 def test_each_limit_gives_its_reason(fields, flags, reason):
@@ -200,8 +200,31 @@ def test_shard_test_is_visibly_off_unless_references_separate(fields):
     opening = build_opening(reference=replace(REFERENCE, **fields))
     rules = compute_rules(SPEC, opening, 50)
     assert judge_update(TYPICAL._replace(excess=-1), rules=rules).zero_reason is None
+    noise = TYPICAL._replace(gain=TYPICAL.gain // 30, excess=0)
+    assert judge_update(noise, rules=rules).zero_reason == ZeroReason.NO_GAIN
     assert "shard test is off" in list_scoring_warnings(SPEC, opening)[-1]
     assert list_scoring_warnings(SPEC, OPENING) == []
+
+
+def test_credit_grows_with_the_gain_and_equals_it_beyond_the_margin():
+    gains = [RULES.gain_margin * factor // 4 for factor in range(-4, 9)]
+    credits = [judge_update(TYPICAL._replace(gain=gain)).credit for gain in gains]
+    assert all(np.diff(credits) > 0)
+    assert credits[8:] == gains[8:]
+
+
+@pytest.mark.parametrize("factor", [0.1, 10])
+def test_limits_admit_honest_updates_of_a_changed_procedure(factor):
+    reference = advance_reference({"reference": TYPICAL})
+    training = replace(
+        PARAMETERS.training, learning_rate=factor * PARAMETERS.training.learning_rate
+    )
+    changed = TYPICAL._replace(excess=TYPICAL.excess // 3, divergence=10 * TYPICAL.divergence)
+    assert judge_update(changed).zero_reason is not None
+    for _ in range(3):
+        opening = build_opening(replace(PARAMETERS, training=training), reference)
+        assert judge_update(changed, rules=compute_rules(SPEC, opening, 50)).zero_reason is None
+        reference = advance_reference({"reference": changed}, opening=opening)
 
 
 def test_reference_follows_only_reference_workers_while_they_work():

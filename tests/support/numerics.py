@@ -22,7 +22,7 @@ from hearthline.protocol.scoring.rules import compute_loss_tolerance
 
 # (thread count, instruction set limits of PyTorch, oneDNN and MKL)
 CPU_SETTINGS = [
-    (3, {"ATEN_CPU_CAPABILITY": "avx2", "ONEDNN_MAX_CPU_ISA": "AVX2"}),
+    (3, {"ONEDNN_MAX_CPU_ISA": "ALL", "MKL_CBWR": "AUTO"}),
     (
         2,
         {"ATEN_CPU_CAPABILITY": "default", "ONEDNN_MAX_CPU_ISA": "SSE41", "MKL_CBWR": "COMPATIBLE"},

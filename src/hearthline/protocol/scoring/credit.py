@@ -11,6 +11,8 @@ from hearthline.protocol.scoring.measurements import (
     ZeroReason,
 )
 
+_NOISE_RATIO = 16  # of a typical gain to the least gain on the rows of the shard
+
 _EXPLANATIONS = {
     ZeroReason.NOT_REVEALED: "No reveal that matches the commitment arrived before the deadline.",
     ZeroReason.ROUND_ABANDONED: "The operator abandoned the round, which paid nobody.",
@@ -28,8 +30,8 @@ _EXPLANATIONS = {
         "workers' updates do, or makes them non-finite."
     ),
     ZeroReason.NO_GAIN: (
-        "The update does not lower the loss on the round's held-out batches. This happens to "
-        "some honest updates near a plateau, and more often to short shards."
+        "The update raises the loss on the round's held-out batches, or lowers it no more than "
+        "noise does. This happens to a few honest updates near a plateau."
     ),
 }
 
@@ -45,6 +47,16 @@ class Credit(NamedTuple):
 def explain_zero(reason: ZeroReason) -> str:
     """Return the explanation of `reason` that a worker reads."""
     return _EXPLANATIONS[reason]
+
+
+def smooth_gain(gain: int, margin: int) -> int:
+    """Return about the expected positive part of a true gain within `margin` of `gain`.
+
+    Near a plateau, a cut at 0 would zero useful updates by the draw of the held-out batches.
+    """
+    if abs(gain) >= margin:
+        return max(0, gain)
+    return -(-((gain + margin) ** 2) // (4 * margin))
 
 
 def _limit_gain(rules: ScoringRules, gain: int, sequence_count: int) -> int:
@@ -98,7 +110,12 @@ def compute_credit(
         return Credit(ZeroReason.HARMFUL)
     if not (is_audited or is_separated):
         return Credit(ZeroReason.NOT_FROM_SHARD)
-    if measurement.gain <= 0:
+    gain = smooth_gain(measurement.gain, rules.gain_margin)
+    # Without the shard test, only this tells noise, whose gain is positive half of the time.
+    helps_own_rows = (
+        measurement.gain + measurement.excess
+    ) * _NOISE_RATIO >= rules.reference_credit
+    if not gain or not (helps_own_rows or is_audited or min_excess is not None):
         return Credit(ZeroReason.NO_GAIN)
-    credit = _limit_gain(rules, measurement.gain, sequence_count)
+    credit = _limit_gain(rules, gain, sequence_count)
     return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))

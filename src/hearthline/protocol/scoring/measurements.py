@@ -106,6 +106,7 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     max_row_error: int
     min_excess: int | None  # of a typical update; None if the statistical shard test is off
 
+    gain_margin: int  # about two standard errors of a gain; 0 while the shard test is off
     reference_credit: int  # of a typical update
     reference_sequence_count: int  # of a typical update
     max_credit: int

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.scoring.credit import smooth_gain
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
@@ -169,6 +170,10 @@ def build_rules(
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
+    min_excess = _compute_min_excess(reference, typical_count, held_out_count)
+    # Gains vary about half as much among held-out rows as among a shard's own.
+    gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
+    typical_credit = smooth_gain(reference.gain, gain_margin)
     capacity = compute_capacity(spec, parameters, validator_count)
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
@@ -190,11 +195,12 @@ def build_rules(
         max_divergence=max_divergence
         + max_divergence * _MIN_SLICE_TOKEN_COUNT // (2 * slice_tokens),
         max_row_error=row_tolerance * 5 // 4 + reference.spread // 50,
-        min_excess=_compute_min_excess(reference, typical_count, held_out_count),
-        reference_credit=reference.gain,
+        min_excess=min_excess,
+        gain_margin=gain_margin,
+        reference_credit=typical_credit,
         reference_sequence_count=typical_count,
-        max_credit=reference.gain * config.max_score_percent // 100,
-        full_reward_credit=(parameters.full_reward_worker_count or capacity) * reference.gain,
+        max_credit=(reference.gain + gain_margin) * config.max_score_percent // 100,
+        full_reward_credit=(parameters.full_reward_worker_count or capacity) * typical_credit,
         full_reward_pay_units=validator_count * budget,
         tolerance=Measurement(norm=0, divergence=reference.divergence // 20 + rounding),
         row_tolerance=RowCheck(row_tolerance, row_tolerance),
