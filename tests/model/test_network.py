@@ -2,7 +2,6 @@
 
 import json
 import math
-from unittest import mock
 
 import numpy as np
 import peft
@@ -24,7 +23,7 @@ from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
-from tests.support.scoring import build_key, calibrate_round, get_tiny_round
+from tests.support.scoring import calibrate_round, get_tiny_round
 
 SIZES = {"vocab_size": 256, "hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 2}
 ARCHITECTURES = {
@@ -68,11 +67,12 @@ def check_loss_and_gradient(scoring_round):
 @pytest.mark.parametrize("architecture", ARCHITECTURES)
 def test_architecture_matches_peft_and_pays_honest_work(tmp_path, architecture):
     save_model(tmp_path, architecture, **ARCHITECTURES[architecture])
-    options = ModelOptions(rank=8, alpha=24, sequence_length=32, shard_sequence_count=32)
-    scoring_round, key = calibrate_round(tmp_path, options), build_key(0)
+    options = ModelOptions(
+        rank=8, alpha=24, sequence_length=32, batch_sequence_count=16, shard_sequence_count=16
+    )
+    scoring_round = calibrate_round(tmp_path, options)
     check_loss_and_gradient(scoring_round)
-    update = scoring_round.build_update(key, *scoring_round.train_shard(key))
-    assert scoring_round.judge_updates([update], update_count=84) == [None]
+    assert scoring_round.judge_honest_update() is None
 
 
 @pytest.mark.parametrize(
@@ -125,7 +125,9 @@ def test_base_files_cannot_name_a_pickle_an_adapter_or_a_quantizer(tmp_path):
 
 
 def test_stand_in_matches_peft_and_has_updates_of_two_megabytes():
-    options = replace(PRESETS["stand-in"], batch_sequence_count=8, shard_sequence_count=8)
+    options = replace(
+        PRESETS["stand-in"], batch_sequence_count=8, shard_sequence_count=8, sequence_length=32
+    )
     scoring_round = calibrate_round(get_preset_directory("stand-in"), options)
     check_loss_and_gradient(scoring_round)
     assert 2.0e6 < build_update_header(scoring_round.spec, 64)[1] < 2.3e6
@@ -137,15 +139,6 @@ def test_preset_token_ids_are_utf8_bytes(preset):
     text = "def größe():\r\n\treturn '\0Ā日本'"
     assert tokenizer.encode(text) == list(text.encode())
     assert tokenizer.decode(list(text.encode())) == text
-
-
-def test_floor_is_proportional_to_counted_tokens():
-    tiny = get_tiny_round()
-    network = Network(tiny.spec, tiny.base_directory, evaluation_floor_s=2.0)
-    with mock.patch("hearthline.model.network.time") as clock:
-        clock.monotonic.side_effect = [10.0, 10.25]
-        network.compute_gradient(tiny.adapter, tiny.batch[:32])
-    clock.sleep.assert_called_once_with(1.5 * 2.0 - 0.25)
 
 
 def test_non_finite_loss_is_the_maximum():
@@ -184,7 +177,7 @@ def test_bad_adapters_are_refused():
     ("fields", "message"),
     [
         ({"target_modules": ("query",)}, "'query' not found; the model has down_proj"),
-        ({"sequence_length": 256}, "exceeds the model's limit of 128"),
+        ({"sequence_length": 2049}, "exceeds the model's limit of 2048"),
         ({"rank": 0}, "rank must be greater than 0"),
         ({"learning_rate": 10.0}, "learning_rate"),
     ],

@@ -1,9 +1,9 @@
 """The standard worker and the worker API against a real pool."""
 
 import asyncio
+import contextlib
 import os
 import sys
-import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -15,10 +15,9 @@ import torch
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
-from hearthline.model.network import Network
-from hearthline.model.training import train_update
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import compute_blob_ref
+from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.arithmetic.tensors import encode_model
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
@@ -60,7 +59,7 @@ async def start_worker(live_pool, name, target="hearthline.worker.node:run_worke
         "directory": live_pool.create_key_directory(name),
         "cache_directory": live_pool.pool.public_directory,
     }
-    live_pool.start(name, target, {"round_count": 1} | options, uses_torch=True)
+    live_pool.start_node(name, target, {"round_count": 1} | options, uses_torch=True)
     await wait_for_log(live_pool, name, "waiting for")
 
 
@@ -82,8 +81,20 @@ def assert_paid(outcome):
     assert [receipt.body.kind for receipt in outcome.receipts] == ["commit", "reveal"]
 
 
-def build_untrained_update(spec):
-    return np.ones(spec.value_count, np.int16), np.zeros((1, spec.sequence_length), np.uint8)
+@contextlib.asynccontextmanager
+async def change_parameters(live_pool, mode="replayed", **fields):
+    parameters = live_pool.pool.genesis.configuration.parameters
+    training = msgspec.structs.replace(parameters.training, mode=mode)
+    changed = msgspec.structs.replace(parameters, training=training, **fields)
+    await live_pool.append_entries(SetParameters(changed))
+    try:
+        yield
+    finally:
+        await live_pool.append_entries(SetParameters(parameters))
+
+
+async def train_few_sequences(worker, training_round):
+    return await worker.train_update(training_round, lambda count: count >= 16)
 
 
 async def test_killed_workers_resume_from_their_directories(live_pool):
@@ -92,14 +103,14 @@ async def test_killed_workers_resume_from_their_directories(live_pool):
         await start_worker(live_pool, name)
     number = (await live_pool.open_round()).round_number
     await wait_for_log(live_pool, "back-too-late", "commit acknowledged")
-    live_pool.kill("back-too-late")
+    live_pool.kill_node("back-too-late")
     await wait_for_log(live_pool, "back-before-reveal", "commit acknowledged")
-    live_pool.restart("back-before-reveal")
+    live_pool.restart_node("back-before-reveal")
     await wait_for_log(live_pool, "back-after-reveal", "reveal acknowledged")
-    live_pool.kill("back-after-reveal")
+    live_pool.kill_node("back-after-reveal")
     assert_paid(await wait_for_outcome(live_pool, "back-before-reveal"))
-    live_pool.restart("back-after-reveal")
-    live_pool.restart("back-too-late")
+    live_pool.restart_node("back-after-reveal")
+    live_pool.restart_node("back-too-late")
     assert_paid(await wait_for_outcome(live_pool, "back-after-reveal"))
     outcome = await wait_for_outcome(live_pool, "back-too-late")
     assert (outcome.round_number, outcome.zero_reason) == (number, "not_revealed")
@@ -117,9 +128,10 @@ async def test_worker_with_a_wrong_clock_is_paid_and_serves_metrics(live_pool):
             health = await (await session.get("/healthz")).json()
             metrics = await (await session.get("/metrics")).text()
     finally:
-        live_pool.stop("wrong-clock")
+        live_pool.stop_node("wrong-clock")
     assert health == {"role": "worker", "activity": "waiting", "round_number": number}
     assert 'hearthline_worker_rounds_total{outcome="paid"} 1.0' in metrics
+    assert "hearthline_worker_forfeited 0.0" in metrics
 
 
 async def test_worker_survives_a_coordinator_restart_and_a_broken_upload(live_pool, storage_proxy):
@@ -127,7 +139,7 @@ async def test_worker_survives_a_coordinator_restart_and_a_broken_upload(live_po
     storage_proxy.cut_after_size = live_pool.pool.genesis.model.value_count  # half of the update
     await live_pool.open_round()
     await wait_for_log(live_pool, "broken-upload", "commit acknowledged")
-    live_pool.restart("coordinator-0")
+    live_pool.restart_node("coordinator-0")
     await wait_for_log(live_pool, "broken-upload", "reveal acknowledged")
     assert storage_proxy.cut_after_size is None
     assert_paid(await wait_for_outcome(live_pool, "broken-upload"))
@@ -155,8 +167,9 @@ async def test_worker_trains_only_while_its_uplink_suffices(live_pool, storage_p
     assert_paid(await wait_for_outcome(live_pool, "throttled"))
 
 
-async def test_example_is_paid(live_pool, tmp_path):
-    directory = live_pool.create_key_directory("example")
+@pytest.mark.parametrize("mode", ["replayed", "open"])
+async def test_example_is_paid(live_pool, tmp_path, mode):
+    directory = live_pool.create_key_directory(f"example-{mode}")
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, EXAMPLE_PATH, live_pool.urls[0], directory),
         env=os.environ | {"XDG_CACHE_HOME": str(tmp_path)},
@@ -164,7 +177,8 @@ async def test_example_is_paid(live_pool, tmp_path):
         stderr=asyncio.subprocess.STDOUT,
     )
     await process.stdout.readuntil(b"waiting for")
-    number = (await live_pool.open_round()).round_number
+    async with change_parameters(live_pool, mode):
+        number = (await live_pool.open_round()).round_number
     output = (await process.communicate())[0].decode()
     assert process.returncode == 0, output
     outcome = msgspec.json.decode((directory / "outcomes.jsonl").read_bytes(), type=RoundOutcome)
@@ -172,120 +186,96 @@ async def test_example_is_paid(live_pool, tmp_path):
     assert f"round {number}: earned {outcome.reward}" in output
 
 
-async def test_custom_loops_with_other_precisions_and_batch_sizes_are_paid(live_pool):
-    async def train_as(name, dtype, batch_size):
-        async with join_as(live_pool, name) as worker:
-            model = worker.load_peft_model().to(dtype)
-            optimizer = torch.optim.Adam(model.parameters(), lr=worker.spec.learning_rate)
-            await barrier.wait()
-            training_round = await worker.wait_for_round()
-            training_round.load_adapter(model)
-            with training_round.record_proof(model) as recorder:
-                for batch in training_round.iterate_batches(batch_size):
-                    model(input_ids=batch, labels=batch).loss.backward()
-                    optimizer.step()
-                    optimizer.zero_grad()
-            update = training_round.compute_update(model)
-            return await worker.submit_update(training_round, update, recorder.get_proof())
-
-    barrier = asyncio.Barrier(3)
-    outcomes = asyncio.gather(
-        train_as("bfloat16", torch.bfloat16, 8), train_as("odd-batch", torch.float32, 11)
-    )
-    await barrier.wait()
-    await live_pool.open_round()
-    for outcome in await outcomes:
-        assert_paid(outcome)
-
-
-async def test_slow_loop_stops_in_time_and_each_zero_is_explained(live_pool):
-    async def submit_after_slow_step(worker):
-        training_round, model = await worker.wait_for_round(), worker.load_peft_model()
+async def test_open_training_pays_other_optimizers_and_explains_each_zero(live_pool):
+    async def submit_bfloat16(worker, training_round):
+        optimizer = torch.optim.Adam(model.parameters(), lr=worker.spec.learning_rate)
         training_round.load_adapter(model)
         with training_round.record_proof(model) as recorder:
-            for batch in training_round.iterate_batches(4):
+            for batch in training_round.iterate_batches(11):
                 model(input_ids=batch, labels=batch).loss.backward()
-                await asyncio.sleep((training_round.stop_time_s - time.monotonic()) / 2)
+                optimizer.step()
+                optimizer.zero_grad()
         update = training_round.compute_update(model)
         return await worker.submit_update(training_round, update, recorder.get_proof())
 
-    async def submit_flipped(worker):
-        round_ = await worker.wait_for_round()
-        network, opening = Network(worker.spec, worker.base_directory), round_.opening
-        limits = (opening.shard_seed, worker.key, opening.reference.max_update_norm)
-        values, proof = train_update(network, round_.adapter, round_.shard, *limits)
-        return await worker.submit_update(round_, -values, proof)
+    async def submit_zeros(worker, training_round):
+        update = np.zeros(worker.spec.value_count, np.int16)
+        return await worker.submit_update(training_round, update, 8)
 
-    async def submit_without_training(worker, is_late=False):
-        training_round = await worker.wait_for_round()
-        if is_late:
-            async with connect_pool(live_pool.urls) as connection:
-                await connection.wait_for_commit_close(training_round.number)
-        return await worker.submit_update(training_round, *build_untrained_update(worker.spec))
+    async def submit_late(worker, training_round):
+        async with connect_pool(live_pool.urls) as connection:
+            await connection.wait_for_commit_close(training_round.number)
+        return await submit_zeros(worker, training_round)
 
-    async def submit_as(name, submit, *arguments):
-        async with join_as(live_pool, name) as worker:
-            return await submit(worker, *arguments)
-
-    _, slow, flipped, unproven, late = await asyncio.gather(
-        live_pool.open_round(),
-        submit_as("slow", submit_after_slow_step),
-        submit_as("flipped", submit_flipped),
-        submit_as("unproven", submit_without_training),
-        submit_as("late", submit_without_training, True),
-    )
-    assert slow.sequence_count == 4
-    assert "training did not change the adapter" in slow.explanation
-    assert flipped.zero_reason == "not_significant"
-    assert "Measured z: -" in flipped.explanation
-    assert unproven.zero_reason == "proof_failed"
-    assert "Measured agreement" in unproven.explanation
+    submitters = (submit_bfloat16, submit_zeros, submit_late)
+    async with contextlib.AsyncExitStack() as stack:
+        joins = (join_as(live_pool, submit.__name__) for submit in submitters)
+        workers = [await stack.enter_async_context(join) for join in joins]
+        model = workers[0].load_peft_model().to(torch.bfloat16)
+        async with change_parameters(live_pool, "open"):
+            await live_pool.open_round()
+        rounds = await asyncio.gather(*(worker.wait_for_round() for worker in workers))
+        calls = zip(submitters, workers, rounds, strict=True)
+        paid, zeros, late = await asyncio.gather(*(submit(*inputs) for submit, *inputs in calls))
+    assert_paid(paid)
+    assert [(item.vested, item.reason) for item in paid.transfers] == [
+        (paid.reward, "open_training")
+    ]
+    assert (workers[0].earnings.vested, workers[0].earnings.pending) == (paid.reward, 0)
+    assert "training did not change the adapter" in zeros.explanation
     assert (late.zero_reason, late.receipts) == ("commit_late", ())
 
 
-async def test_workers_solve_tickets_until_the_pool_is_full(live_pool):
-    parameters = live_pool.pool.genesis.parameters
-    limits = {"max_workers": 6, "max_ticket_bits": 15, "reserved_percent": 0}
-    crowded = msgspec.structs.replace(parameters, reference_workers=(), **limits)
+async def test_update_that_would_fail_an_audit_is_never_sent(live_pool):
+    async with join_as(live_pool, "checked") as worker:
+        await live_pool.open_round()
+        training_round = await worker.wait_for_round()
+        update, count = await train_few_sequences(worker, training_round)
+        for arguments, message in [
+            ((update.astype(np.float32), count), "update is float32"),
+            ((update, 2 * len(training_round.shard)), "only the first pass"),
+            ((update + 1, count), "an audit would forfeit"),
+            ((update, count - 4), "an audit would forfeit"),
+        ]:
+            with pytest.raises(HearthlineError, match=message):
+                await worker.submit_update(training_round, *arguments)
+        assert await worker.resume_submission() is None
+        outcome = await worker.submit_update(training_round, update, count)
+        account = await worker.get_account()
+    assert_paid(outcome)
+    assert outcome.sequence_count == 16
+    assert (worker.earnings.pending, worker.earnings.vested) == (account.pending, account.vested)
 
-    async def submit_as(name):
-        async with join_as(live_pool, name) as worker:
-            training_round = await worker.wait_for_round()
-            return await worker.submit_update(training_round, *build_untrained_update(worker.spec))
 
-    await live_pool.append_entries(SetParameters(crowded))
-    await live_pool.open_round()
-    await live_pool.append_entries(SetParameters(parameters))
-    outcomes = await asyncio.gather(*(submit_as(f"crowd-{index}") for index in range(7)))
-    reasons = sorted(outcome.zero_reason for outcome in outcomes)
-    assert reasons == ["pool_full"] + ["proof_failed"] * 6
+async def test_worker_without_a_slot_does_not_train(live_pool):
+    names = ("first-candidate", "second-candidate")
+    for name in names:
+        await start_worker(live_pool, name)
+    async with change_parameters(
+        live_pool, reference_workers=(), max_workers=1, reserved_percent=0
+    ):
+        number = (await live_pool.open_round()).round_number
+    async with CoordinatorClient(live_pool.urls) as client:
+        header = await client.get_header(number, wait=True)
+    for name in names:
+        live_pool.stop_node(name)
+    logs = [live_pool.get_log_path(name).read_text() for name in names]
+    assert sum("trained" in log for log in logs) == header.commit_count
+    assert sum("no slot for this key" in log for log in logs) == 2 - header.commit_count >= 1
 
 
 async def test_worker_computes_the_next_model_instead_of_downloading_it(live_pool, monkeypatch):
     """Leaves a round open, so it follows the tests that start from an idle pool."""
     async with join_as(live_pool, "prefetching") as worker:
-        network = Network(worker.spec, worker.base_directory)
         await live_pool.open_round()
         first = await worker.wait_for_round()
-        inputs = (first.adapter, first.shard, first.opening.shard_seed, worker.key)
-        update = train_update(network, *inputs, first.opening.reference.max_update_norm)
+        update = await train_few_sequences(worker, first)
         assert_paid(await worker.submit_update(first, *update))
         monkeypatch.delattr(StorageClient, "fetch_blob")
         await live_pool.open_round()
         second = await worker.wait_for_round()
     digest = compute_digest(encode_model(worker.spec, second.adapter))
     assert digest == second.opening.model.digest != first.opening.model.digest
-
-
-async def test_invalid_arrays_are_refused_before_anything_is_sent(live_pool):
-    async with join_as(live_pool, "invalid-arrays") as worker:
-        values, proof = build_untrained_update(worker.spec)
-        with pytest.raises(HearthlineError, match="values is float32"):
-            await worker.submit_update(None, values.astype(np.float32), proof)
-        two_epochs = proof.repeat(2 * worker.spec.shard_sequence_count, axis=0)
-        with pytest.raises(HearthlineError, match="only the first pass"):
-            await worker.submit_update(None, values, two_epochs)
-        assert await worker.resume_submission() is None
 
 
 async def test_corrupt_cache_and_pending_files_are_replaced(live_pool, tmp_path):
@@ -306,3 +296,15 @@ async def test_second_worker_in_one_directory_is_refused(live_pool):
 async def test_pool_with_another_id_is_refused(live_pool):
     with pytest.raises(HearthlineError, match=f"has ID {live_pool.pool.pool_id}"):
         await join_as(live_pool, "pinned", pool_id="0" * 64).__aenter__()
+
+
+async def test_key_of_another_pool_is_refused(live_pool):
+    pin_pool_id(live_pool.create_key_directory("moved"), "0" * 64)
+    with pytest.raises(HearthlineError, match="belongs to pool 0000"):
+        await join_as(live_pool, "moved").__aenter__()
+
+
+async def test_machine_that_trains_differently_cannot_join(live_pool, monkeypatch):
+    monkeypatch.setattr("hearthline.model.preconditioner.DAMPING", 0.21)
+    with pytest.raises(HearthlineError, match="does not reproduce the pool's training"):
+        await join_as(live_pool, "inexact").__aenter__()

@@ -1,6 +1,7 @@
 """Adapter conversion and the time budget of a TrainingRound."""
 
 import json
+from types import SimpleNamespace
 
 import numpy as np
 import peft
@@ -11,6 +12,9 @@ from hearthline.client.assets import link_base_files
 from hearthline.model.adapter import build_lora_config, compute_update_norm
 from hearthline.model.network import load_base_model
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.tokens import UNSCORED_FLAG
+from hearthline.protocol.training.procedure import ScheduleState
+from hearthline.protocol.training.schedule import compute_procedure
 from hearthline.worker.round import StepTimer, TrainingRound
 from tests.support.pools import create_tiny_pool
 
@@ -22,11 +26,13 @@ def pool(tmp_path_factory):
 
 @pytest.fixture
 def training_round(pool):
-    """The genesis record stands for the opening, of which only `reference` is read."""
+    configuration = pool.genesis.configuration
+    procedure = compute_procedure(configuration.parameters, ScheduleState(rate_factor=0.5))
+    opening = SimpleNamespace(reference=configuration.reference, procedure=procedure)
     spec, rng = pool.genesis.model, np.random.default_rng(0)
     adapter = rng.standard_normal(spec.value_count, np.float32) / 10
     shard = rng.integers(100, size=(10, spec.sequence_length), dtype=np.int32)
-    return TrainingRound(spec, pool.genesis, "0" * 64, adapter, shard, float("inf"))
+    return TrainingRound(spec, opening, "0" * 64, adapter, shard, float("inf"))
 
 
 def build_model(pool, adapter_name="default", **settings):
@@ -56,13 +62,13 @@ def test_adapter_name_and_training_settings_do_not_matter(pool, training_round):
     model = build_model(pool, "custom", lora_dropout=0.1, init_lora_weights="gaussian")
     training_round.load_adapter(model)
     add_to_adapter(model, 3 * 2.0**-training_round.spec.scale_exponent)
-    assert (training_round.compute_update(model) == 3).all()
+    assert (training_round.compute_update(model) == 6).all()
 
 
 def test_large_update_is_scaled_to_the_norm_limit(pool, training_round):
     model = build_model(pool)
     add_to_adapter(model, 10.0)
-    limit = pool.genesis.reference.max_update_norm
+    limit = training_round.opening.reference.max_update_norm
     assert 0.99 * limit < compute_update_norm(training_round.compute_update(model)) <= limit
 
 
@@ -108,6 +114,15 @@ def test_batches_cover_the_shard_in_order(training_round):
     batches = list(training_round.iterate_batches(4))
     assert [len(batch) for batch in batches] == [4, 4, 2]
     assert (torch.cat(batches).numpy() == training_round.shard).all()
+
+
+def test_inputs_have_plain_token_ids_and_no_labels_for_prompts(training_round):
+    expected = training_round.tokens.copy()
+    training_round.tokens[:, :5] |= UNSCORED_FLAG
+    (inputs,) = training_round.iterate_inputs(10)
+    assert np.array_equal(inputs["input_ids"], expected)
+    expected[:, :5] = -100
+    assert np.array_equal(inputs["labels"], expected)
 
 
 def test_timer_plans_with_the_longest_step():

@@ -1,4 +1,4 @@
-"""How a worker's uplink decides what it trains."""
+"""How a worker's uplink decides whether it trains."""
 
 import logging
 
@@ -6,14 +6,12 @@ import pytest
 
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
+from hearthline.protocol.parameters import Parameters
 from hearthline.worker import uplink
 
-SPEC = ModelSpec("model", {}, 1, 1, (), (TensorSpec("a", (1, 4096)),), 0, 128, 64, 64, 8, 1e-3)
-WINDOW_MS = 1000
-
-
-def compute_size(sequence_count):
-    return build_update_header(SPEC, sequence_count)[1]
+SPEC = ModelSpec("model", {}, 1, 1, (), (TensorSpec("a", (1, 4096)),), 0, 128, 64)
+PARAMETERS = Parameters(reveal_window_ms=2000)  # the send-by time is after 1 s
+SIZE = build_update_header(SPEC, 64)[1]
 
 
 @pytest.fixture
@@ -29,27 +27,26 @@ def rates(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("rate", "expected_count", "expected_text"),
+    ("rate", "expected", "expected_text"),
     [
-        (2 * compute_size(64), 64, "is sufficient"),
-        (0.9 * compute_size(64), 64, "is marginal"),
-        (compute_size(10), 10, "limits training to 10 sequences"),
-        (compute_size(1) - 1, 0, "is too slow"),
-        (None, 64, "cannot measure"),
+        (2 * SIZE, True, "is sufficient"),
+        (0.9 * SIZE, True, "is marginal"),
+        (0.3 * SIZE, False, "is too slow"),
+        (None, True, "cannot measure"),
     ],
 )
-async def test_sequence_count_follows_the_rate(rates, caplog, rate, expected_count, expected_text):
+async def test_decision_follows_the_rate(rates, caplog, rate, expected, expected_text):
     caplog.set_level(logging.INFO)
     rates.append(rate)
-    assert await uplink.UplinkPlanner(None, SPEC).plan_sequence_count(WINDOW_MS) == expected_count
+    assert await uplink.UplinkMonitor(None, SPEC).can_upload_update(PARAMETERS) == expected
     assert expected_text in caplog.text
 
 
 async def test_sufficient_rate_is_kept_until_it_is_forgotten_or_the_window_shrinks(rates):
-    planner, fast_rate = uplink.UplinkPlanner(None, SPEC), 2 * compute_size(64)
-    rates += [fast_rate, 1, fast_rate, fast_rate]
-    assert [await planner.plan_sequence_count(WINDOW_MS) for _ in range(3)] == [64] * 3
-    planner.forget_rate()
-    assert [await planner.plan_sequence_count(WINDOW_MS) for _ in range(3)] == [0, 64, 64]
-    assert await planner.plan_sequence_count(WINDOW_MS // 10) == 0
+    monitor = uplink.UplinkMonitor(None, SPEC)
+    rates += [2 * SIZE, 1, 2 * SIZE, 2 * SIZE]
+    assert [await monitor.can_upload_update(PARAMETERS) for _ in range(3)] == [True] * 3
+    monitor.forget_rate()
+    assert [await monitor.can_upload_update(PARAMETERS) for _ in range(3)] == [False, True, True]
+    assert not await monitor.can_upload_update(Parameters(reveal_window_ms=200))
     assert not rates

@@ -4,13 +4,15 @@ Importing this package pins the CPU kernels, so import it before the first torch
 """
 
 import os
-import platform
+
+import numpy as np
 
 # Spinning OpenMP threads starve each other on a shared machine. torch reads this when it loads.
 os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
 
 # These libraries otherwise choose kernels by processor, and each kernel rounds differently.
-if platform.machine().lower() in ("x86_64", "amd64"):
+_EXTENSIONS = np.show_config(mode="dicts")["SIMD Extensions"]
+if {"AVX2", "X86_V3"} & {*_EXTENSIONS.get("baseline", ()), *_EXTENSIONS.get("found", ())}:
     os.environ.setdefault("ATEN_CPU_CAPABILITY", "avx2")
     os.environ.setdefault("ONEDNN_MAX_CPU_ISA", "AVX2")
     os.environ.setdefault("MKL_CBWR", "COMPATIBLE")

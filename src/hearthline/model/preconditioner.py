@@ -17,11 +17,11 @@ from hearthline.model.network import Network
 from hearthline.protocol.tokens import Tokens
 
 _MAX_RANK = 128  # directions per covariance; whole ones would be larger than the base model
-_DAMPING = 0.2  # relative to a covariance's mean eigenvalue
+DAMPING = 0.2  # relative to a covariance's mean eigenvalue
 _REGULARIZATION = 1e-3  # keeps the sketch of a singular covariance invertible
 
 
-class _CovarianceSketch:
+class CovarianceSketch:
     """The product of a covariance with the matrix that adds up every `_MAX_RANK`-th coordinate."""
 
     def __init__(self, size: int, device: torch.device) -> None:
@@ -41,7 +41,7 @@ class _CovarianceSketch:
         """
         product = self._product.double()
         product *= product.shape[1] / self._trace.double().clamp(min=1e-300)
-        core = _DAMPING * self._fold_columns(product) + product @ product.T
+        core = DAMPING * self._fold_columns(product) + product @ product.T
         core.diagonal().add_(_REGULARIZATION)
         factor = torch.linalg.cholesky_ex(core).L
         basis: Tensor = torch.linalg.solve_triangular(factor, product, upper=False)
@@ -60,7 +60,7 @@ class Preconditioner:
 
     def __init__(self, network: Network, adapter: Adapter, tokens: Tokens) -> None:
         self._network = network
-        sketches: dict[str, _CovarianceSketch] = {}
+        sketches: dict[str, CovarianceSketch] = {}
 
         def record_pass(
             a_name: str, b_name: str, _layer: object, inputs: tuple[Tensor], outputs: Tensor
@@ -70,8 +70,8 @@ class Preconditioner:
 
         with use_reproducible_kernels(), ExitStack() as hooks:
             for layer, a_name, b_name in network.layers:
-                sketches[a_name] = _CovarianceSketch(layer.in_features, network.device)
-                sketches[b_name] = _CovarianceSketch(layer.out_features, network.device)
+                sketches[a_name] = CovarianceSketch(layer.in_features, network.device)
+                sketches[b_name] = CovarianceSketch(layer.out_features, network.device)
                 hook = layer.register_forward_hook(partial(record_pass, a_name, b_name))
                 hooks.callback(hook.remove)
             network.compute_gradient(adapter, tokens)

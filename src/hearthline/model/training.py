@@ -19,6 +19,7 @@ from hearthline.protocol.training.procedure import TrainingProcedure
 
 RowReader = Callable[[Sequence[int]], Tokens]
 
+UPDATE_RMS_UNITS = 512  # of a whole shard, at most; int16 holds values 64 times as large
 _PUBLIC_SEQUENCE_RANGE = (16, 128)
 _SEQUENCES_PER_PUBLIC_SEQUENCE = 16
 

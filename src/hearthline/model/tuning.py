@@ -2,19 +2,19 @@
 
 import math
 import time
-from functools import cache
 
 import numpy as np
+import torch
 from msgspec.structs import replace
 
 from hearthline.model.adapter import Adapter
 from hearthline.model.kernels import limit_thread_count, use_reproducible_kernels
-from hearthline.model.network import Network
+from hearthline.model.network import Network, count_targets, trim_padding
 from hearthline.model.preconditioner import Preconditioner
 from hearthline.model.presets import ModelOptions
-from hearthline.model.training import run_steps
+from hearthline.model.training import UPDATE_RMS_UNITS, run_steps
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.tokens import Tokens, split_tokens
 from hearthline.protocol.training.procedure import TrainingConfig
 from hearthline.protocol.training.schedule import estimate_update_rms
 
@@ -24,9 +24,12 @@ _MIN_SHARD_SIZE = 16
 _MIN_BATCH_SIZE = 4
 _TIMED_PASS_COUNT = 3
 _TRIAL_SEQUENCE_COUNT = 16
-_FIRST_TRIAL_EXPONENT = -9
-_TRIAL_EXPONENTS = range(-20, -3)
-_UPDATE_RMS_UNITS = 512  # leaves a factor of 64 for large values
+_FIRST_TRIAL_RATE = 2e-3
+_MAX_TRIAL_RATE = 0.02
+_MAX_TRIAL_COUNT = 5
+_MAX_RATE_CHANGE = 8.0  # from one trial to the next
+_FINAL_RATE_CHANGE = 1.5  # a smaller change needs no further trial
+_TARGET_DIVERGENCE = 0.1  # in nats per token (journal/training-schedule.md)
 
 
 def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) -> float:
@@ -42,7 +45,7 @@ def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) 
 
 def choose_scale_exponent(config: TrainingConfig) -> int:
     """Return the `scale_exponent` of a new pool that trains with `config`."""
-    return math.floor(math.log2(_UPDATE_RMS_UNITS / config.update_rms))
+    return math.floor(math.log2(UPDATE_RMS_UNITS / config.update_rms))
 
 
 def choose_batch_size(shard_sequence_count: int) -> int:
@@ -50,28 +53,36 @@ def choose_batch_size(shard_sequence_count: int) -> int:
     return max(_MIN_BATCH_SIZE, 1 << max(0, round(math.log2(shard_sequence_count / 4) / 2)))
 
 
+@torch.inference_mode()
+@use_reproducible_kernels()
+def _measure_divergence(network: Network, old: Adapter, new: Adapter, tokens: Tokens) -> float:
+    """Return the mean KL divergence of the predictions of two adapters, in nats."""
+    factors = [network.split_adapter(network.load_vector(adapter)) for adapter in (old, new)]
+    total = 0.0
+    for rows in map(trim_padding, network.split_passes(tokens)):
+        before, after = (network.compute_logits(item, rows).log_softmax(-1) for item in factors)
+        by_token = (before.exp() * (before - after)).sum(-1).cpu().numpy()
+        total += float(by_token[:, :-1][split_tokens(rows)[1][:, 1:]].sum())
+    return total / count_targets(tokens) if math.isfinite(total) else math.inf
+
+
 def search_learning_rate(network: Network, adapter: Adapter, tokens: Tokens) -> float:
-    """Return the rate at which a few steps on a third of `tokens` help another third the most."""
+    """Return the rate at which a few steps change the predictions by `_TARGET_DIVERGENCE`.
+
+    The loss after those steps is no guide: it is noisy, and on a trained model it only rises.
+    """
     public_tokens, training_tokens, test_tokens = np.array_split(tokens, 3)
     preconditioner = Preconditioner(network, adapter, public_tokens)
-
-    @cache
-    def compute_loss(exponent: int) -> int:
-        result = run_steps(
-            network, preconditioner, adapter, training_tokens, _MIN_BATCH_SIZE, 2.0**exponent
-        )
-        with use_reproducible_kernels():
-            return network.compute_loss(adapter + result.difference, test_tokens)
-
-    exponent = _FIRST_TRIAL_EXPONENT
-    for change in (1, -1):
-        while exponent + change in _TRIAL_EXPONENTS and (
-            compute_loss(exponent + change) < compute_loss(exponent)
-        ):
-            exponent += change
-    lower, middle, upper = (compute_loss(exponent + change) for change in (-1, 0, 1))
-    vertex = (lower - upper) / max(1, 2 * (lower + upper - 2 * middle))  # of a parabola
-    return float(f"{2.0 ** (exponent + min(0.5, max(-0.5, vertex))):.2g}")
+    rate = _FIRST_TRIAL_RATE
+    for _ in range(_MAX_TRIAL_COUNT):
+        result = run_steps(network, preconditioner, adapter, training_tokens, _MIN_BATCH_SIZE, rate)
+        divergence = _measure_divergence(network, adapter, adapter + result.difference, test_tokens)
+        change = math.sqrt(_TARGET_DIVERGENCE / max(1e-12, divergence))
+        change = max(1 / _MAX_RATE_CHANGE, min(change, _MAX_RATE_CHANGE, _MAX_TRIAL_RATE / rate))
+        rate *= change
+        if 1 / _FINAL_RATE_CHANGE < change < _FINAL_RATE_CHANGE:
+            break
+    return float(f"{rate:.2g}")
 
 
 def tune_training(
@@ -102,5 +113,5 @@ def tune_training(
         training_batch_size=batch_size or choose_batch_size(shard_size),
         learning_rate=options.learning_rate or search_learning_rate(network, adapter, rows),
     )
-    max_rms = _UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
+    max_rms = UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
     return replace(config, update_rms=float(f"{min(estimate_update_rms(config), max_rms):.3g}"))

@@ -1,8 +1,10 @@
 """A worker's model computations, and the checks that keep it from forfeiting by accident."""
 
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
@@ -15,6 +17,19 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import Tokens
 from hearthline.protocol.training.procedure import ReplayTest
 from hearthline.worker.round import TrainingRound
+
+
+def _check_precision() -> None:
+    """Refuse a setting that a program may change after `check_machine`."""
+    backends: Any = torch.backends
+    if {backends.cuda.matmul.fp32_precision, backends.mkldnn.matmul.fp32_precision} - {
+        "none",
+        "ieee",
+    }:
+        raise HearthlineError(
+            "auditors repeat training in full float32; call "
+            'torch.set_float32_matmul_precision("highest")'
+        )
 
 
 class UpdateBuilder:
@@ -45,6 +60,8 @@ class UpdateBuilder:
         should_stop: Callable[[], bool] | None = None,
     ) -> TrainedUpdate:
         """Run the round's procedure on `tokens`."""
+        if training_round.opening.procedure.mode == "replayed":
+            _check_precision()
         trainer = Trainer(self._network, training_round.opening, training_round.adapter, read_rows)
         update = trainer.train_shard(tokens, should_stop)
         self._last_result = training_round, update._replace(values=update.values.copy())

@@ -64,4 +64,4 @@ class ReplayTest(msgspec.Struct, frozen=True, kw_only=True):
     """The result of `procedure` on the initial model and the evaluation set."""
 
     procedure: TrainingProcedure
-    sketch: bytes
+    sketch: bytes  # of the update, then of the optimizer's state
