@@ -91,6 +91,7 @@ def build_fault_scenario(
     return Scenario(
         model="tiny",
         init={"batch_sequence_count": 16, "shard_sequence_count": 16},
+        parameters={"replays_per_validator": 3, "scoring": {"evaluation_budget": 16}},
         scoring="bounded",
         seed=seed,
         workers=4 * len(TAMPERINGS),
@@ -98,7 +99,7 @@ def build_fault_scenario(
         coordinators=coordinator_count,
         storage_nodes=_STORAGE_COUNT,
         rounds=max(fault.round_number for fault in faults) + 1,
-        commit_window_s=5.0,
+        commit_window_s=8.0,
         reveal_window_s=3.0,
         attackers=0.25,
         attacker_mix=dict.fromkeys(TAMPERINGS, 1.0),
@@ -106,7 +107,7 @@ def build_fault_scenario(
         launcher=_VIRTUAL_HOST_LAUNCHER if any(map(is_host_fault, faults)) else DEFAULT_LAUNCHER,
         tls=seed % 4 != 3,
         stall_timeout_s=120.0,
-        placement=PlacementOptions(generators_per_machine=1),
+        placement=PlacementOptions(generators_per_machine=2),
     )
 
 

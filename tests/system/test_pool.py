@@ -96,8 +96,9 @@ def test_worker_needs_only_a_url_and_its_rounds_verify(up, tmp_path):
 def test_payout_address_can_be_changed_and_stays_text(up):
     directory = ("--directory", up.pool.get_node_directory("reference-0"))
     run_command("payout-address", up.url, "first", *directory)
-    output = run_command("payout-address", up.url, "[bold]\x1b[2J", *directory).stdout
-    assert "[bold]\\x1b[2J" in output
+    assert "a[bold]" in run_command("payout-address", up.url, "a[bold]", *directory).stdout
+    result = run_command("payout-address", up.url, "a\x1b[2J", *directory, exit_code=4)
+    assert "format" in result.stderr and "\x1b" not in result.stderr
     result = run_command("payout-address", up.url, "x" * 257, *directory, exit_code=1)
     assert "invalid payout address" in result.stderr
 

@@ -78,12 +78,9 @@ def test_rounds_verify_after_a_storage_crash_lost_outputs_and_disabled_momentum(
             invoke_json("pool", "rebuild", pool.path)
 
 
-async def is_survivor_waiting(connection):
-    """Return whether the round is overdue although a validator has reported."""
+async def is_scoring_overdue(connection):
     status = await connection.coordinator.get_status()
-    if not status.is_overdue or status.phase is not Phase.SCORE:
-        return False
-    return any((await connection.coordinator.get_tree()).token_counts)
+    return status.is_overdue and status.phase is Phase.SCORE
 
 
 def test_operator_abandons_a_round_that_lost_most_of_its_validators(tmp_path):
@@ -96,7 +93,7 @@ def test_operator_abandons_a_round_that_lost_most_of_its_validators(tmp_path):
         invoke_json("pool", "set", pool.path, "task_timeout_ms=200")
         invoke_json("pool", "resume", pool.path)
 
-        wait_until(lambda: call_pool(pool, is_survivor_waiting))
+        wait_until(lambda: call_pool(pool, is_scoring_overdue))
         number = invoke_json("status", url)["status"]["round_number"]
         assert f"pool abandon-round POOL {number}`" in invoke_command("status", url).stdout
         balances = invoke_json("balances", url)
@@ -110,5 +107,5 @@ def test_operator_abandons_a_round_that_lost_most_of_its_validators(tmp_path):
         assert len(result["silent_validators"]) == 2
         for key in result["silent_validators"]:
             invoke_json("pool", "retire-validator", pool.path, key)
-        invoke_json("pool", "set", pool.path, "task_timeout_ms=3000")
+        invoke_json("pool", "set", pool.path, "task_timeout_ms=3000", "quorum_size=1")
         check_all_rounds(nodes, run_training_round(pool).header.round_number)

@@ -209,7 +209,11 @@ class HostedWorker:
 
         storage = self._watcher.storage
         url = storage.urls[storage.placement.rank_nodes(reveal.body.digest)[0]]
-        return await put_reveal(self._session, url, reveal, generate_body())
+        try:
+            return await put_reveal(self._session, url, reveal, generate_body())
+        except (RefusedError, aiohttp.ClientError, TimeoutError):
+            await self._wait_past_deadline(reveal.body.round_number)
+            return await storage.upload_reveal(reveal, data)  # which learns the final outcome
 
     async def _wait_past_deadline(self, round_number: int) -> None:
         """Wait until a coordinator has shown a pool time after the reveal deadline."""
@@ -237,8 +241,6 @@ class HostedWorker:
             return (ACKNOWLEDGED, task.result().body) if task.done() else (UNANSWERED, None)
         except RefusedError as error:
             return error.code, None
-        except (aiohttp.ClientError, TimeoutError):  # only of a request without retries
-            return UNANSWERED, None
         finally:
             task.cancel()
 
