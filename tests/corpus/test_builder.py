@@ -143,6 +143,10 @@ def test_addition_keeps_both_splits_apart(tmp_path, monkeypatch, name, max_index
         [*REPETITIONS[name], *({"text": text} for text in NEW_TEXTS)], held_out_percent=1
     ).segment
     assert not find_markers(store.read_held_out(first)) & find_markers(store.read_training(second))
+    if max_index_size > 1000:  # a smaller index samples the comparison with public text
+        assert not find_markers(store.read_held_out(second)) & find_markers(
+            store.read_training(first)
+        )
     published = find_markers([store.read_training(second).ravel()])
     assert sum(marker.startswith(b"#1x") for marker in published) > 0.75 * len(NEW_TEXTS)
 
@@ -152,8 +156,14 @@ def test_held_out_text_is_protected_without_a_matching_fingerprint(store):
     first = store.add_texts([f"[1 May][user]{text}[assistant]yes" for text in TEXTS]).segment
     (record,) = read_segment_records(store.path, [first])
     write_segment_record(store.path, replace(record, format_version=1))
+    template = "[2 May]" + CHAT_TEMPLATE.replace("<|endoftext|>", "")
     with pytest.raises(NoNewDocumentsError):
-        store.add_texts([f"[2 May][user]{text}[assistant]yes" for text in TEXTS])
+        store.add_records(build_conversations(TEXTS), template)
+    second = store.add_records(build_conversations(TEXTS + NEW_TEXTS), template).segment
+    assert "they are cut" in store.report.notes[0]
+    published = store.read_training(second).tobytes()
+    for row in store.read_held_out(first):  # 48 characters are the shortest protected passage
+        assert not any(row[start : start + 48].tobytes() in published for start in range(17))
 
 
 def test_withdrawn_documents_can_be_added_again_but_not_held_out(store):

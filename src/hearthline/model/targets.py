@@ -51,10 +51,13 @@ def choose_targets(model: Any, requested: tuple[str, ...] = ()) -> tuple[str, ..
     if requested and not is_multimodal:
         return requested
     prefix = get_decoder_prefix(model) if is_multimodal else ""
-    layers = find_target_layers(model, ()).items()
-    paths = _select_layers(
-        {path: item for path, item in layers if path.startswith(prefix)}, requested
-    )
+    layers = {
+        path: layer
+        for path, layer in find_target_layers(model, ()).items()
+        # Some expert routers subclass nn.Linear, but return more than its product.
+        if path.startswith(prefix) and not type(layer).__name__.endswith("Router")
+    }
+    paths = _select_layers(layers, requested)
     others = (path.split(".") for path, _ in model.named_modules() if path not in paths)
     ambiguous = {".".join(parts[start:]) for parts in others for start in range(len(parts))}
     has_experts = any(

@@ -30,13 +30,15 @@ from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment
 from hearthline.protocol.sampling import compute_shuffle
-from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.tokens import Tokens, split_tokens
 
 MIN_HELD_OUT_PERCENT, MAX_HELD_OUT_PERCENT = 10, 25  # unless the operator sets the share
 MAX_CHOSEN_SEQUENCE_LENGTH = 4096
 
 _MIN_BATCH_COUNT = 2  # one round: a batch for the gradient and one for the step
 _SEQUENCE_LENGTH_STEP = 16
+# Limits on the share of a document's distinctive n-grams that training text has too.
+_NEW_SHARE = 0.2
 _NEAR_DUPLICATE_SHARE = 0.5
 _PUBLIC_SHARE = 0.75
 _MAX_EXAMPLE_TOKEN_COUNT = 64  # of plain text; a conversation is shown whole
@@ -126,15 +128,17 @@ class SegmentBuilder:
         self._evaluation_batches = evaluation_batches
         self._report_progress = report_progress
         self._has_answers = False
+        self._has_version_1_data = any(record.format_version == 1 for record in records)
 
     def build_segment(self, sources: Sequence[Source], options: CorpusOptions) -> BuiltSegment:
         """Write the files and the record for the new documents in `sources`."""
         with tempfile.TemporaryFile(dir=self._pool_path) as file:
             spool = Spool(file, self._tokenizer, self._read_new_documents(sources, options))
-            kept = may_hold_out = usable = self._select_documents(spool)
+            kept = eligible = usable = self._select_documents(spool)
+            keys = spool.fingerprints
             if self._records:
-                kept, may_hold_out = self._compare_with_pool(spool, kept)
-            held_out = self._choose_held_out(spool, kept, may_hold_out, options.held_out_percent)
+                kept, eligible, keys = self._compare_with_pool(spool, usable)
+            held_out = self._choose_held_out(spool, kept, eligible, keys, options.held_out_percent)
             built = self._write_files(spool, kept & ~held_out, held_out)
             self._describe_documents(spool, kept, kept & ~held_out)
         record = SegmentRecord(
@@ -154,12 +158,11 @@ class SegmentBuilder:
         key = bytes.fromhex(derive_seed(self._secret, "document-fingerprint"))
         records = [record for record in self._records if not record.segment.is_withdrawn]
         known = _FingerprintSet(records)
-        has_rendered = any(record.format_version == 1 for record in records)
         for location, document in self._read_all_documents(sources, options):
             self._has_answers |= document.kind == DocumentKind.CONVERSATION
             fingerprint = compute_fingerprint(key, document.content or document.text)
             if (records and fingerprint in known) or (
-                has_rendered
+                self._has_version_1_data
                 and document.content
                 and compute_fingerprint(key, document.text) in known
             ):
@@ -197,9 +200,16 @@ class SegmentBuilder:
             limit = min(MAX_CHOSEN_SEQUENCE_LENGTH, self._tokenizer.max_sequence_length)
             length = max(choose_sequence_length(lengths, limit), length * bool(spool.is_text.any()))
         if 2 * (lengths > length).sum() > len(kept) + known_count:
-            raise HearthlineError(
-                f"most conversations do not fit in sequence_length {length}, and none is cut; "
-                f"their median has {int(np.median(lengths)):,} tokens"
+            problem = f"most conversations do not fit in sequence_length {length}"
+            if not self._has_version_1_data:
+                median = int(np.median(lengths))
+                raise HearthlineError(
+                    f"{problem}, and none is cut; the median is {median:,} tokens"
+                )
+            # That version chose the length for cut conversations, and the pool cannot change it.
+            spool.is_text[:] = True
+            self._report.notes.append(
+                f"Since {problem}, they are cut and scored whole, like the pool's earlier data"
             )
         spool.sequence_length = length
         is_long = ~spool.is_text & (spool.lengths > length)
@@ -209,8 +219,11 @@ class SegmentBuilder:
         self._report.record_omission(reason, count=int((kept & dropped).sum()))
         return kept & ~dropped
 
-    def _compare_with_pool(self, spool: Spool, kept: Mask) -> tuple[Mask, Mask]:
-        """Return the documents that expose no held-out text, and those of them that are private."""
+    def _compare_with_pool(self, spool: Spool, kept: Mask) -> tuple[Mask, Mask, NDArray[np.uint64]]:
+        """Return the documents that expose no held-out text, and those of them that are private.
+
+        The third result orders them for holding out: those that are clearly new come first.
+        """
         finder = OverlapFinder(spool, self._tokenizer)
         exposing = finder.find_exposing_documents(kept, self._read_held_out(), self._read_public)
         shares = finder.measure_public_shares(kept, self._read_public(), max_occurrence_count=1)
@@ -228,7 +241,9 @@ class SegmentBuilder:
             self._drop_documents(kept, is_new, "too few new documents for a segment")
             raise NoNewDocumentsError
         kept = self._drop_documents(kept, exposing, "the document repeats held-out text")
-        return kept, kept & ~is_public
+        keys = spool.fingerprints >> np.uint64(1)
+        keys[~(shares < _NEW_SHARE)] |= np.uint64(2**63)
+        return kept, kept & ~is_public, keys
 
     def _read_public(self) -> Iterator[Block]:
         directory, length = self._pool_path / PUBLIC_DIRECTORY, self._plan.sequence_length
@@ -248,7 +263,12 @@ class SegmentBuilder:
                 yield from map(_convert_rows, batches)
 
     def _choose_held_out(
-        self, spool: Spool, kept: Mask, eligible: Mask, percent: int | None
+        self,
+        spool: Spool,
+        kept: Mask,
+        eligible: Mask,
+        keys: NDArray[np.uint64],
+        percent: int | None,
     ) -> Mask:
         plan, total_size = self._plan, int(spool.sizes[kept].sum())
         batch_size = plan.batch_sequence_count * spool.sequence_length
@@ -256,7 +276,7 @@ class SegmentBuilder:
         size = (plan.evaluation_batch_count + plan.forecast_batch_count) * batch_size
         size = min(size, total_size * (percent or MAX_HELD_OUT_PERCENT) // 100)
         size = max(size, total_size * (percent or MIN_HELD_OUT_PERCENT) // 100, min_size)
-        held_out = _select_lowest(spool, eligible, spool.fingerprints, size)
+        held_out = _select_lowest(spool, eligible, keys, size)
         held_out = self._release_near_duplicates(spool, kept, held_out, max(min_size, size // 2))
         held_out_size = int(spool.sizes[held_out].sum())
         if held_out_size < min_size or total_size - held_out_size < batch_size:
@@ -327,5 +347,7 @@ class SegmentBuilder:
         conversations = training & ~spool.is_text
         block = next(spool.read_blocks(conversations if conversations.any() else training))
         tokens = block.tokens[: block.lengths[0]]
-        example = tokens if conversations.any() else tokens[:_MAX_EXAMPLE_TOKEN_COUNT]
+        example = (
+            tokens if conversations.any() else split_tokens(tokens[:_MAX_EXAMPLE_TOKEN_COUNT])[0]
+        )
         self._report.example = self._tokenizer.describe_tokens(example)

@@ -111,7 +111,7 @@ class Spool:
             rows[is_content] = block.tokens
             file.write(rows.data)
         for block in self.read_blocks(mask & self.is_text):
-            file.write(block.tokens.data)
+            file.write(split_tokens(block.tokens)[0].data)
         file.truncate(end)
 
 
