@@ -1,13 +1,29 @@
 """Compares a simulated round's record with the right answers."""
 
+import itertools
+from collections.abc import Iterable
+
 from devtools.simulation import world
 from hearthline.protocol.arithmetic.merge import combine_checksums
+from hearthline.protocol.committees.agreement import compute_quorum
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord, build_recipe
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.schedule import choose_step
+
+
+def is_captured(
+    parameters: Parameters, order: Iterable[int], colluders: set[int], paused: set[int]
+) -> bool:
+    """Return whether colluders reach a quorum before `order` reaches a working honest validator."""
+    drawn = list(itertools.takewhile(lambda item: item in colluders or item in paused, order))
+    return any(
+        len(colluders.intersection(drawn[:count])) >= compute_quorum(parameters, count)
+        for count in range(parameters.committee_size, len(drawn) + 1)
+    )
 
 
 def count_wrong_scores(record: RoundRecord) -> int:

@@ -194,8 +194,9 @@ def build_submission(
 
 
 def compute_true_measurement(digest: Digest) -> Measurement:
-    """Return the right measurement of update `digest`. About one in eight has no gain."""
+    """Return the right measurement of update `digest`. About one in five has no gain."""
     factor = int(digest[:2], 16) - 30
+    factor = factor if factor > 24 else -abs(factor)  # every positive gain is paid
     return build_typical_measurement(REFERENCE)._replace(gain=REFERENCE.gain * factor // 128)
 
 

@@ -70,12 +70,13 @@ async def run_validator(
         base_directory = await assets.fetch_base_directory()
         set_thread_count(thread_count)
         network = network_class(pool.genesis.model, base_directory, device=device)
-        follower.threads = threads = ModelThreads(network, thread_count)
+        threads = ModelThreads(network, thread_count)
         stack.callback(threads.close)
         context = ValidatorContext(
             pool, signing_key, key, directory, coordinator, storage, assets, threads
         )
         await run_preflight(context)
+        follower.threads = threads  # any earlier, and a sealed round would pause the replay test
         application = create_application("validator")
         recorder = UsageRecorder(context, application[METRICS_REGISTRY])
         if listen is not None:
