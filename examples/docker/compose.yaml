@@ -19,14 +19,13 @@ x-validator: &validator
   command: validator http://coordinator:7400 --directory /data
 
 services:
-  init:
+  init:  # mount your corpus here, and change --model and --data
     build: *full-image
     entrypoint: [sh, -ec]
     command:
       - |
-        test -e /pool/genesis.json || hearthline init /pool --model "${MODEL:-tiny}" \
-          --data "${DATA:-/source/src/hearthline/protocol}" --held-out-percent 50 \
-          --validators 3 --reference-workers 1 --set quorum_size=2 \
+        test -e /pool/genesis.json || hearthline init /pool --model tiny --validators 3 \
+          --data /usr/local/lib/python3.12/pydoc_data/topics.py --held-out-percent 50 \
           --set commit_window_ms=30000 --set reveal_window_ms=10000 \
           --coordinators http://coordinator:7400 --storage http://storage:7500 --allow-cleartext
         hearthline pool storage-files /pool storage-0 /storage-pool

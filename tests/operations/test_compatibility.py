@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 
 from hearthline.local.pool import LocalPool
+from hearthline.pool.config import read_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from tests.support.fixtures import extract_fixture
@@ -80,6 +81,7 @@ def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
         assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [2]
         assert all(result["is_model_checked"] for result in results)
         check_settlements(tmp_path, nodes.urls[0])
+        assert read_config(pool.config_path).parameters.full_reward_worker_count == 21
         status = invoke_json("status", nodes.urls[0])["status"]
         assert status["lost_rounds"] == [[6, 6]]
         balances = invoke_json("balances", nodes.urls[0])

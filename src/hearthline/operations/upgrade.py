@@ -1,6 +1,6 @@
 """Moves a paused version 1 pool to the current protocol version."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -12,7 +12,7 @@ from hearthline.model.calibration import calibrate_pool
 from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
-from hearthline.operations.administration import Change, list_changes, set_paused
+from hearthline.operations.administration import Change, list_changes
 from hearthline.operations.connection import Connection
 from hearthline.operations.init import (
     FORECAST_ROUND_COUNT,
@@ -25,10 +25,11 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import UpgradeProtocol
 from hearthline.protocol.genesis import Configuration, count_training_sequences
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Status
+from hearthline.protocol.records import RoundHeader, Stake, Status
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
+_RECENT_ROUND_COUNT = 100
 _TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate")
 _GENERATED_VALIDATOR_COUNT = 3  # by `init` of release 0.1.0
 
@@ -52,13 +53,13 @@ async def upgrade_pool(
     The log entry is the last step, so an interrupted upgrade can be repeated.
     """
     coordinator = connection.coordinator
-    if (await coordinator.get_status()).protocol_version == PROTOCOL_VERSION:
+    status = await coordinator.get_status()
+    if status.protocol_version == PROTOCOL_VERSION:
         return UpgradeResult(PROTOCOL_VERSION, [], ["The pool is already upgraded; no changes."])
-    previous = await coordinator.get_parameters()
-    parameters = override_parameters(
-        await _fit_parameters(connection, previous, report_line), assignments
-    )
-    status = await set_paused(connection, True)
+    previous, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
+    headers = await coordinator.get_headers(1, status.round_number)
+    parameters = _fit_parameters(previous, status, headers, stakes.values(), report_line)
+    parameters = override_parameters(parameters, assignments)
     report_line("Publishing the hash trees of the training data")
     row_trees = await publish_row_trees(connection, pool)
     report_line("Calibrating with reference training runs")
@@ -67,15 +68,16 @@ async def upgrade_pool(
     configuration = await _calibrate_current_model(
         connection, pool, parameters, ModelOptions(**options), report_line
     )
-    spent_amount, lost_rounds = await _summarize_history(connection, status)
+    numbers = [0, *(header.round_number for header in headers)]
+    gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
     dropped_values = upgrade_config(pool.config_path, configuration.parameters)
     await connection.append_entry(
         UpgradeProtocol(
             PROTOCOL_VERSION,
             configuration,
-            spent_amount,
+            spent_amount=sum(item.worker_reward + item.validator_reward for item in headers),
             row_trees=row_trees,
-            lost_rounds=lost_rounds,
+            lost_rounds=(*gaps, *status.lost_rounds),
         )
     )
     round_count = (await coordinator.get_status()).remaining_round_count
@@ -88,29 +90,31 @@ async def upgrade_pool(
     return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
 
 
-async def _fit_parameters(
-    connection: Connection, parameters: Parameters, report_line: Callable[[str], None]
+def _fit_parameters(
+    parameters: Parameters,
+    status: Status,
+    headers: Sequence[RoundHeader],
+    stakes: Iterable[Stake],
+    report_line: Callable[[str], None],
 ) -> Parameters:
-    """Fit the gradient to the held-out data, and record a small pool's version 1 quorum.
-
-    A pool that has shrunk to one or two validators keeps its quorum, and waits for more.
-    """
-    defaults = Parameters()  # values that suited version 1's optimizer overshoot with the new one
+    """Return the parameters under which a version 1 pool continues at its present size."""
+    defaults, recent_headers = Parameters(), headers[-_RECENT_ROUND_COUNT:]
     parameters = replace(
-        parameters, step_candidates=defaults.step_candidates, momentum=defaults.momentum
+        parameters,
+        step_candidates=defaults.step_candidates,  # these two depend on the inner optimizer
+        momentum=defaults.momentum,
+        # The default, the capacity, would cut the pay of a small pool's workers a thousandfold.
+        full_reward_worker_count=max((item.accepted_count for item in recent_headers), default=0),
     )
-    remaining_count = (await connection.coordinator.get_status()).remaining_round_count
-    batch_count = remaining_count * (parameters.scoring.gradient_batch_count + 1)
-    parameters = fit_gradient_batch_count(
-        parameters, batch_count // FORECAST_ROUND_COUNT, report_line
-    )
-    stakes = (await connection.coordinator.get_stakes()).values()
-    count = sum(
+    batch_count = status.remaining_round_count * (parameters.scoring.gradient_batch_count + 1)
+    batches_per_round = batch_count // FORECAST_ROUND_COUNT
+    parameters = fit_gradient_batch_count(parameters, batches_per_round, report_line)
+    validator_count = sum(
         stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
     )
-    if count < _GENERATED_VALIDATOR_COUNT:
+    if validator_count < _GENERATED_VALIDATOR_COUNT:  # a pool that has shrunk must wait for more
         return parameters
-    return fit_quorum_size(parameters, count, report_line)
+    return fit_quorum_size(parameters, validator_count, report_line)
 
 
 async def _calibrate_current_model(
@@ -136,14 +140,3 @@ async def _calibrate_current_model(
         options=options,
         report_progress=ProgressReporter("Calibrating", report_line).report_share,
     )
-
-
-async def _summarize_history(
-    connection: Connection, status: Status
-) -> tuple[int, tuple[tuple[int, int], ...]]:
-    """Return the sum of all rewards, and the ranges of rounds that restores have skipped."""
-    headers = await connection.coordinator.get_headers(1, status.round_number)
-    numbers = [0, *(header.round_number for header in headers)]
-    gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
-    spent_amount = sum(header.worker_reward + header.validator_reward for header in headers)
-    return spent_amount, (*gaps, *status.lost_rounds)

@@ -64,17 +64,21 @@ class RoundVerifier:
     ) -> AsyncIterator[VerificationResult]:
         """Verify the final rounds from `first_round` to `last_round`, inclusive."""
         await self._coordinator.get_header(last_round)  # raises unless the round is final
-        while first_round <= last_round:
-            (header,) = await self._coordinator.get_headers(first_round, 1)
-            round_number = min(last_round, max(first_round, header.round_number))
-            yield await self.verify_round(round_number, checks_model=checks_model)
-            first_round = round_number + 1
+        headers = await self._coordinator.get_headers(first_round, last_round - first_round + 1)
+        numbers = {header.round_number for header in headers} & set(range(first_round, last_round))
+        await self._start_after(await self._connection.find_previous_round(first_round))
+        for round_number in (*sorted(numbers), last_round):
+            yield await self._verify_next_round(round_number, checks_model)
 
     async def verify_round(
         self, round_number: int, *, checks_model: bool = True
     ) -> VerificationResult:
         """Check a round's record and, if `checks_model`, recompute its model from the updates."""
-        previous = await self._fetch_previous_record(round_number)
+        await self._start_after(await self._connection.find_previous_round(round_number))
+        return await self._verify_next_round(round_number, checks_model)
+
+    async def _verify_next_round(self, round_number: int, checks_model: bool) -> VerificationResult:
+        previous = self._previous
         stored = self._previous = await self._fetch_record(round_number)
         record, header = stored.view, stored.view.header
         found = find_stored_problems(self._genesis_json, stored, previous)
@@ -119,22 +123,23 @@ class RoundVerifier:
         except msgspec.DecodeError as error:
             raise HearthlineError(f"round {round_number} has an invalid record: {error}") from error
 
-    async def _fetch_previous_record(self, round_number: int) -> StoredRecord | None:
-        number = await self._connection.find_previous_round(round_number)
-        if self._previous is not None and self._previous.view.header.round_number == number:
-            return self._previous
-        previous = await self._fetch_record(number) if number else None
-        self._pending = None if previous else PendingAmounts()
-        batches = _list_batches(previous.view.body) if previous else []
-        self._last_batch = max((batch_id for _, _, batch_id in batches), default=_NO_BATCH)
-        return previous
+    async def _start_after(self, number: int) -> None:
+        """Make the final round `number`, or the genesis if it is 0, the previous round."""
+        if self._previous is None or self._previous.view.header.round_number != number:
+            previous = self._previous = await self._fetch_record(number) if number else None
+            self._pending = None if previous else PendingAmounts()
+            batches = _list_batches(previous.view.body) if previous else []
+            self._last_batch = max((batch_id for _, _, batch_id in batches), default=_NO_BATCH)
 
     async def _check_batches(self, body: RoundBody) -> None:
         """Raise unless each held-out batch is fresh and under its segment's Merkle root."""
-        for purpose, index, batch_id in _list_batches(body):
+        requests, number = _list_batches(body), body.opening.round_number
+        batches = await asyncio.gather(
+            *(self._coordinator.get_batch(number, purpose, index) for purpose, index, _ in requests)
+        )
+        for (purpose, _, batch_id), batch in zip(requests, batches, strict=True):
             if batch_id <= self._last_batch:  # batches are used in order
                 raise HearthlineError(f"the {purpose} batch {batch_id} is not fresh")
-            batch = await self._coordinator.get_batch(body.opening.round_number, purpose, index)
             if (batch.segment_index, batch.batch_index) != batch_id:
                 raise HearthlineError(f"the disclosed {purpose} batch is not batch {batch_id}")
             decode_held_out_batch(self._genesis.model, body.opening.data, batch)
