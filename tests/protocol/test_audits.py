@@ -104,6 +104,15 @@ def test_an_absent_validator_does_not_stop_vesting(validator_count):
     assert sum(run_round(pool, 0).header.vested_amount for _ in range(6)) == reward
 
 
+@pytest.mark.parametrize(("validator_count", "offline_count"), [(4, 1), (7, 3)])
+def test_replays_of_absent_validators_do_not_use_up_later_budgets(validator_count, offline_count):
+    pool = create_pool(validator_count, replays_per_validator=1, reveal_window_ms=4000)
+    pool.offline = set(pool.validator_keys[:offline_count])
+    run_round(pool, 60)
+    counts = [run_round(pool, 0).header.passed_audit_count for _ in range(30)]
+    assert sum(counts[15:]) >= 8
+
+
 def test_a_validator_that_leaves_is_replaced_in_an_unfinished_audit():
     pool = create_pool(12)
     pool.scheduler.plan_entries = lambda machine: []

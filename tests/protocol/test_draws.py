@@ -11,10 +11,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from devtools.simulation.checks import count_wrong_scores
+from devtools.simulation.checks import count_wrong_scores, is_captured
 from devtools.simulation.pool import start_hostile_round
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.committees.agreement import compute_quorum
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.crypto import derive_seed, hash_tagged
 from hearthline.protocol.parameters import Parameters
@@ -22,15 +21,6 @@ from tests.support.committees import predict_draws, run_until
 from tests.support.simulation import create_pool
 
 SEED = "a" * 64
-
-
-def is_captured(parameters, order, colluders, paused):
-    """Return whether colluders reach a quorum before `order` reaches a working honest validator."""
-    drawn = list(itertools.takewhile(lambda item: item in colluders or item in paused, order))
-    return any(
-        len(colluders.intersection(drawn[:count])) >= compute_quorum(parameters, count)
-        for count in range(parameters.committee_size, len(drawn) + 1)
-    )
 
 
 @settings(deadline=None)

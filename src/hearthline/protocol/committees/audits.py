@@ -87,7 +87,14 @@ class _Budget:
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self.total_count = registry.parameters.replays_per_validator * len(registry.keys)
         self.used_count = 0
+        self._share = registry.parameters.replays_per_validator
+        self._carried_counts: Counter[int] = Counter()
         self._draw = BalancedDraw(seed, len(registry.keys), "auditors")
+
+    def charge_carried_replay(self, validator: int) -> None:
+        """Charge at most its own share, so that an absent validator never blocks the others."""
+        self._carried_counts[validator] += 1
+        self.used_count += self._carried_counts[validator] <= self._share
 
     def iterate_auditors(self, excluded: set[int]) -> Iterator[int]:
         validators = self._draw.iterate_distinct(excluded)
@@ -119,11 +126,11 @@ class Audit(Vote):
         indexes = registry.indexes
         auditors = {indexes[item.key]: item for item in progress.auditors if item.key in indexes}
         super().__init__(registry, budget.iterate_auditors(set(auditors)), question)
-        self.draw_count = len(auditors)
+        self.draw_count, self.is_carried = len(auditors), bool(auditors)
         for validator, auditor in auditors.items():
             self.assigned_ms[validator] = registry.clock_ms - auditor.age_ms
             if auditor.report is None:
-                budget.used_count += 1
+                budget.charge_carried_replay(validator)
                 self.publish_assignment(validator)
             else:
                 self.answered_ms[validator] = registry.clock_ms
@@ -223,9 +230,10 @@ class Audits:
         # The queues of absent validators never shrink, so only half of all must have room.
         rooms = sorted(MAX_QUEUE_LENGTH - lengths[index] for index in range(len(registry.keys)))
         end_count = self._budget.used_count + rooms[len(rooms) // 2] * len(rooms)
-        while self._unstarted_audits and self._budget.used_count < min(
-            end_count, self._budget.total_count
-        ):
+        # An absent auditor of a carried audit needs two replacements.
+        carried_count = sum(audit.is_carried for audit in self._open_audits)
+        end_count = min(end_count, self._budget.total_count - 2 * carried_count)
+        while self._unstarted_audits and self._budget.used_count < end_count:
             self._open_audits.append(self._unstarted_audits.popleft())
             self._open_audits[-1].advance_vote()
 

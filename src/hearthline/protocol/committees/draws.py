@@ -11,7 +11,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.sampling import compute_shuffle, draw_integers
 
 # Updates per committee on which a member shares its check seed with another member, at most.
-SHARED_SEED_COUNT = 4
+SHARED_SEED_COUNT = 12
 
 
 def compute_committee_count(parameters: Parameters, validator_count: int) -> int:
@@ -66,7 +66,7 @@ class Draws:
         ]
         shuffle = compute_shuffle(seed, commit_count, "updates")
         self.committee_indexes = [index % count for index in shuffle]  # by update index
-        bound = max(size, 2 * commit_count // (count * SHARED_SEED_COUNT))
+        bound = max(size, (size - 1) * commit_count // (count * SHARED_SEED_COUNT))
         self._sharing_members = draw_integers(seed, commit_count, bound, "sharing").tolist()
         self._owning_members = draw_integers(seed, commit_count, size, "owning").tolist()
         self._orders = {

@@ -1,0 +1,41 @@
+# Scheduling replay audits
+
+## Problem
+
+Audits must have a flat cost, delay no round, finish even if a replay takes longer than a round, and never let
+colluders make an honest key forfeit. Times and counts are from `devtools/simulation`.
+
+## Deciding without a timeout
+
+An audit ends when matching replays lead all other assignees by n ([scheduler](scheduler.md)). For 15% colluders
+the bound is 3.1% at n = 2, 3.0e-5 at 6, 1.7e-7 at 9 (a failure) and 5.2e-9 at 11 (a suspension). The price is
+that an absent auditor costs two further replays instead of one. With 400 validators, 5% paused, a fifth of the
+updates copied and first audits only, 3,200 replays ended 380 audits per round. With 15% of the validators also
+silent, they ended 208. Dropping silent auditors would recover that, but a storage outage would then leave only
+the colluders, which need no data to answer.
+
+## Spending the budget
+
+| 40 validators, 320 replays, audits ended in a round of 15 s | All start at the opening, with a quarter held back | They start as queues drain |
+|---|---|---|
+| Honest auditors | 40 | 34 |
+| 15% guess their replays | 6, with 1 of 6 liars slashed | 20-22, with all 6 slashed |
+| Mixed strategies | 21 | 20 |
+
+In the first design, conflicts left every audit half finished and the budget empty. The second was chosen for its
+worst case. It loses in such short rounds, probably because waiting for absent auditors delays later starts.
+
+Skipping validators that are still busy would balance the load better. It was rejected: if replays are slower
+than rounds, only validators that do not replay are ever idle.
+
+## In-round audits
+
+A small first stage and a confirming second stage would cover more workers. But the result is known only when
+the update is revealed, and an attacker reveals last. So in-round audits start at the size that confirms a
+failure.
+
+## Not occupying the model
+
+Yielding between optimizer steps would block a task for a whole step, and a second model would double the memory.
+The replay thread has a copy of the modules that shares the weights, and waits before each layer while a task is
+queued and after the seal. A task never waits for it; at most one backward pass runs beside the task.
