@@ -100,6 +100,7 @@ def run_pool(
                 "weight": sum(update.weight for update in outcome.updates),
                 "learning_rate": outcome.procedure.learning_rate,
                 "step_index": (0, *outcome.procedure.step_candidates).index(outcome.step),
+                "last_half_percent": state.schedule.last_half_percent,
                 "evaluation_loss": outcome.evaluation_loss / LOSS_SCALE,
             }
         )

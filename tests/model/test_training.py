@@ -162,7 +162,8 @@ def test_shard_fills_the_commit_window_unless_the_data_is_small(
 def test_tuned_rate_follows_the_sensitivity_of_the_model(tiny):
     network = Network(replace(tiny.spec, alpha=100 * tiny.spec.alpha), tiny.base_directory)
     rate = tuning.search_learning_rate(network, tiny.adapter, tiny.batch[:48])
-    assert 60 < tiny.configuration.parameters.training.learning_rate / rate < 160
+    # The effect of a step lies between linear and quadratic in the rate.
+    assert 10 < tiny.configuration.parameters.training.learning_rate / rate < 100
 
 
 def test_distance_does_not_overflow():

@@ -22,7 +22,7 @@ def run_rounds(step_indexes, parameters=PARAMETERS, accepted_count=8):
             parameters=parameters, schedule=schedule, procedure=procedures[-1]
         )
         step = (0, *procedures[-1].step_candidates)[index]
-        header = SimpleNamespace(accepted_count=accepted_count, step=step)
+        header = SimpleNamespace(accepted_count=accepted_count, step=step, step_losses=())
         schedule = advance_schedule(opening, header)
         procedures.append(compute_procedure(parameters, schedule))
     return procedures
@@ -32,15 +32,33 @@ def list_rates(*arguments, **options):
     return [procedure.learning_rate for procedure in run_rounds(*arguments, **options)]
 
 
-def test_rate_rises_after_the_largest_step_and_falls_after_any_other():
-    first, raised, lowered, lowest = list_rates([2, 1, 0])
-    assert raised > first == CONFIG.learning_rate > lowered > lowest
+def test_largest_step_lengthens_the_next_steps_and_any_other_lowers_the_rate():
+    first, raised, lowered, lowest = run_rounds([2, 1, 0])
+    assert raised.step_candidates[-1] > first.step_candidates[-1]
+    assert (
+        raised.learning_rate == first.learning_rate > lowered.learning_rate > lowest.learning_rate
+    )
 
 
-def test_rate_is_bounded_and_recovers():
-    rates = list_rates([0] * 500 + [2] * 500)
-    assert min(rates) > CONFIG.learning_rate / 100
-    assert rates[-1] == rates[-100] == 2 * CONFIG.learning_rate
+def test_adaptation_is_bounded_and_recovers():
+    procedures = run_rounds([0] * 500 + [2] * 500)
+    assert procedures[500].learning_rate > CONFIG.learning_rate / 100
+    assert procedures[-1] == replace(procedures[0], step_candidates=(2400, 4800))
+
+
+@pytest.mark.parametrize(("worker_count", "expected"), [(1, 100), (40, 25), (1000, 1)])
+def test_last_half_of_the_workers_adds_the_share_of_noise_in_a_step(worker_count, expected):
+    parameters = replace(PARAMETERS, momentum=0, step_candidates=(500, 1000))
+    opening = SimpleNamespace(
+        parameters=parameters,
+        schedule=ScheduleState(),
+        procedure=compute_procedure(parameters, ScheduleState()),
+        reference=SimpleNamespace(divergence=10**7),
+    )
+    losses = [(step, 10**9 - 3000 * step + step**2) for step in (0, 500, 1000)]
+    header = SimpleNamespace(accepted_count=worker_count, step=1000, step_losses=losses)
+    assert opening.schedule.last_half_percent is None
+    assert advance_schedule(opening, header).last_half_percent == expected
 
 
 def test_rounds_without_accepted_updates_change_nothing():
@@ -50,7 +68,7 @@ def test_rounds_without_accepted_updates_change_nothing():
 
 def test_rate_decays_toward_the_round_limit_and_stays_positive_beyond_it():
     rates = list_rates([2] * 35, replace(PARAMETERS, max_rounds=30))
-    assert rates[:15] == list_rates([2] * 14)
+    assert rates[:10] == list_rates([2] * 9)
     assert rates[20:30] == sorted(rates[20:30], reverse=True)
     assert 0 < rates[35] == rates[29] < max(rates) / 8
 
@@ -61,7 +79,7 @@ def test_constant_schedule_keeps_the_rate():
 
 
 def test_steps_undo_the_scale_that_keeps_updates_at_one_size():
-    for procedure in run_rounds([2, 2, 1, 1, 1, 0, 0]):
+    for procedure in run_rounds([1, 1, 2, 1, 0, 0]):
         assert procedure.learning_rate * procedure.update_scale == pytest.approx(0.01)
         steps = [step * procedure.update_scale for step in procedure.step_candidates]
         assert steps == pytest.approx([600, 1200], rel=0.01)

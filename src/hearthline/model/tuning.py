@@ -13,6 +13,7 @@ from hearthline.model.network import Network, count_targets, trim_padding
 from hearthline.model.preconditioner import Preconditioner
 from hearthline.model.presets import ModelOptions
 from hearthline.model.training import UPDATE_RMS_UNITS, run_steps
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import Tokens, split_tokens
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -21,6 +22,7 @@ from hearthline.protocol.training.schedule import estimate_update_rms
 _TRAINING_SHARE = 0.4  # of the commit window; declaring the gains takes about as long again
 _MIN_SHARD_COUNT = 64  # in the training data; with fewer, shards overlap too much to tell apart
 _MIN_SHARD_SIZE = 16
+_FULL_RATE_SHARD_SIZE = 64
 _MIN_BATCH_SIZE = 4
 _TIMED_PASS_COUNT = 3
 _TRIAL_SEQUENCE_COUNT = 16
@@ -29,6 +31,7 @@ _MAX_TRIAL_RATE = 0.02
 _MAX_TRIAL_COUNT = 5
 _MAX_RATE_CHANGE = 8.0  # from one trial to the next
 _FINAL_RATE_CHANGE = 1.5  # a smaller change needs no further trial
+_MAX_RATE_RATIO = 20  # of an operator's rate to the tuned one
 _TARGET_DIVERGENCE = 0.1  # in nats per token (journal/training-schedule.md)
 
 
@@ -82,7 +85,7 @@ def search_learning_rate(network: Network, adapter: Adapter, tokens: Tokens) -> 
         rate *= change
         if 1 / _FINAL_RATE_CHANGE < change < _FINAL_RATE_CHANGE:
             break
-    return float(f"{rate:.2g}")
+    return rate
 
 
 def tune_training(
@@ -107,11 +110,19 @@ def tune_training(
         size = max(_MIN_SHARD_SIZE, min(size, training_sequence_count // _MIN_SHARD_COUNT))
         batch_size = batch_size or choose_batch_size(size)
         shard_size = max(1, size // batch_size) * batch_size
+    # More steps carry an update further, so a long shard needs shorter ones.
+    rate_share = min(1.0, _FULL_RATE_SHARD_SIZE / shard_size) ** 0.25
+    rate = float(f"{rate_share * search_learning_rate(network, adapter, rows):.2g}")
+    if options.learning_rate and options.learning_rate > _MAX_RATE_RATIO * rate:
+        raise HearthlineError(
+            f"learning_rate ({options.learning_rate:g}) is over {_MAX_RATE_RATIO} times the rate "
+            f"that suits this model ({rate:g}); lower it, or leave it unset"
+        )
     config = replace(
         parameters.training,
         shard_sequence_count=shard_size,
         training_batch_size=batch_size or choose_batch_size(shard_size),
-        learning_rate=options.learning_rate or search_learning_rate(network, adapter, rows),
+        learning_rate=options.learning_rate or rate,
     )
     max_rms = UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
     return replace(config, update_rms=float(f"{min(estimate_update_rms(config), max_rms):.3g}"))

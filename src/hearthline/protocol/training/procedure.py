@@ -45,7 +45,18 @@ class ScheduleState(msgspec.Struct, frozen=True, kw_only=True):
     """What the pool has learned about its procedure from earlier rounds."""
 
     trained_round_count: int = 0  # rounds that accepted an update
-    rate_factor: float = 1.0  # multiplies `learning_rate`
+    rate_factor: float = 1.0  # multiplies `learning_rate` below 1, and the steps above 1
+    # Moving averages, in 1e-9 nats, of what the largest step loses to the curvature of the loss,
+    # and of the part of that which the workers' sampling noise causes.
+    curvature_loss: int = 0
+    noise_loss: int = 0
+
+    @property
+    def last_half_percent(self) -> int | None:
+        """An estimate of how much faster the pool learns than half of its workers would."""
+        if self.curvature_loss <= 0:
+            return None
+        return min(100, 100 * self.noise_loss // self.curvature_loss)
 
 
 class TrainingProcedure(msgspec.Struct, frozen=True, kw_only=True):

@@ -6,6 +6,7 @@ Replicas must get equal results, so only correctly rounded operations occur: +, 
 import math
 from collections.abc import Iterable
 
+from hearthline.protocol.arithmetic.merge import MOMENTUM_DENOMINATOR, STEP_DENOMINATOR
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, RoundOpening
 from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig, TrainingProcedure
@@ -13,10 +14,11 @@ from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig
 _RATE_INCREASE = 1.04  # after a round that took its largest step
 _RATE_DECREASE = 0.85  # after any other; the two balance when 4 of 5 rounds take it
 _MIN_RATE_FACTOR = 1 / 32
-_MAX_RATE_FACTOR = 2.0
+_MAX_RATE_FACTOR = 4.0
 _MIN_UPDATE_SCALE = 1e-3
 _MAX_UPDATE_SCALE = 100.0  # keeps the steps, in whole thousandths, accurate
-_DECAY_SHARE = 0.4  # of `max_rounds`, over which the rate falls linearly to 0
+_AVERAGED_ROUND_COUNT = 5
+_DECAY_SHARE = 0.6  # of `max_rounds`, over which the rate falls linearly to 0
 
 
 def estimate_update_rms(config: TrainingConfig) -> float:
@@ -25,13 +27,18 @@ def estimate_update_rms(config: TrainingConfig) -> float:
     return config.learning_rate * math.sqrt(step_count)
 
 
-def _compute_rate_factor(parameters: Parameters, schedule: ScheduleState) -> float:
+def _compute_factors(parameters: Parameters, schedule: ScheduleState) -> tuple[float, float]:
+    """Return the factors of the learning rate and of the steps.
+
+    Above 1, `rate_factor` lengthens the steps: a higher rate makes single updates too noisy to pay.
+    """
     if parameters.training.schedule == "constant":
-        return 1.0
-    if not parameters.max_rounds:
-        return schedule.rate_factor
-    remaining_count = max(1, parameters.max_rounds - schedule.trained_round_count)
-    return schedule.rate_factor * min(1.0, remaining_count / (_DECAY_SHARE * parameters.max_rounds))
+        return 1.0, 1.0
+    decay = 1.0
+    if parameters.max_rounds:
+        remaining_count = max(1, parameters.max_rounds - schedule.trained_round_count)
+        decay = min(1.0, remaining_count / (_DECAY_SHARE * parameters.max_rounds))
+    return decay * min(1.0, schedule.rate_factor), max(1.0, schedule.rate_factor)
 
 
 def compute_procedure(parameters: Parameters, schedule: ScheduleState) -> TrainingProcedure:
@@ -40,10 +47,10 @@ def compute_procedure(parameters: Parameters, schedule: ScheduleState) -> Traini
     Updates are scaled to a constant size, and the steps undo that. int16, the velocity and the
     scoring limits then fit any rate and any shard.
     """
-    config, factor = parameters.training, _compute_rate_factor(parameters, schedule)
+    config, (factor, step_factor) = parameters.training, _compute_factors(parameters, schedule)
     scale = config.update_rms / (factor * estimate_update_rms(config)) or 1.0
     scale = min(_MAX_UPDATE_SCALE, max(_MIN_UPDATE_SCALE, scale))
-    steps = {max(1, round(step / scale)) for step in parameters.step_candidates}
+    steps = {max(1, round(step * step_factor / scale)) for step in parameters.step_candidates}
     return TrainingProcedure(
         mode=config.mode,
         shard_sequence_count=config.shard_sequence_count,
@@ -53,6 +60,27 @@ def compute_procedure(parameters: Parameters, schedule: ScheduleState) -> Traini
         momentum=parameters.momentum,
         update_scale=scale,
     )
+
+
+def _measure_step_costs(opening: RoundOpening, header: RoundHeader) -> tuple[int, int]:
+    """Return one round's `curvature_loss` and `noise_loss`.
+
+    A step's best progress is inversely proportional to the first. Half as many workers double
+    the second, which divides progress by 1 + noise_loss / curvature_loss.
+    """
+    losses, procedure = dict(header.step_losses), opening.procedure
+    if len(losses) < 3:
+        return 0, 0
+    small, large = sorted(losses)[-2:]
+    small_slope, large_slope = ((losses[step] - losses[0]) / step for step in (small, large))
+    curvature_loss = (large_slope - small_slope) / (large - small) * large * large
+    mean_factor = large / STEP_DENOMINATOR * (1 + procedure.momentum / MOMENTUM_DENOMINATOR)
+    noise_loss = mean_factor * mean_factor * opening.reference.divergence / header.accepted_count
+    return round(curvature_loss), round(noise_loss)
+
+
+def _update_average(average: int, value: int) -> int:
+    return average + (max(0, min(value, 2**53)) - average) // _AVERAGED_ROUND_COUNT
 
 
 def advance_schedule(opening: RoundOpening, header: RoundHeader) -> ScheduleState:
@@ -68,9 +96,12 @@ def advance_schedule(opening: RoundOpening, header: RoundHeader) -> ScheduleStat
     if opening.parameters.training.schedule == "adaptive":
         is_largest = header.step == max(opening.procedure.step_candidates)
         factor = schedule.rate_factor * (_RATE_INCREASE if is_largest else _RATE_DECREASE)
+    curvature_loss, noise_loss = _measure_step_costs(opening, header)
     return ScheduleState(
         trained_round_count=schedule.trained_round_count + 1,
         rate_factor=min(_MAX_RATE_FACTOR, max(_MIN_RATE_FACTOR, factor)),
+        curvature_loss=_update_average(schedule.curvature_loss, curvature_loss),
+        noise_loss=_update_average(schedule.noise_loss, noise_loss),
     )
 
 
