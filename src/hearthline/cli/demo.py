@@ -20,7 +20,10 @@ ATTACKERS = ("noise", "sign-flip", "replay-disguised", "backdoor", "stolen-commi
 VALIDATOR_COUNT = 3
 # Ten workers and three validators share as few as two cores.
 _STAND_IN_OPTIONS = {"shard_sequence_count": 16, "batch_sequence_count": 16}
-_PARAMETERS = {"scoring": {"gradient_batch_count": 2, "evaluation_budget": 12}}
+_PARAMETERS = {
+    "full_reward_worker_count": 10,
+    "scoring": {"gradient_batch_count": 2, "evaluation_budget": 12},
+}
 
 
 def run_demo(
@@ -120,7 +123,7 @@ def _print_workers(rounds: "list[Report]") -> None:
         ]
         causes = {cause for group in groups for cause in group["refusals"] or group["zero_reasons"]}
         rows.append([kind, *totals, ", ".join(sorted(causes)) or None])
-    columns = ["Worker", "Updates", "Paid", "Reward", "Vested", "Cause of zeros"]
+    columns = ["Worker", "Sent", "Paid", "Reward", "Vested", "Zero reason"]
     print_table(columns, rows, "Reward by kind of worker")
 
 
