@@ -14,6 +14,10 @@ updates copied and first audits only, 3,200 replays ended 380 audits per round. 
 silent, they ended 208. Dropping silent auditors would recover that, but a storage outage would then leave only
 the colluders, which need no data to answer.
 
+In 70 pools of 100 validators, 15 colluders passed their own workers and failed all others at once, while 5
+validators were paused. None of 1,358 copies passed, none of 2,212 honest updates failed, and 1,048 of the 1,050
+colluders were slashed in that round.
+
 ## Spending the budget
 
 | 40 validators, 320 replays, audits ended in a round of 15 s | All start at the opening, with a quarter held back | They start as queues drain |
@@ -24,6 +28,9 @@ the colluders, which need no data to answer.
 
 In the first design, conflicts left every audit half finished and the budget empty. The second was chosen for its
 worst case. It loses in such short rounds, probably because waiting for absent auditors delays later starts.
+
+Unanswered replays count against the next round's budget. At first they all did, and three absent validators of
+seven then used it up for good. Each validator is now charged at most its own share.
 
 Skipping validators that are still busy would balance the load better. It was rejected: if replays are slower
 than rounds, only validators that do not replay are ever idle.

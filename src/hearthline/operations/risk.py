@@ -24,6 +24,8 @@ def compute_leaf_risk(
             quorum = compute_quorum(parameters, drawn_count + 1)
             risk += sum(probabilities[quorum:])
             del probabilities[quorum:]
+            if sum(probabilities) <= 1e-12 * risk:
+                break
     return risk
 
 
