@@ -102,6 +102,7 @@ def test_invalid_updates_cost_no_model_pass():
         assert scorer.measure_update(other, content) == Measurement(MALFORMED_NORM)
         assert scorer.select_rows(other, content, SEEDS[0]) == []
         assert scorer.check_rows(other, content, SEEDS[0]) == RowCheck()
+    shard = Shard("huge", shard.seed, shard.sequence_count)
     huge = encode_update(tiny.spec, np.full_like(values, -32768), gains)
     assert scorer.measure_update(shard, huge).norm > study_round.rules.max_update_norm
     assert scorer.check_rows(shard, huge, SEEDS[0]) == RowCheck()
@@ -119,9 +120,10 @@ def test_non_finite_predictions_give_the_largest_divergence():
 def test_measurement_does_not_depend_on_earlier_updates():
     (study_round, shard, data), spec = train_honest_update(), get_tiny_round().spec
     values, gains = decode_update(spec, shard.sequence_count, data)
+    other = Shard("negated", shard.seed, shard.sequence_count)
     expected = study_round.scorer.measure_update(shard, data)
     assert (
-        study_round.scorer.measure_update(shard, encode_update(spec, -values, gains)).gain
+        study_round.scorer.measure_update(other, encode_update(spec, -values, gains)).gain
         == -expected.gain
     )
     assert study_round.scorer.measure_update(shard, data) == expected

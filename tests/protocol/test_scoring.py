@@ -126,8 +126,8 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
     capacity = compute_capacity(spec, PARAMETERS, validator_count)
     for commit_count in np.geomspace(1, capacity, 40).round().astype(int).tolist():
         plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
-        assert plan.slice_sequence_count * plan.slice_length >= 32
-        assert plan.row_check_percent >= 25
+        assert plan.slice_sequence_count * plan.slice_length >= min(24, length)
+        assert plan.row_check_percent >= 15
         assert (
             plan.tokens_per_validator
             <= (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count

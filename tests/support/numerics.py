@@ -19,6 +19,7 @@ from hearthline.protocol.arithmetic.tensors import decode_update, encode_update
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.scoring.measurements import Measurement, RowCheck
 from hearthline.protocol.scoring.rules import compute_loss_tolerance
+from hearthline.protocol.shards import Shard
 
 # (thread count, instruction set limits of PyTorch, oneDNN and MKL)
 CPU_SETTINGS = [
@@ -62,11 +63,12 @@ def measure_updates(scoring_round, opening, challenge, gradient, shard, updates)
     network, adapter, batch = scoring_round.network, scoring_round.adapter, scoring_round.batch
     read_rows = scoring_round.pool.training_set.get_sequences
     scorer = RoundScorer(network, opening, adapter, challenge, batch, gradient, read_rows)
-    rows = [
-        scorer.measure_update(shard, data)
-        + scorer.check_rows(shard, data, hash_tagged("check", index))
-        for index, data in enumerate(updates)
-    ]
+    rows = []
+    for index, data in enumerate(updates):
+        own_shard = Shard(seed := hash_tagged("case", index), shard.seed, shard.sequence_count)
+        rows.append(
+            scorer.measure_update(own_shard, data) + scorer.check_rows(own_shard, data, seed)
+        )
     batch_gradient = compute_batch_gradient(network, adapter, batch, challenge.rules)
     return rows, network.compute_loss(adapter, batch), batch_gradient.astype(float)
 

@@ -64,7 +64,10 @@ class _Update(NamedTuple):
 
 
 class UpdateScorer:
-    """Measures updates against `adapter`, the pooled `gradient` and a slice of `batch_tokens`."""
+    """Measures updates against `adapter`, the pooled `gradient` and a slice of `batch_tokens`.
+
+    A shard has one update file: results that read all of its values are cached by shard.
+    """
 
     def __init__(
         self,
@@ -77,6 +80,7 @@ class UpdateScorer:
         self._network = network
         self._adapter = adapter
         self._gradient = gradient
+        self._products: dict[Shard, tuple[int, int]] = {}  # the norm and the gain
         self._rules = rules = challenge.rules
         slice_tokens = draw_slice(
             batch_tokens, challenge.seed, rules.slice_sequence_count, rules.slice_length
@@ -91,10 +95,14 @@ class UpdateScorer:
             values, row_gains = decode_update(spec, shard.sequence_count, data)
         except RefusedError:
             return None
-        product = -compute_dot_product(values, self._gradient) * LOSS_SCALE
-        gain = round(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
-        gain = max(-_MAX_GAIN, min(_MAX_GAIN, gain))
-        return _Update(values, row_gains, compute_update_norm(values), gain)
+        if shard not in self._products:
+            product = -compute_dot_product(values, self._gradient) * LOSS_SCALE
+            gain = round(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
+            self._products[shard] = (
+                compute_update_norm(values),
+                max(-_MAX_GAIN, min(_MAX_GAIN, gain)),
+            )
+        return _Update(values, row_gains, *self._products[shard])
 
     def measure_update(self, shard: Shard, data: Buffer) -> Measurement:
         """Return the measurement of the update file `data`, which may be any bytes."""

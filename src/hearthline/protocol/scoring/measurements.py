@@ -63,7 +63,7 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         describe_setting(
             "Evaluations per validator for gradients and updates; sets capacity.", 8, 10**6
         ),
-    ] = 34
+    ] = 25
     gradient_batch_count: Annotated[
         int, describe_setting("Held-out batches in a round's pooled gradient, at most.", 1, 64)
     ] = 16

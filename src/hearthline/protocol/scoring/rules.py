@@ -25,9 +25,12 @@ from hearthline.protocol.scoring.reference import relax_reference
 
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
-_MIN_SLICE_TOKEN_COUNT = 32
+# Work on an update starts at its reveal and can delay the round. It gets more of the budget than
+# this only as far as one row per member needs it.
+_UPDATE_BUDGET_PERCENT = 57
+_MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
-_MIN_ROW_PERCENT = 25  # a quorum of four then checks one row per update
+_MIN_ROW_PERCENT = 15  # a committee of seven then checks one row per update
 _MAX_ROW_COUNT = 6  # per update and member
 
 
@@ -58,6 +61,12 @@ def _compute_token_floor(spec: ModelSpec) -> int:
     return _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * _MIN_ROW_PERCENT // 100)
 
 
+def _compute_token_target(spec: ModelSpec) -> int:
+    """Return the evidence per update and seat that has one whole row, and a third more."""
+    row_tokens = ROW_PASS_COUNT * spec.sequence_length
+    return row_tokens + max(_MIN_SLICE_TOKEN_COUNT, row_tokens // 3)
+
+
 def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
     """Return how many updates the validators can measure with the least evidence each."""
     config = parameters.scoring
@@ -72,12 +81,13 @@ def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: i
 def compute_gradient_batch_count(
     spec: ModelSpec, parameters: Parameters, validator_count: int
 ) -> int:
-    """Return the batches per pooled gradient. They get up to half of the budget of a full pool."""
+    """Return the batches per pooled gradient. They get what a full pool's updates leave."""
     config, validator_count = parameters.scoring, max(1, validator_count)
     capacity = compute_capacity(spec, parameters, validator_count)
     budget = config.evaluation_budget * spec.batch_token_count
-    floor = _count_tasks(parameters, validator_count, capacity) * _compute_token_floor(spec)
-    task_count = min(budget // 2, budget - floor) // (GRADIENT_PASS_COST * spec.batch_token_count)
+    update_count = _count_tasks(parameters, validator_count, capacity)
+    spare = budget - update_count * _compute_token_target(spec)
+    task_count = min(budget // 2, spare) // (GRADIENT_PASS_COST * spec.batch_token_count)
     task_count = max(_MIN_GRADIENT_TASK_COUNT, task_count)
     batch_count = _count_committees(parameters, validator_count, task_count)
     return min(config.gradient_batch_count, batch_count)
@@ -94,10 +104,8 @@ def plan_evidence(
     gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
     update_count = max(1, _count_tasks(parameters, validator_count, commit_count))
     budget, row_tokens = config.evaluation_budget * spec.batch_token_count, ROW_PASS_COUNT * length
-    # Work on an update starts at its reveal and can delay the round, so it gets less than half of
-    # the budget, unless that does not buy one row per member.
     share = max(
-        budget * 4 // 9 // update_count, row_tokens + max(_MIN_SLICE_TOKEN_COUNT, row_tokens // 3)
+        budget * _UPDATE_BUDGET_PERCENT // (100 * update_count), _compute_token_target(spec)
     )
     share = min(share, (budget - gradient_tokens) // update_count)
     share = max(share, floor := _compute_token_floor(spec))
@@ -193,7 +201,7 @@ def build_rules(
         max_update_norm=reference.max_update_norm,
         # An honest update's divergence varies more on fewer tokens.
         max_divergence=max_divergence
-        + max_divergence * _MIN_SLICE_TOKEN_COUNT // (2 * slice_tokens),
+        + max_divergence * _MIN_SLICE_TOKEN_COUNT // (3 * slice_tokens),
         max_row_error=row_tolerance * 5 // 4 + reference.spread // 50,
         min_excess=min_excess,
         gain_margin=gain_margin,
