@@ -130,7 +130,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         describe_setting("Typical updates that earn all of round_reward; 0 is the capacity.", 0),
     ] = 0
     validator_percent: Annotated[
-        int, describe_setting("Validators' share of the reward.", 0, 100)
+        int, describe_setting("Validators' share of round_reward, earned by their work.", 0, 100)
     ] = 10
     minimum_stake: Annotated[int, describe_setting("Stake that one validator seat needs.")] = (
         1_000_000_000
