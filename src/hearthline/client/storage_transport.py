@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from http import HTTPStatus
@@ -10,6 +11,7 @@ from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
+import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.hedging import (
@@ -28,7 +30,6 @@ ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
 CHUNK_SIZE = 256 * 1024
-FILE_CHUNK_SIZE = 2 * CHUNK_SIZE
 RESUME_TIMEOUT_S = 3.0  # without bytes of a body before its remainder is requested again
 
 
@@ -166,15 +167,29 @@ async def split_buffer(data: Buffer) -> AsyncGenerator[Buffer, None]:
 
 async def read_file(
     path: Path, offset: int = 0, end: int = sys.maxsize
-) -> AsyncGenerator[bytes, None]:
+) -> AsyncGenerator[Buffer, None]:
     """Yield the bytes from `offset` to `end` of the file at `path`, which may be shorter."""
     with path.open("rb", buffering=0) as file:
-        file.seek(offset)
-        while offset < end and (
-            chunk := await asyncio.to_thread(file.read, min(FILE_CHUNK_SIZE, end - offset))
-        ):
+        while offset < end:
+            size = min(CHUNK_SIZE, end - offset)
+            chunk = _read_cached_bytes(file.fileno(), offset, size)
+            if not chunk:
+                file.seek(offset)
+                chunk = await asyncio.to_thread(file.read, size)
+            if not chunk:
+                return
             offset += len(chunk)
             yield chunk
+            await asyncio.sleep(0)
+
+
+def _read_cached_bytes(descriptor: int, offset: int, size: int) -> Buffer:
+    """Return what Linux can read without waiting for the disk; a thread would cost more."""
+    if sys.platform == "linux":
+        buffer = np.empty(size, np.uint8).data
+        with contextlib.suppress(OSError):
+            return buffer[: os.preadv(descriptor, [buffer], offset, os.RWF_NOWAIT)]
+    return b""
 
 
 def _decode_body(body: bytes, result_type: type[ResultT], http_status: int) -> ResultT:

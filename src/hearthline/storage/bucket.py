@@ -15,7 +15,7 @@ import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from hearthline.client.storage_transport import FILE_CHUNK_SIZE
+from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -69,7 +69,7 @@ class Bucket:
         """Yield the bytes from `offset` to `end` of the object `key`."""
         with _convert_errors():
             response = await self._store.get_async(key, options={"range": (offset, end)})
-            async for chunk in response.stream(FILE_CHUNK_SIZE):
+            async for chunk in response.stream(CHUNK_SIZE):
                 yield bytes(chunk)
 
     async def list_round_numbers(self) -> list[int]:

@@ -13,7 +13,7 @@ from hearthline.protocol.records import Status
 from hearthline.service.connections import get_open_file_limit
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
-from hearthline.storage.reads import send_chunks
+from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 
 MAX_MEAN_REQUESTS = 8192  # and at most a quarter of RLIMIT_NOFILE
@@ -26,9 +26,10 @@ _LINK_SHARE = 0.9  # the remainder keeps queues short for the messages that end 
 class MeanSender:
     """Answers long polls for the mean at the link's rate, and all at once after finality."""
 
-    def __init__(self, context: NodeContext, relay: BlobRelay) -> None:
+    def __init__(self, context: NodeContext, relay: BlobRelay, sender: BlobSender) -> None:
         self._context = context
         self._relay = relay
+        self._sender = sender
         limit = min(MAX_MEAN_REQUESTS, get_open_file_limit() // 4)
         self._request_limit = ConcurrencyLimit(limit, "requests for the mean")
         self._start_lock = asyncio.Lock()
@@ -68,7 +69,7 @@ class MeanSender:
             context.start_task(self._pace_start(round_number, mean.size, start_allowed))
             await start_allowed.wait()
             chunks = self._relay.read_blob(mean, 0, mean.size)
-            return await send_chunks(request, web.StreamResponse(), chunks, mean.size)
+            return await self._sender.send_chunks(request, web.StreamResponse(), chunks, mean.size)
 
     async def _pace_start(self, round_number: int, size: int, start_allowed: asyncio.Event) -> None:
         """Allow one send once no voter reads, and release `_start_lock` a transfer time later."""

@@ -89,7 +89,7 @@ class StorageServer:
         self._heartbeats = HeartbeatLogger(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
         self._sender = BlobSender(context, relay, bucket)
-        self._means = MeanSender(context, relay)
+        self._means = MeanSender(context, relay, self._sender)
         self._sums = SumReceiver(context, ingress)
         self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)

@@ -1,5 +1,6 @@
 """Answers requests for blobs, for their byte ranges and for their items."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import AsyncGenerator, Callable
@@ -10,6 +11,7 @@ from aiohttp import web
 
 from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
 from hearthline.client.storage_transport import read_file
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.storage.bucket import Bucket
@@ -17,7 +19,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.relay import BlobRelay
 
-RangeReader = Callable[[int, int], AsyncGenerator[bytes, None]]  # takes offset and end
+RangeReader = Callable[[int, int], AsyncGenerator[Buffer, None]]  # takes offset and end
 
 MAX_BUCKET_SEARCHES = 64
 
@@ -34,6 +36,7 @@ class BlobSender:
         self._search_limit = ConcurrencyLimit(MAX_BUCKET_SEARCHES, "searches of the object store")
         self._store = context.store
         self._relay = relay
+        self._turn_lock = asyncio.Lock()
 
     async def send_blob(
         self, request: web.Request, digest: Digest, claimed_size: int | None
@@ -52,7 +55,7 @@ class BlobSender:
                 return web.Response(status=status, headers={"Content-Range": f"bytes */{size}"})
             response.set_status(HTTPStatus.PARTIAL_CONTENT)
             response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{size}"
-        return await send_chunks(request, response, read_range(offset, end), end - offset)
+        return await self.send_chunks(request, response, read_range(offset, end), end - offset)
 
     async def send_items(
         self, request: web.Request, digest: Digest, items: ItemsRequest
@@ -73,13 +76,46 @@ class BlobSender:
                 offsets = (items.offset + index * item_size for index in page)
                 return b"".join(os.pread(file.fileno(), item_size, offset) for offset in offsets)
 
-        async def read_pages() -> AsyncGenerator[bytes, None]:
+        async def read_pages() -> AsyncGenerator[Buffer, None]:
             page_length = _ITEM_READ_SIZE // item_size + 1
             for start in range(0, len(indexes), page_length):
                 operation = partial(read_items, indexes[start : start + page_length])
                 yield await store.disk.run_operation(operation, is_slow=True)
 
-        return await send_chunks(request, web.StreamResponse(), read_pages(), size)
+        return await self.send_chunks(request, web.StreamResponse(), read_pages(), size)
+
+    async def send_chunks(
+        self,
+        request: web.Request,
+        response: web.StreamResponse,
+        chunks: AsyncGenerator[Buffer, None],
+        size: int,
+    ) -> web.StreamResponse:
+        """Send the `size` bytes of `chunks`. A later failure closes the connection.
+
+        All responses together send at most one chunk per iteration of the event loop. When the
+        processor is saturated, reads therefore yield to uploads, which have a deadline.
+        """
+        response.headers.update(_HEADERS)
+        response.content_length = size
+        if request.method == "HEAD":
+            return response
+        try:
+            async with contextlib.aclosing(chunks):
+                async for chunk in chunks:
+                    async with self._turn_lock:
+                        await asyncio.sleep(0)
+                    await response.prepare(request)
+                    await response.write(chunk)
+                    size -= len(chunk)
+        except (OSError, RefusedError) as error:
+            if not response.prepared:
+                raise RefusedError(
+                    ErrorCode.UNAVAILABLE, f"cannot read the blob: {error}"
+                ) from error
+        if size and request.transport is not None:
+            request.transport.abort()
+        return response
 
     async def _open_blob(self, digest: Digest, claimed_size: int | None) -> tuple[int, RangeReader]:
         store = self._store
@@ -95,28 +131,3 @@ class BlobSender:
                     return found[1], partial(self._bucket.read_object, found[0])
         path = store.get_whole_file(digest)
         return store.get_size(digest), partial(read_file, path)
-
-
-async def send_chunks(
-    request: web.Request,
-    response: web.StreamResponse,
-    chunks: AsyncGenerator[bytes, None],
-    size: int,
-) -> web.StreamResponse:
-    """Send the `size` bytes of `chunks`. A failure after the first one closes the connection."""
-    response.headers.update(_HEADERS)
-    response.content_length = size
-    if request.method == "HEAD":
-        return response
-    try:
-        async with contextlib.aclosing(chunks):
-            async for chunk in chunks:
-                await response.prepare(request)
-                await response.write(chunk)
-                size -= len(chunk)
-    except (OSError, RefusedError) as error:
-        if not response.prepared:
-            raise RefusedError(ErrorCode.UNAVAILABLE, f"cannot read the blob: {error}") from error
-    if size and request.transport is not None:
-        request.transport.abort()
-    return response

@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator
 
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file
-from hearthline.protocol.arithmetic.tensors import build_mean_header
+from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -87,7 +87,7 @@ class BlobRelay:
         if blob.digest in self._pulls:
             await asyncio.shield(self._pulls[blob.digest][1])
 
-    async def read_blob(self, blob: BlobRef, offset: int, end: int) -> AsyncGenerator[bytes, None]:
+    async def read_blob(self, blob: BlobRef, offset: int, end: int) -> AsyncGenerator[Buffer, None]:
         """Yield the bytes from `offset` to `end` of `blob` as they arrive, not yet verified."""
         self._start_pull(blob)
         if blob.digest in self._pulls:

@@ -31,6 +31,7 @@ _ROWS_PER_BLOCK = BLOCK_LENGTH // _ROW_LENGTH
 _MAX_SKETCH_FACTOR = 127
 _LIMB_BITS = 25  # 12 bits of row length + 16 bits of digit + 25 = 53
 _CACHED_SEED_COUNT = 16
+_CACHED_BLOCK_COUNT = 2048
 
 Integers = NDArray[np.signedinteger[Any]]
 
@@ -46,9 +47,8 @@ class SketchBuilder:
     def add_values(self, values: Integers) -> None:
         """Add the next `values`, of any length."""
         column_factors = _draw_sketch_columns(self._seed)
-        shape = (_ROWS_PER_BLOCK, SKETCH_VALUE_COUNT)
         for block_index, rows in _split_into_blocks(values, self._index):
-            row_factors = _draw_sketch_factors(self._seed, shape, "rows", block_index)[: len(rows)]
+            row_factors = _draw_sketch_rows(self._seed, block_index)[: len(rows)]
             for shift, products in _multiply_by_digits(rows, column_factors, 32):
                 self._totals += (products * row_factors).sum(axis=0) << shift
         self._index += len(values)
@@ -74,9 +74,7 @@ class ChecksumBuilder:
         """Add the next `values`, of any length."""
         limbs = _draw_checksum_limbs(self._seed)
         for block_index, rows in _split_into_blocks(values, self._index):
-            row_factors = draw_integers(
-                self._seed, _ROWS_PER_BLOCK, CHECKSUM_MODULUS, "checksum", "rows", block_index
-            ).tolist()
+            row_factors = _draw_checksum_rows(self._seed, block_index)
             for shift, products in _multiply_by_digits(rows, limbs, 16):
                 low, high = (
                     sum(map(operator.mul, row_factors, limb_products))
@@ -134,6 +132,17 @@ def _draw_sketch_columns(seed: Seed) -> NDArray[np.float64]:
 def _draw_checksum_limbs(seed: Seed) -> NDArray[np.float64]:
     limbs = draw_integers(seed, 2 * _ROW_LENGTH, 2**_LIMB_BITS, "checksum", "columns")
     return limbs.reshape(2, _ROW_LENGTH).astype(np.float64).T
+
+
+@lru_cache(_CACHED_BLOCK_COUNT)
+def _draw_sketch_rows(seed: Seed, block_index: int) -> NDArray[np.int64]:
+    return _draw_sketch_factors(seed, (_ROWS_PER_BLOCK, SKETCH_VALUE_COUNT), "rows", block_index)
+
+
+@lru_cache(_CACHED_BLOCK_COUNT)
+def _draw_checksum_rows(seed: Seed, block_index: int) -> tuple[int, ...]:
+    labels = ("checksum", "rows", block_index)
+    return tuple(draw_integers(seed, _ROWS_PER_BLOCK, CHECKSUM_MODULUS, *labels).tolist())
 
 
 def _split_into_blocks(values: Integers, start_index: int) -> Iterator[tuple[int, Integers]]:
