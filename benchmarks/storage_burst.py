@@ -1,242 +1,249 @@
-"""A burst of reveals up to the deadline: how many are logged, how soon, and with how much traffic.
+"""One round's traffic through storage nodes under TLS: the burst, its readers, and the model.
 
-Run from the repository root: python -m benchmarks.storage_burst DIRECTORY
+Run as root from the repository root: python -m benchmarks.storage_burst DIRECTORY
 
-All traffic crosses the loopback interface. To limit it, use a network namespace (`unshare -n`) and
-`ip link set lo up && tc qdisc add dev lo root tbf rate 2gbit burst 1mb latency 50ms`.
+Each storage node has a network namespace with a rate-limited link without delay. All processes
+share this machine's cores and disk. The defaults are a tenth of the last 30 s of a round with
+20,000 workers and 50 storage nodes, so each node gets the same burst as in that round.
 """
 
 import argparse
 import asyncio
-import contextlib
 import os
+import pickle
 import random
-import resource
-import signal
 import tempfile
 import time
 from pathlib import Path
 
-import aiohttp
 import numpy as np
 import psutil
-from yarl import URL
+from msgspec.structs import replace
 
-from hearthline.client.coordinator import MAX_WAIT_MS, CoordinatorClient
+from devtools.faults.namespaces import enter_namespace, isolate_thread
+from devtools.faults.network import CLIENTS, VirtualNetwork
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.pool.config import build_local_config
+from hearthline.protocol.arithmetic.tensors import decode_update
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Phase
-from hearthline.service.application import raise_open_file_limit
-from tests.support.storage_cluster import PARAMETERS, run_cluster
-
-DOWNLOADS_PER_READER = 8  # as in a validator
-WAITING_PROCESS_COUNT = 3
+from hearthline.service.connections import raise_open_file_limit
+from hearthline.storage.node import run_storage
+from tests.support.storage_cluster import PARAMETERS, enable_tls, run_cluster, wait_until
 
 
-def get_loopback_size():
-    return psutil.net_io_counters(pernic=True)["lo"].bytes_sent
+def build_update(template, index):
+    """Return update `index`. All have the same values, and differ in their last declared gain."""
+    return b"".join([memoryview(template)[:-4], index.to_bytes(4, "little")])
 
 
-async def run_waiting_workers(urls, round_number, worker_count):
-    """Wait for the round's end with the standard client, and the polls of a large pool."""
-    raise_open_file_limit()
-
-    async def wait_for_statement(client):
-        client.choose_wait_ms = lambda polls_per_s: MAX_WAIT_MS
-        await asyncio.sleep(random.random())
-        await client.wait_for_statement(round_number, "0" * 64)
-
-    async with create_session() as session:
-        clients = [CoordinatorClient(urls, session=session) for _ in range(worker_count)]
-        await asyncio.gather(*map(wait_for_statement, clients))
+def run_node(namespace_path, pool, name):
+    with namespace_path.open() as namespace:
+        enter_namespace(namespace.fileno())
+    return run_storage(pool, name)
 
 
-async def hold_idle_connections(urls, connection_count):
-    """Keep `connection_count` silent connections to each URL; reopen one 0.5 s after its close."""
-    raise_open_file_limit()
-
-    async def hold_connection(url):
-        while True:
-            with contextlib.suppress(OSError):
-                reader, writer = await asyncio.open_connection(url.host, url.port)
-                with contextlib.closing(writer):
-                    await reader.read()
-            await asyncio.sleep(0.5)
-
-    await asyncio.gather(*map(hold_connection, [*map(URL, urls)] * connection_count))
+def run_client_process(result_path, **arguments):
+    result_path.write_bytes(pickle.dumps(asyncio.run(run_clients(**arguments))))
 
 
-def use_processor():
-    while True:
+async def run_clients(pool, template, round_number, deadline_s, reveals, reader_count):
+    """Return each worker's lead, acknowledgement latency, last read time and model time."""
+    config, spec = pool.config, pool.genesis.model
+    async with create_session(config.ca_file) as session, create_session(config.ca_file) as workers:
+        workers.connector._force_close = True  # every worker has connections of its own
+        coordinator = CoordinatorClient(config.coordinator_urls, session=session)
+        reader = StorageClient(config.storage_nodes, session=session, timeout_s=None)
+        opening, base = await coordinator.get_opening(round_number), ModelFollower(reader, spec)
+        await base.fetch_adapter(opening.model)
+        header_task = asyncio.create_task(coordinator.get_header(round_number, wait=True))
+
+        async def run_worker(index, message, lead_s):
+            client = StorageClient(config.storage_nodes, session=workers, timeout_s=None)
+            latency_s = read_s = np.nan
+            if message is not None:
+                await asyncio.sleep(deadline_s - lead_s - time.monotonic())
+                data, start_s = build_update(template, index), time.monotonic()
+                lead_s = deadline_s - start_s
+                try:
+                    await client.upload_reveal(message, data)
+                    latency_s, blob = (
+                        time.monotonic() - start_s,
+                        BlobRef(message.body.digest, len(data)),
+                    )
+                    del data
+                    await asyncio.gather(
+                        *(reader.read_blob(blob, discard_chunks) for _ in range(reader_count))
+                    )
+                    read_s = time.monotonic() - deadline_s
+                except RefusedError:
+                    latency_s = np.inf
+            follower = ModelFollower(client, spec, base.held_model)
+            follower.start_prefetch(opening)
+            header = await header_task
+            await follower.fetch_adapter(header.model, header.step)
+            return lead_s, latency_s, read_s, time.monotonic() - deadline_s
+
+        return await asyncio.gather(*(run_worker(*reveal) for reveal in reveals))
+
+
+async def discard_chunks(chunks):
+    async for _ in chunks:
         pass
 
 
-def pin_nodes(cluster, names, cores):
-    for name in names if cores else []:
-        for thread in psutil.Process(cluster.processes.get_pid(name)).threads():
-            os.sched_setaffinity(thread.id, cores)
+def build_config(directory, network, node_count):
+    def move_node(node, host, *fields):
+        address = str(network.get_address(host))
+        values = {field: getattr(node, field).replace("127.0.0.1", address) for field in fields}
+        return replace(node, **values)
+
+    config = build_local_config(1, node_count, PARAMETERS)
+    fields = ("url", "listen", "internal_url", "internal_listen")
+    config = replace(
+        config,
+        allow_cleartext=True,
+        coordinators=tuple(move_node(node, CLIENTS, *fields) for node in config.coordinators),
+        storage=tuple(move_node(node, node.name, *fields[:2]) for node in config.storage),
+    )
+    return enable_tls(config, directory / "tls")
 
 
-def overload_coordinators(cluster, options):
-    processes, module = cluster.processes, __spec__.name
-    names = [node.name for node in cluster.pool.config.coordinators]
-    pin_nodes(cluster, names, sorted(os.sched_getaffinity(0))[::-1][: options.coordinator_cores])
-    for name in names if options.open_file_limit else []:
-        limits = (options.open_file_limit, options.open_file_limit)
-        resource.prlimit(processes.get_pid(name), resource.RLIMIT_NOFILE, limits)
-    if options.idle_connections:
-        arguments = {"urls": processes.urls, "connection_count": options.idle_connections}
-        processes.start("idle", f"{module}:hold_idle_connections", arguments)
-    for index in range(WAITING_PROCESS_COUNT if options.waiting_workers else 0):
-        arguments = {"urls": processes.urls, "round_number": cluster.round_number}
-        arguments["worker_count"] = options.waiting_workers // WAITING_PROCESS_COUNT
-        processes.start(f"waiting-{index}", f"{module}:run_waiting_workers", arguments)
+def start_clients(cluster, options, template, submissions, deadline_s, seed):
+    """Return the result path of each process. The arrival rate rises linearly until the margin."""
+    rng, margin_s = random.Random(seed), options.margin_s
+    reveals = [
+        (index, submission.reveal, rng.triangular(margin_s, options.burst_s, margin_s))
+        for index, submission in enumerate(submissions)
+    ] + [(0, None, 0)] * options.early_workers
+    paths = {
+        f"clients-{index}": cluster.pool.path / f"{index}.pickle"
+        for index in range(options.processes)
+    }
+    for index, (name, path) in enumerate(paths.items()):
+        arguments = {
+            "result_path": path,
+            "pool": cluster.pool,
+            "template": template,
+            "round_number": cluster.round_number,
+            "deadline_s": deadline_s,
+            "reveals": reveals[index :: options.processes],
+            "reader_count": options.readers,
+        }
+        cluster.processes.start_node(name, f"{__spec__.name}:run_client_process", arguments)
+    return paths
 
 
-class Burst:
-    """One round in which every worker has its own connections, and readers fetch every reveal."""
+async def run_round(cluster, options, seed):
+    processes, template = cluster.processes, cluster.build_update()
+    digests = (compute_digest(build_update(template, index)) for index in range(options.workers))
+    submissions = await cluster.open_reveal_window(
+        [BlobRef(digest, len(template)) for digest in digests],
+        commit_window_ms=4000,
+        reveal_window_ms=int(1000 * options.burst_s) + 5000,
+        storage_bytes_per_s=options.link_mbit_s * 100_000,
+    )
+    status = await cluster.coordinator.get_status()
+    deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
+    paths = start_clients(cluster, options, template, submissions, deadline_s, seed)
+    if options.fault:
+        await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
+        getattr(processes, f"{options.fault}_node")(cluster.names.pop())
+    await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+    seal_s = time.monotonic() - deadline_s
+    nodes = [psutil.Process(processes.get_pid(name)) for name in cluster.names]
+    cpu_s = np.mean([sum(node.cpu_times()[:2]) for node in nodes])
+    values = decode_update(cluster.spec, PARAMETERS.training.shard_sequence_count, template)[0]
+    compute_sum = cluster.compute_sum
 
-    def __init__(self, cluster, options):
-        self.latencies_s = []
-        self.refused_times_s = []  # of the first write of each refused reveal
-        self._cluster = cluster
-        self._options = options
-        self._readers = [
-            (cluster.create_client(), asyncio.Semaphore(DOWNLOADS_PER_READER))
-            for _ in range(options.readers)
-        ]
+    async def compute_sum_without_updates(task):
+        if task.inputs[0].sequence_count is None:
+            return await compute_sum(task)
+        return values.astype(np.int64) * sum(item.weight for item in task.inputs)
 
-    async def send_reveal(self, submission, scheduled_s):
-        await asyncio.sleep(scheduled_s - time.monotonic())
-        write_times_s, trace = [], aiohttp.TraceConfig()
+    async def time_status(predicate):
+        await cluster.wait_for_status(
+            lambda status: predicate(status) or status.phase is Phase.FINAL
+        )
+        return time.monotonic() - deadline_s
 
-        async def record_write(*_):
-            write_times_s.append(time.monotonic())
-
-        trace.on_request_chunk_sent.append(record_write)
-        trace.freeze()
-        try:
-            async with create_session() as session:
-                session.trace_configs.append(trace)
-                client = StorageClient(self._cluster.pool.config.storage_nodes, session=session)
-                await client.upload_reveal(submission.reveal, submission.data)
-        except RefusedError:
-            self.refused_times_s.append(min(write_times_s, default=scheduled_s))
-        else:
-            self.latencies_s.append(time.monotonic() - scheduled_s)
-            await asyncio.gather(*(self._read_blob(submission.blob, *r) for r in self._readers))
-
-    async def _read_blob(self, blob, client, semaphore):
-        async with semaphore:
-            while True:
-                with contextlib.suppress(RefusedError):
-                    return await self._cluster.read_blob(blob, client)
-                await asyncio.sleep(0.25)
-
-    async def pause_nodes(self, scheduled_s):
-        await asyncio.sleep(scheduled_s - time.monotonic())
-        names = ["storage-0"] * ("storage" in self._options.pause)
-        writer = (await self._cluster.coordinator.send_request("/healthz", dict))["writer"]
-        followers = [c.name for c in self._cluster.pool.config.coordinators if c.name != writer]
-        names += [writer] * ("writer" in self._options.pause)
-        names += followers[: "follower" in self._options.pause]
-        for name in names:
-            self._cluster.processes.pause(name)
-
-    async def stall_coordinators(self, scheduled_s):
-        """Outlast the clients' timeouts, so that storage nodes need new connections afterwards."""
-        await asyncio.sleep(scheduled_s - time.monotonic())
-        coordinators = self._cluster.pool.config.coordinators if self._options.stall_s else []
-        pids = [self._cluster.processes.get_pid(node.name) for node in coordinators]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        await asyncio.sleep(self._options.stall_s)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-
-    async def wait_for_seal(self):
-        while (status := await self._cluster.coordinator.get_status()).phase is Phase.REVEAL:
-            await asyncio.sleep(0.1)
-        return status, time.monotonic()
+    cluster.compute_sum = compute_sum_without_updates
+    recipe_time = asyncio.create_task(time_status(lambda status: status.recipe))
+    async for task in cluster.answer_tasks():
+        await cluster.upload_sum(task, await cluster.compute_sum(task))
+        mean_s, status = time.monotonic() - deadline_s, await cluster.coordinator.get_status()
+        await cluster.client.follow_status(status, cluster.coordinator)
+        await asyncio.gather(
+            *(
+                cluster.client.fetch_blob(status.mean, is_popular=True)
+                for _ in range(options.voters)
+            )
+        )
+        voters_s = time.monotonic() - deadline_s
+        await asyncio.sleep(options.vote_s)
+    final_s = time.monotonic() - deadline_s
+    await wait_until(lambda: not any(map(processes.is_running, paths)))
+    rows = [row for path in paths.values() for row in pickle.loads(path.read_bytes())]
+    leads_s, latencies_s, reads_s, models_s = np.array(rows).T
+    refused_leads_s = leads_s[np.isinf(latencies_s)]
+    p50, p99 = np.percentile(latencies_s[np.isfinite(latencies_s)], [50, 99])
+    print(
+        f"refused {len(refused_leads_s)} of {options.workers} "
+        f"(sent in the last {refused_leads_s.max(initial=0):.2f} s); "
+        f"acknowledged p50 {p50:.2f} s, p99 {p99:.2f} s; {cpu_s:.1f} CPU s per node at the seal; "
+        f"after the deadline: seal {seal_s:.2f} s, last read {np.nanmax(reads_s):.2f} s; "
+        f"step to finality {final_s - await recipe_time:.2f} s; "
+        f"after the mean: last voter {voters_s - mean_s:.2f} s, final {final_s - mean_s:.2f} s, "
+        f"model p50 {np.median(models_s) - mean_s:.2f} s, last {models_s.max() - mean_s:.2f} s",
+        flush=True,
+    )
 
 
 async def run_once(directory, options, seed):
-    cores, rng = sorted(os.sched_getaffinity(0)), random.Random(seed)
-    config = build_local_config(options.coordinators, options.nodes, PARAMETERS)
-    value_count = int(options.update_mb * 500_000)
-    async with run_cluster(directory, value_count=value_count, config=config) as cluster:
-        busy_names = [f"busy-{index}" for index in range(options.busy_processes)]
-        for name in busy_names:
-            cluster.processes.start(name, f"{__spec__.name}:use_processor")
-        pin_nodes(cluster, cluster.names + busy_names, cores[: options.storage_cores])
-        updates = await asyncio.to_thread(cluster.build_distinct_updates, options.workers)
-        submissions = await cluster.open_reveal_window(
-            updates, commit_window_ms=3000, reveal_window_ms=int(1000 * options.burst_s) + 1000
-        )
-        status = await cluster.coordinator.get_status()
-        first_deadline_ms = status.reveal_deadline_ms
-        deadline_s = time.monotonic() + (first_deadline_ms - status.now_ms) / 1000
-        overload_coordinators(cluster, options)
-        burst, initial_size = Burst(cluster, options), get_loopback_size()
-        # The arrival rate rises linearly until `margin_s` before the deadline.
-        leads_s = [
-            rng.triangular(options.margin_s, options.burst_s, options.margin_s) for _ in updates
-        ]
-        (status, seal_s), *_ = await asyncio.gather(
-            burst.wait_for_seal(),
-            burst.pause_nodes(deadline_s - options.burst_s / 4),
-            burst.stall_coordinators(deadline_s - options.burst_s * 3 / 4),
-            *map(burst.send_reveal, submissions, [deadline_s - lead_s for lead_s in leads_s]),
-        )
-        copy_count = min(options.nodes, 2) + options.readers
-        traffic = (get_loopback_size() - initial_size) / (copy_count * sum(map(len, updates)))
-        p50, p99 = np.percentile(burst.latencies_s or [np.nan], [50, 99])
-        refused_lead_s = deadline_s - min(burst.refused_times_s, default=deadline_s)
-        extended_s = deadline_s + (status.reveal_deadline_ms - first_deadline_ms) / 1000
-        late_count = sum(time_s > extended_s for time_s in burst.refused_times_s)
-        print(
-            f"logged {status.reveal_count} of {options.workers} "
-            f"(the others were sent in the last {refused_lead_s:.1f} s, "
-            f"{late_count} of them after the extended deadline); "
-            f"acknowledged after p50 {p50:.2f} s, p99 {p99:.2f} s; traffic {traffic:.2f}x; "
-            f"extension {status.extension_ms / 1000:.1f} s; after the first deadline: "
-            f"seal {seal_s - deadline_s:.1f} s, last read {time.monotonic() - deadline_s:.1f} s",
-            flush=True,
-        )
+    network = VirtualNetwork(directory, [f"storage-{index}" for index in range(options.nodes)])
+    network.limit_links(options.link_mbit_s * 10**6 // 8)
+
+    def start_storage(processes, name):
+        arguments = {"namespace_path": network.get_namespace_path(name), "pool": processes.pool}
+        processes.start_node(name, f"{__spec__.name}:run_node", arguments | {"name": name})
+
+    async with run_cluster(
+        directory,
+        value_count=int(options.update_mb * 500_000),
+        config=build_config(directory, network, options.nodes),
+        start_storage=start_storage,
+    ) as cluster:
+        await run_round(cluster, options, seed)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="a directory for the nodes' data")
-    parser.add_argument("--workers", type=int, default=650)
+    parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--link-mbit-s", type=int, default=5000, help="of each node, each way")
+    parser.add_argument("--workers", type=int, default=1400, help="that reveal in the burst")
+    parser.add_argument("--early-workers", type=int, default=600, help="that only fetch the model")
     parser.add_argument("--update-mb", type=float, default=2.2)
-    parser.add_argument("--burst-s", type=float, default=8, help="first reveal to deadline")
-    parser.add_argument("--margin-s", type=float, default=0.5, help="last reveal to deadline")
-    parser.add_argument("--readers", type=int, default=0, help="each reads every logged reveal")
-    parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--coordinators", type=int, default=1)
-    parser.add_argument("--storage-cores", type=int, default=0, help="shared by all storage nodes")
-    parser.add_argument("--busy-processes", type=int, default=0, help="on the storage cores")
-    parser.add_argument("--coordinator-cores", type=int, default=0, help="shared, without etcd")
-    parser.add_argument("--open-file-limit", type=int, help="of each coordinator")
-    parser.add_argument("--waiting-workers", type=int, default=0, help="that poll for statements")
-    parser.add_argument("--idle-connections", type=int, default=0, help="to each coordinator")
-    parser.add_argument(
-        "--pause",
-        nargs="*",
-        default=[],
-        choices=["storage", "writer", "follower"],
-        help="stopped at the peak",
-    )
-    parser.add_argument("--stall-s", type=float, default=0, help="of all coordinators, once")
+    parser.add_argument("--burst-s", type=float, default=30, help="first reveal to deadline")
+    parser.add_argument("--margin-s", type=float, default=1, help="last reveal to deadline")
+    parser.add_argument("--readers", type=int, default=7, help="of each logged reveal")
+    parser.add_argument("--voters", type=int, default=12, help="that fetch the mean at once")
+    parser.add_argument("--vote-s", type=float, default=1, help="that they then need")
+    parser.add_argument("--fault", choices=["kill", "pause"], help="of one storage node")
+    parser.add_argument("--fault-lead-s", type=float, default=5, help="fault to deadline")
+    parser.add_argument("--processes", type=int, default=8, help="for workers and readers")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0, help="of the first run's schedule")
     options = parser.parse_args()
     os.makedirs(options.directory, exist_ok=True)
+    raise_open_file_limit()
     for seed in range(options.seed, options.seed + options.repeats):
-        with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        with tempfile.TemporaryDirectory(dir=options.directory) as directory, isolate_thread():
             asyncio.run(run_once(Path(directory), options, seed))
 
 
