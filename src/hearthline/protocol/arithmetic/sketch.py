@@ -28,6 +28,7 @@ BLOCK_LENGTH = 2**16  # builders are fastest for parts whose length is a multipl
 
 _ROW_LENGTH = 2**12
 _ROWS_PER_BLOCK = BLOCK_LENGTH // _ROW_LENGTH
+_ROWS_PER_PRODUCT = 4  # for more, OpenBLAS starts threads that cost ten times the product
 _MAX_SKETCH_FACTOR = 127
 _LIMB_BITS = 25  # 12 bits of row length + 16 bits of digit + 25 = 53
 _CACHED_SEED_COUNT = 16
@@ -151,7 +152,7 @@ def _split_into_blocks(values: Integers, start_index: int) -> Iterator[tuple[int
         block_index, offset = divmod(start_index, BLOCK_LENGTH)
         block, values = values[: BLOCK_LENGTH - offset], values[BLOCK_LENGTH - offset :]
         start_index += len(block)
-        padding = (offset, -start_index % _ROW_LENGTH)
+        padding = (offset, -start_index % (_ROWS_PER_PRODUCT * _ROW_LENGTH))
         yield (
             block_index,
             (np.pad(block, padding) if any(padding) else block).reshape(-1, _ROW_LENGTH),
@@ -167,4 +168,5 @@ def _multiply_by_digits(
         digits = rows >> shift if shift else rows
         if shift < top_shift:
             digits = digits & (2**digit_bits - 1)
-        yield shift, (digits.astype(np.float64) @ factors).astype(np.int64)
+        products = digits.astype(np.float64).reshape(-1, _ROWS_PER_PRODUCT, _ROW_LENGTH) @ factors
+        yield shift, products.reshape(len(rows), -1).astype(np.int64)
