@@ -19,7 +19,7 @@ HONEST_COUNT = 2  # beside the pool's three reference workers
 ATTACKERS = ("noise", "sign-flip", "replay-disguised", "backdoor", "stolen-commitment")
 VALIDATOR_COUNT = 3
 # Ten workers and three validators share as few as two cores.
-_STAND_IN_OPTIONS = {"shard_sequence_count": 16, "batch_sequence_count": 16}
+_STAND_IN_OPTIONS = {"shard_sequence_count": 8, "batch_sequence_count": 16}
 _PARAMETERS = {
     "full_reward_worker_count": 10,
     "scoring": {"gradient_batch_count": 2, "evaluation_budget": 12},
