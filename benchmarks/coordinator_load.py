@@ -93,9 +93,10 @@ async def run_validator(pool, info, index, options):
 
 async def run_worker(pool, info, index, options):
     """Return the time from the reveal deadline until the worker has its statement."""
-    await asyncio.sleep(random.uniform(0, options.commit_window_s / 20))
+    await asyncio.sleep(random.uniform(0, options.workers / 2000))
     client = CoordinatorClient(info.coordinator_urls, role="worker", pool=info)
-    status, opening = await client.get_status(), await client.get_worker_opening(1)
+    status = await synthetic.wait_for_status(client, lambda status: status.round_number)
+    opening = await client.get_worker_opening(1)
     await reserve_slot(client, synthetic.derive_key("worker", index), pool.pool_id, opening)
     lead_ms = random.uniform(0.05, 0.5) * 1000 * options.commit_window_s
     await sleep_until(client, status.commit_deadline_ms - lead_ms)
@@ -184,7 +185,8 @@ async def run_benchmark(options, directory):
     counts = (options.coordinators, options.storage_nodes)
     pool = synthetic.create_synthetic_pool(directory, *counts, parameters)
     async with synthetic.start_cluster(pool, options.validators) as cluster:
-        print(json.dumps(await measure_round(cluster, options)), flush=True)
+        async with asyncio.timeout(options.commit_window_s + options.reveal_window_s + 120):
+            print(json.dumps(await measure_round(cluster, options)), flush=True)
 
 
 def main():

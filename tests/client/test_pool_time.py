@@ -51,11 +51,11 @@ async def test_time_follows_a_pool_that_restarted_at_an_earlier_time(monkeypatch
 def test_upper_bound_is_tight_and_follows_a_writer_whose_clock_is_ahead(monkeypatch):
     pool, estimate = ScriptedCoordinator(monkeypatch), pool_time.PoolTimeEstimate()
     assert estimate.get_max_time_ms() is None
-    for delay_ms in (300, 10, 2000):
+    for delay_ms in (300, 10, *20 * [100]):
         send_ms = pool.now_ms
         pool.now_ms += delay_ms + 500
         estimate.observe_timestamp(send_ms + delay_ms, send_ms)
     estimate.observe_clock(pool.now_ms - 1500, pool.now_ms)  # a lagging coordinator
-    assert 0 < estimate.get_max_time_ms() - pool.now_ms <= 20
+    assert 0 < estimate.get_max_time_ms() - pool.now_ms <= 30
     estimate.observe_clock(pool.now_ms + 700, pool.now_ms)
     assert estimate.get_max_time_ms() - pool.now_ms > 700

@@ -61,7 +61,7 @@ def test_update_file():
     vector = VECTORS["update"]
     header = encode_json(
         {
-            "__metadata__": {"hearthline": "update/2"},
+            "__metadata__": {"hearthline": "update/1"},
             "update": {"dtype": "I16", "shape": [4], "data_offsets": [0, 8]},
             "row_gains": {"dtype": "I32", "shape": [2], "data_offsets": [8, 16]},
         }

@@ -84,16 +84,21 @@ async def test_failed_audit_forfeits_the_pending_rewards(cluster):
     header = await cluster.run_round(10, "copy")
     assert sum(item.pending for item in await client.get_balances()) == header.worker_reward > 0
     await cluster.change_parameters(replays_per_validator=100)
-    while (await client.get_status()).pending_amount:
-        last_header = await cluster.run_round(0)
+    rewards, last_header = Counter(), header
+    while True:
+        updates = (await client.get_record(last_header.round_number)).body.updates
+        rewards += Counter({update.commit.key: update.reward for update in updates})
+        if not (await client.get_status()).pending_amount:
+            break
+        last_header = await cluster.run_round(1, "copy")
 
     history = await client.get_settlement_history()
-    assert (history.pending_amount, history.forfeited_amount) == (0, header.worker_reward)
-    for update in (await client.get_record(header.round_number)).body.updates:
-        account = await client.get_account(update.commit.key)
-        assert (account.balance, account.vested, account.forfeited) == (0, 0, update.reward)
+    assert (history.pending_amount, history.forfeited_amount) == (0, rewards.total())
+    for key, reward in rewards.items():
+        account = await client.get_account(key)
+        assert (account.balance, account.vested, account.forfeited) == (0, 0, reward)
         reasons = [transfer.reason for entry in account.entries for transfer in entry.transfers]
-        assert not update.reward or "audit_failed" in reasons
+        assert "audit_failed" in reasons
     for name, expected in (
         ("final_round_failed_audits", last_header.failed_audit_count),
         ("spent_amount", history.carried_amount),

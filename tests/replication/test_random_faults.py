@@ -28,7 +28,7 @@ def restart_or_resume_member(cluster, name):
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_log_loses_nothing_and_recovers(tmp_path, seed):
     rng = random.Random(seed)
-    faults = (LogCluster.kill, LogCluster.restart, LogCluster.pause, kill_etcd)
+    faults = (LogCluster.kill_node, LogCluster.restart_node, LogCluster.pause_node, kill_etcd)
     with LogCluster(tmp_path, (3, 5)[seed % 2]) as cluster:
         names = cluster.member_names
         cluster.start_members(names)

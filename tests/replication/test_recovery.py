@@ -9,7 +9,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from hearthline.coordinator.replication import recovery
-from hearthline.coordinator.replication.peers import Invitation, PeerGroup
+from hearthline.coordinator.replication.peers import BootstrapConfig, PeerGroup
 from hearthline.pool.config import build_local_config
 
 STARTUP_POLL_COUNT = 3
@@ -42,12 +42,12 @@ async def test_each_empty_voter_is_invited_once_the_previous_member_serves_its_p
         session = await stack.enter_async_context(aiohttp.ClientSession())
         source, first, second = (PeerGroup(session, coordinators, own) for own in coordinators[:3])
         urls = {config.name: config.etcd_peer_url for config in coordinators}
-        invitation = Invitation([first.own.name, second.own.name], urls, is_new_cluster=False)
-        publication = asyncio.create_task(recovery.publish_invitation(source, invitation))
+        bootstrap = BootstrapConfig([first.own.name, second.own.name], urls, is_new_cluster=False)
+        publication = asyncio.create_task(recovery.publish_bootstrap(source, bootstrap))
 
         for previous, voter in ((source, first), (first, second)):
             voter.state.reserved_by = source.state.attempt_id
-            while not recovery.find_invitation(voter, {source.own.name: source.state}):
+            while not recovery.find_bootstrap(voter, {source.own.name: source.state}):
                 await asyncio.sleep(0.01)
             assert ports[previous.own.name].is_serving
         await publication

@@ -1,4 +1,5 @@
 import shlex
+import subprocess
 import time
 
 import msgspec
@@ -8,6 +9,7 @@ import pytest
 from hearthline.coordinator.replication.etcd_process import find_binary
 from hearthline.coordinator.replication.inspection import SERVED_MARKER
 from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
+from hearthline.coordinator.replication.wal import read_wal_state
 from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import EtcdConfig, build_local_config
 from hearthline.pool.files import write_atomically
@@ -93,7 +95,7 @@ def test_recovery_waits_for_a_voter_that_starts_as_slowly_as_etcd_3_5(cluster, t
     assert logs.count("recovering the etcd cluster") == 1
 
 
-def test_survivor_takes_part_in_recovery_after_loss_of_a_majority(cluster):
+def test_remaining_member_takes_part_in_recovery_after_loss_of_a_majority(cluster):
     majority = cluster.sort_leader_first()[:2]
     cluster.kill_members(majority)
     cluster.start_members(majority)
@@ -199,3 +201,19 @@ def test_destroyed_member_is_replaced_at_a_new_address(cluster):
     cluster.kill_members(cluster.member_names)
     cluster.start_members(names, msgspec.structs.replace(cluster.config, coordinators=coordinators))
     cluster.wait_for_appends(names)
+
+
+def test_wal_state_equals_the_state_with_which_raft_restarts(cluster, tmp_path):
+    name = cluster.member_names[0]
+    cluster.kill_members(cluster.member_names)
+    (directory,) = (cluster.directory / name).glob("etcd-*")
+    command = [find_binary("etcd"), f"--data-dir={directory}", "--pre-vote"]
+    for index, option in enumerate(("listen-peer", "listen-client", "advertise-client")):
+        command.append(f"--{option}-urls=unix://localhost:{index + 1}")
+    with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
+        line = next(line for line in process.stderr if "newRaft" in line)
+        process.kill()
+    state = read_wal_state(directory)
+    assert f"newRaft {state.member_id:x} " in line
+    assert f"commit: {state.commit_index}, applied: {state.snapshot_index}, " in line
+    assert f"lastindex: {state.position.entry_index}, lastterm: {state.position.term}]" in line

@@ -1,39 +1,37 @@
 """A typed client of a pool's coordinators."""
 
 import asyncio
-import random
 import secrets
-from collections.abc import Callable, Iterable, Sequence
-from functools import cache, partial
+from collections.abc import Sequence
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
-from typing import Any, Literal, Self, TypeVar
 
-import aiohttp
 import msgspec
 from nacl.signing import SigningKey
 
 from hearthline.client.batching import RequestBatcher
-from hearthline.client.coordinator_transport import CoordinatorTransport, Request
-from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
+from hearthline.client.coordinator_transport import Request
+from hearthline.client.pool_time import get_monotonic_ms
+from hearthline.client.status_client import (
+    STATEMENT_POLLS_PER_S,
+    STATUS_POLLS_PER_S,
+    StatusClient,
+    create_decoder,
+)
 from hearthline.client.wire import (
     MAX_ENTRIES_PER_REQUEST,
     MAX_PAGE_SIZE,
     MAX_REPORTS_PER_REQUEST,
-    MAX_WAIT_MS,
     SIGNATURE_HEADER,
     Accepted,
     BatchPurpose,
-    Publication,
-    PublicationResponse,
-    WorkerResult,
-    is_round_published,
 )
 from hearthline.compat.v1 import views
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.committees.messages import FeedRequest, Report, SumClaim
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
 from hearthline.protocol.committees.tasks import Feed
-from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid, sign_message
+from hearthline.protocol.crypto import Digest, PublicKey, Signed, sign_message
 from hearthline.protocol.entries import OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import DataSegment
@@ -51,35 +49,20 @@ from hearthline.protocol.messages import (
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
     HeldOutBatch,
-    Phase,
-    PoolInfo,
     RoundChallenge,
     RoundHeader,
     RoundOpening,
     RoundRecord,
     Stake,
-    Status,
     StorageKeys,
     UpdateResult,
-    WorkerStatement,
 )
 
-T = TypeVar("T")
+__all__ = ["STATEMENT_POLLS_PER_S", "STATUS_POLLS_PER_S", "CoordinatorClient", "Outcome"]
 
-STATUS_POLLS_PER_S = 5000  # of all workers together; large pools wait longer per poll
-STATEMENT_POLLS_PER_S = 1000
 MAX_BATCHED_REPORT_SIZE = 2**14  # of `Report.values`, which keeps a full batch under the body limit
 
-_RELAY_COUNT = 3  # storage nodes that a worker asks before it asks a coordinator
-_POLLS_PER_RELAY_PER_S = 200
 _MAX_CONCURRENT_BATCHES = 2
-_SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused node
-_IDLE_WAIT_DIVISOR = 20  # a poll in the commit phase may last this share of the remaining window
-_MAX_IDLE_WAIT_MS = 4000
-
-_PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
-# `msgspec.json.decode` analyzes a type other than a Struct again in every call.
-_create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -95,7 +78,7 @@ class Outcome(msgspec.Struct, frozen=True):
             raise RefusedError.from_refusal(self.refusal)
 
 
-class CoordinatorClient:
+class CoordinatorClient(StatusClient):
     """Sends each request to any coordinator that answers.
 
     Retryable errors are retried until the call is cancelled or, if set, `timeout_s` expires.
@@ -104,156 +87,16 @@ class CoordinatorClient:
     at storage nodes, and a client of a validator or with a token prefers the internal ports.
     """
 
-    def __init__(
-        self,
-        urls: str | Iterable[str],
-        *,
-        operator_token: str | None = None,
-        session: aiohttp.ClientSession | None = None,
-        timeout_s: float | None = None,
-        role: Literal["worker", "validator"] | None = None,
-        pool: PoolInfo | None = None,
-    ) -> None:
-        urls = [urls] if isinstance(urls, str) else urls
-        self.latest_status: Status | None = None
-        self._transport = CoordinatorTransport(urls, operator_token, session, timeout_s)
-        self._role = "operator" if operator_token else role
-        self._pool: PoolInfo | None = None
-        self._relay_urls: dict[str, str] = {}  # by storage node, in random order
-        self._clock = PoolTimeEstimate()
-        self._opening: RoundOpening | None = None
-        self._feed_requests: dict[SigningKey, Signed[FeedRequest]] = {}
-        self._reveal_checks = RequestBatcher[Signed[Reveal], Outcome](
-            partial(self.send_request, "/internal/v1/reveal-checks", list[Outcome]),
-            _MAX_CONCURRENT_BATCHES,
-            MAX_ENTRIES_PER_REQUEST,
-        )
-        self._reports = RequestBatcher[Signed[Report], None](
+    @cached_property
+    def _reveal_checks(self) -> RequestBatcher[Signed[Reveal], Outcome]:
+        send_batch = partial(self.send_request, "/internal/v1/reveal-checks", list[Outcome])
+        return RequestBatcher(send_batch, _MAX_CONCURRENT_BATCHES, MAX_ENTRIES_PER_REQUEST)
+
+    @cached_property
+    def _reports(self) -> RequestBatcher[Signed[Report], None]:
+        return RequestBatcher(
             self._send_report_batch, _MAX_CONCURRENT_BATCHES, MAX_REPORTS_PER_REQUEST
         )
-        if pool is not None:
-            self._adopt_pool(pool)
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *exception: object) -> None:
-        await self.close()
-
-    async def close(self) -> None:
-        """Close the HTTP session, unless the caller supplied it."""
-        await self._transport.close()
-
-    @property
-    def urls(self) -> tuple[str, ...]:
-        """The known coordinator URLs, the preferred one first."""
-        return tuple(self._transport.urls)
-
-    def get_pool_time_ms(self) -> int:
-        """Return an estimate of the pool time that errs early; 0 before the first `get_status`."""
-        return self._clock.get_time_ms()
-
-    def get_max_pool_time_ms(self) -> int | None:
-        """Return an upper bound of the pool time; None until `append_entries` has succeeded."""
-        return self._clock.get_max_time_ms()
-
-    async def get_pool(self, nonce: str = "") -> PoolInfo:
-        """Return the pool's description, and use all of its nodes from now on.
-
-        With `nonce`, `urls_signature` is that of `CurrentUrls`.
-        """
-        pool = await self.send_request(f"/v1/pool?nonce={nonce}" if nonce else "/v1/pool", PoolInfo)
-        self._adopt_pool(pool)
-        return pool
-
-    def _adopt_pool(self, pool: PoolInfo) -> None:
-        self._pool, self._transport.pool_id = pool, pool.pool_id
-        is_internal = self._role in ("operator", "validator")
-        self._transport.add_urls(pool.coordinator_urls, pool.internal_urls if is_internal else ())
-        if self._role == "worker":
-            nodes = random.Random().sample(pool.storage_nodes, len(pool.storage_nodes))
-            self._relay_urls = {node.name: node.url for node in nodes[: 2 * _RELAY_COUNT]}
-
-    async def get_status(self, after_version: int | None = None) -> Status:
-        """Return the status; with `after_version`, wait briefly for a greater version first."""
-        query, wait_ms = "", 0
-        if after_version is not None and after_version >= 0:
-            wait_ms = self.choose_wait_ms()
-            query = f"?after_version={after_version}&wait_ms={wait_ms}"
-        if self._relay_urls and self.latest_status is not None:
-            await self._fetch_publication(query, wait_ms)
-            return self.latest_status
-        send_ms = get_monotonic_ms()
-        status = await self.send_request(f"/v1/status{query}", Status, wait_ms=wait_ms)
-        if status.version == after_version:
-            send_ms += wait_ms  # the long poll expired before the coordinator read its clock
-        self._clock.observe_clock(status.now_ms, send_ms)
-        return self._adopt_status(status)
-
-    async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:
-        """Wait until the round is final; `not_found` if a restore skipped it.
-
-        The statement also sets `latest_status`, and answers the next `get_worker_opening`.
-        """
-        publication = None
-        while publication is None or not is_round_published(publication.status, round_number):
-            node_count = len(self._pool.storage_nodes) if self._pool and self._relay_urls else 0
-            wait_ms = self.choose_wait_ms(
-                node_count * _POLLS_PER_RELAY_PER_S or STATEMENT_POLLS_PER_S
-            )
-            query = f"?round_number={round_number}&key={key}&wait_ms={wait_ms}"
-            publication, worker = await self._fetch_publication(query, wait_ms)
-        if worker is None or publication.header is None:  # an earlier or a skipped round
-            path = f"/v1/rounds/{round_number}/statements/{key}"
-            statement = await self._transport.send_request(Request(path), _decode_statement)
-            self._adopt_status(statement.status)
-            return statement
-        header = (publication.header, publication.header_signature)
-        return WorkerStatement(
-            publication.status, *header, worker.result, worker.transfers, publication.opening
-        )
-
-    async def _fetch_publication(
-        self, query: str, wait_ms: int
-    ) -> tuple[Publication | None, WorkerResult | None]:
-        down_names = self.latest_status.down_storage_nodes if self.latest_status else ()
-        urls = [url for name, url in self._relay_urls.items() if name not in down_names]
-        request = Request(
-            f"/v1/publication{query}", wait_ms=wait_ms, relay_urls=urls[:_RELAY_COUNT]
-        )
-        send_ms = get_monotonic_ms()
-        response = await self._transport.send_request(request, self._decode_publication)
-        if response.publication is None:
-            return None, None
-        publication = response.publication.body
-        if self._adopt_status(publication.status) is publication.status:
-            self._clock.observe_clock(response.now_ms, send_ms)
-            self._opening = publication.opening
-        return publication, response.worker
-
-    def _decode_publication(self, data: bytes) -> _PublicationResponse:
-        response: _PublicationResponse = _create_decoder(_PublicationResponse).decode(data)
-        if self._pool is not None and (message := response.publication) is not None:
-            is_valid = is_signature_valid(self._pool.pool_id, message)
-            if not is_valid or message.key != self._pool.genesis.pool_key:
-                raise RefusedError(ErrorCode.UNAVAILABLE, "the pool did not sign the publication")
-        return response
-
-    def _adopt_status(self, status: Status) -> Status:
-        latest = self.latest_status
-        if latest is None or status.version >= latest.version:
-            self.latest_status = latest = status
-        return latest
-
-    def choose_wait_ms(self, polls_per_s: int = STATUS_POLLS_PER_S) -> int:
-        """Return a long poll's duration. All workers together then send at most `polls_per_s`."""
-        if (status := self.latest_status) is None or self._role == "operator":
-            return _SHORT_WAIT_MS
-        wait_ms = 0 if self._role == "validator" else status.commit_count * 1000 // polls_per_s
-        if status.phase is Phase.COMMIT and self._role is not None:
-            remaining_ms = status.commit_deadline_ms - self.get_pool_time_ms()
-            wait_ms = max(wait_ms, min(remaining_ms // _IDLE_WAIT_DIVISOR, _MAX_IDLE_WAIT_MS))
-        return min(max(wait_ms, _SHORT_WAIT_MS), MAX_WAIT_MS)
 
     async def get_opening(self, round_number: int) -> RoundOpening:
         """Return what was fixed when the round opened. The round may be open or final."""
@@ -320,15 +163,11 @@ class CoordinatorClient:
 
     async def get_feed(self, round_number: int, signing_key: SigningKey, cursor: int) -> Feed:
         """Wait briefly for the validator's events after `cursor`. The result may have none."""
-        credential = self._feed_requests.get(signing_key)
-        if credential is None or credential.body.round_number != round_number:
-            pool_id = (self._pool or await self.get_pool()).pool_id
-            credential = sign_message(signing_key, pool_id, FeedRequest(round_number))
-            self._feed_requests[signing_key] = credential
-        wait_ms = self.choose_wait_ms() if self._role == "validator" else _SHORT_WAIT_MS
+        pool_id, wait_ms = (self._pool or await self.get_pool()).pool_id, self.choose_wait_ms()
+        credential = _sign_feed_request(signing_key, pool_id, round_number)
         path = f"/v1/rounds/{round_number}/feeds/{credential.key}?cursor={cursor}&wait_ms={wait_ms}"
         request = Request(path, headers={SIGNATURE_HEADER: credential.signature}, wait_ms=wait_ms)
-        feed: Feed = await self._transport.send_request(request, _create_decoder(Feed).decode)
+        feed: Feed = await self._transport.send_request(request, create_decoder(Feed).decode)
         return feed
 
     async def get_tree(self) -> TreeView:
@@ -385,11 +224,11 @@ class CoordinatorClient:
 
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
-        return await self.send_request("/v1/reservations", Signed[Slot], message)
+        return await self._submit_worker_message("/v1/reservations", Signed[Slot], message)
 
     async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
         """Log a commit. An identical retry returns the same receipt."""
-        return await self.send_request("/v1/commits", Signed[Receipt], message)
+        return await self._submit_worker_message("/v1/commits", Signed[Receipt], message)
 
     async def submit_report(self, message: Signed[Report]) -> None:
         """Log a report. It shares its request, and any refusal, with concurrent small reports."""
@@ -461,28 +300,7 @@ class CoordinatorClient:
             )
         return digest
 
-    async def send_request(
-        self,
-        path: str,
-        response_type: type[T],
-        message: object = None,
-        *,
-        wait_ms: int = 0,
-        is_bulk: bool = False,
-    ) -> T:
-        """GET `path`, or POST `message` to it. `wait_ms` is the duration of a long poll."""
-        body = None if message is None else msgspec.json.encode(message)
-        request = Request(path, body, wait_ms=wait_ms, is_bulk=is_bulk)
-        decode: Callable[[bytes], T] = _create_decoder(response_type).decode
-        return await self._transport.send_request(request, decode)
 
-
-def _decode_statement(data: bytes) -> WorkerStatement:
-    """Decode the statement of a final round of either protocol version."""
-    fields = msgspec.json.decode(data, type=dict[str, msgspec.Raw])
-    header, result = bytes(fields.pop("header")), bytes(fields.pop("result"))
-    return msgspec.structs.replace(
-        msgspec.json.decode(msgspec.json.encode(fields), type=WorkerStatement),
-        header=views.decode_header(header),
-        result=None if result == b"null" else views.decode_update_result(result),
-    )
+@lru_cache(maxsize=1024)  # a benchmark hosts many validators in one process
+def _sign_feed_request(key: SigningKey, pool_id: Digest, round_number: int) -> Signed[FeedRequest]:
+    return sign_message(key, pool_id, FeedRequest(round_number))

@@ -1,16 +1,25 @@
 """Idempotent requests to any of a pool's equivalent nodes."""
 
 import asyncio
+import logging
 import math
 import random
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import aiohttp
 
-from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy, NodeHealth
+from hearthline.client.hedging import (
+    Attempt,
+    HedgedOperation,
+    HedgePolicy,
+    NodeHealth,
+    compute_backoff_s,
+)
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
 from hearthline.protocol.crypto import Digest
@@ -29,6 +38,9 @@ _IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _UPLOAD_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5.0, sock_read=60.0)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+_RETRIES_PER_WARNING = 20
+
+_logger = logging.getLogger(__name__)
 
 
 class UpgradeRequiredError(HearthlineError):
@@ -42,8 +54,8 @@ class Request(NamedTuple):
     body: bytes | None = None
     headers: Mapping[str, str] = {}
     wait_ms: int = 0  # the duration of a long poll
+    queue_delay_s: float = 0.0  # for which a healthy node may be busy with other workers
     is_bulk: bool = False
-    relay_urls: Sequence[str] = ()  # to ask before any coordinator
 
 
 class CoordinatorTransport:
@@ -85,25 +97,21 @@ class CoordinatorTransport:
         self._internal_urls.update(internal_urls)
         self._sort_urls()
 
-    async def send_request(self, request: Request, decode: Callable[[bytes], T]) -> T:
+    async def send_request(
+        self, request: Request, decode: Callable[[bytes], T], policy: HedgePolicy = _POLICY
+    ) -> T:
         """Return the first response that `decode` accepts, or raise the first final refusal."""
         if self.pool_id is None and len(self.urls) > 1:
             await asyncio.gather(*map(self._check_identity, self.urls))
-        urls = self._health.sort_nodes((*request.relay_urls, *self.urls))
+        urls, subject = self._health.sort_nodes(self.urls), request.path.partition("?")[0]
 
         async def run_attempt(attempt: Attempt) -> T:
-            try:
-                result = decode(await self._fetch_body(attempt, request))
-            except RefusedError as error:
-                if attempt.name in request.relay_urls:  # only a coordinator's refusal is final
-                    raise RefusedError(ErrorCode.UNAVAILABLE, error.refusal.message) from None
-                raise
-            if attempt.name != urls[0] and urls[0] in self.urls:
+            result = decode(await self._fetch_body(attempt, request))
+            if attempt.name != urls[0]:
                 self.urls.append(self.urls.pop(self.urls.index(urls[0])))
             return result
 
-        policy = _BULK_POLICY if request.is_bulk else _POLICY
-        subject = request.path.partition("?")[0]
+        policy = _BULK_POLICY if request.is_bulk else policy
         operation = HedgedOperation(urls, run_attempt, policy, self._health)
         try:
             async with asyncio.timeout(self._timeout_s):
@@ -114,6 +122,46 @@ class CoordinatorTransport:
                 f"no coordinator of {', '.join(sorted(self.urls))} answered within "
                 f"{self._timeout_s} s: {operation.describe_failure(subject)}",
             ) from None
+
+    async def send_relayed_request(
+        self,
+        request: Request,
+        decode: Callable[[bytes], T],
+        relay_urls: Sequence[str],
+        fallback_delay_s: float,
+    ) -> T:
+        """Ask `relay_urls`. After they have failed for `fallback_delay_s`, ask each coordinator.
+
+        Relays fail together when the coordinators do. Without the delay, all workers would then
+        connect to the coordinators at once, and keep them from recovering.
+        """
+
+        async def run_attempt(attempt: Attempt) -> T:
+            try:
+                return decode(await self._fetch_body(attempt, request))
+            except RefusedError as error:  # only a coordinator's refusal is final
+                raise RefusedError(ErrorCode.UNAVAILABLE, error.refusal.message) from None
+
+        relay_policy = replace(
+            _POLICY,
+            abandon_timeout_s=2 * _POLICY.stall_timeout_s + fallback_delay_s,
+            retry_timeout_s=fallback_delay_s,
+            max_backoff_s=_POLICY.max_backoff_s + fallback_delay_s / 10,
+        )
+        end_time, retry_count = time.monotonic() + (self._timeout_s or math.inf), 0
+        while True:
+            urls = self._health.sort_nodes(relay_urls)
+            with suppress(RefusedError):
+                operation = HedgedOperation(urls, run_attempt, relay_policy, self._health)
+                return (await operation.collect_results("the pool's status"))[0]
+            try:
+                return await self.send_request(request, decode, replace(_POLICY, retry_timeout_s=0))
+            except RefusedError as error:
+                if not error.code.is_retryable or time.monotonic() >= end_time:
+                    raise
+                if (retry_count := retry_count + 1) % _RETRIES_PER_WARNING == 0:
+                    _logger.warning("retrying: %s", error)
+            await asyncio.sleep(compute_backoff_s(retry_count, _POLICY.max_backoff_s))
 
     async def upload_file(self, url: str, path: Path) -> None:
         """PUT the content of `path` to `url`, once."""
@@ -127,7 +175,7 @@ class CoordinatorTransport:
         url, headers = attempt.name, {**self._headers, **request.headers}
         if request.body is not None:
             headers["Content-Type"] = "application/json"
-        attempt.record_progress(request.wait_ms / 1000)
+        attempt.record_progress(request.wait_ms / 1000 + request.queue_delay_s)
         async with self._get_session().request(
             "GET" if request.body is None else "POST",
             url + request.path,
@@ -135,7 +183,7 @@ class CoordinatorTransport:
             headers=headers,
             timeout=_NO_TIMEOUT,
         ) as response:
-            if url not in request.relay_urls:
+            if url in self.urls:
                 self._check_headers(url, response.headers)
             if not (request.is_bulk and response.ok):
                 return await read_response(response)

@@ -2,10 +2,8 @@
 
 import math
 import time
-from collections import deque
 
 _MARGIN_MS = 20  # allows for the time that a request takes to reach a coordinator
-_UPPER_BOUND_COUNT = 16
 _MAX_DRIFT = 0.001  # between two monotonic clocks; NTP slews each by at most 0.0005
 
 
@@ -19,7 +17,7 @@ class PoolTimeEstimate:
 
     def __init__(self) -> None:
         self._offset_ms = -math.inf
-        self._upper_bounds: deque[tuple[int, float]] = deque(maxlen=_UPPER_BOUND_COUNT)
+        self._upper_bound: tuple[int, float] | None = None  # a pool time at a monotonic time
 
     def get_time_ms(self) -> int:
         """Return an estimate that errs early; 0 before the first sample."""
@@ -27,9 +25,8 @@ class PoolTimeEstimate:
 
     def get_max_time_ms(self) -> int | None:
         """Return a time that the writer's clock has not passed; None without a log timestamp."""
-        now_ms = get_monotonic_ms()
-        bounds = (_project_bound(*bound, now_ms) for bound in self._upper_bounds)
-        return min(bounds, default=None)
+        bound = self._upper_bound
+        return None if bound is None else _project_bound(*bound, get_monotonic_ms())
 
     def observe_clock(self, time_ms: int, send_ms: float) -> None:
         """Adopt a node's clock reading `time_ms`, which it took after monotonic time `send_ms`."""
@@ -41,14 +38,14 @@ class PoolTimeEstimate:
             self._offset_ms = max_offset_ms - _MARGIN_MS
         self._offset_ms = max(self._offset_ms, time_ms - now_ms)
         if (max_time_ms := self.get_max_time_ms()) is not None and max_time_ms < time_ms:
-            self._upper_bounds.clear()  # a new writer's clock is ahead of the previous one's
-            self._upper_bounds.append((time_ms, send_ms))
+            self._upper_bound = (time_ms, now_ms)  # that node may replace the writer
 
     def observe_timestamp(self, time_ms: int, send_ms: float) -> None:
         """Adopt the log's timestamp `time_ms` of an entry that was first sent at `send_ms`."""
-        if (max_time_ms := self.get_max_time_ms()) is not None and max_time_ms < time_ms:
-            self._upper_bounds.clear()
-        self._upper_bounds.append((time_ms, send_ms))
+        max_time_ms = self.get_max_time_ms()
+        new_max_time_ms = _project_bound(time_ms, send_ms, get_monotonic_ms())
+        if max_time_ms is None or not time_ms <= max_time_ms < new_max_time_ms:
+            self._upper_bound = (time_ms, send_ms)
 
 
 def _project_bound(time_ms: int, send_ms: float, now_ms: float) -> int:

@@ -1,7 +1,6 @@
 """Obtains a worker's slot in a round: the ticket, the draw, and the wait for its result."""
 
 import asyncio
-import random
 import time
 
 from nacl.signing import SigningKey
@@ -17,7 +16,6 @@ _MAX_SEARCH_S = 1.0  # between two requests, which tell whether searching can st
 _NONCES_PER_STEP = 128
 _SUBMISSION_MARGIN_S = 0.25  # before the draw, for the last ticket to reach the log
 _MIN_DELAY_S = 0.02
-_REQUESTS_PER_S = 5000  # of all workers together, after the draw
 _UNREACHABLE_BITS = 256
 
 
@@ -31,6 +29,10 @@ async def reserve_slot(
     """
     search = _TicketSearch(opening.public_seed, get_public_key(signing_key))
     is_contested = opening.ticket_bits > opening.parameters.min_ticket_bits
+    deadlines = opening.deadlines
+    has_draw = opening.parameters.draw_percent > 0
+    deadline_ms = deadlines.draw_deadline_ms if has_draw else deadlines.commit_deadline_ms
+    await asyncio.sleep(client.choose_spread_s(deadline_ms))
     while True:
         reservation = Reservation(opening.round_number, search.best_nonce)
         refusal = None
@@ -56,10 +58,8 @@ async def reserve_slot(
         elif refusal is not None:
             raise RefusedError.from_refusal(refusal)
         else:
-            draw_s = opening.parameters.commit_window_ms * opening.parameters.draw_percent / 1e5
-            spread_s = min(opening.capacity / _REQUESTS_PER_S, draw_s / 4)
-            delay_s = max(remaining_s, 0) + _MIN_DELAY_S
-            await asyncio.sleep(delay_s + random.SystemRandom().uniform(0, spread_s))
+            spread_s = client.choose_spread_s(deadlines.commit_deadline_ms)
+            await asyncio.sleep(max(remaining_s, 0) + _MIN_DELAY_S + spread_s)
 
 
 class _TicketSearch:

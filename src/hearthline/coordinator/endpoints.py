@@ -83,7 +83,8 @@ class Endpoint:
         Release 0.1.0 sends no version, only aiohttp's User-Agent, and knows no `upgrade_required`.
         """
         version, code = request.headers.get(PROTOCOL_HEADER), ErrorCode.UPGRADE_REQUIRED
-        if version is None and not self.is_version_1 and not self.is_internal:
+        is_compatible = self.is_version_1 and "wait_ms" not in request.query  # workers long-poll
+        if version is None and not is_compatible and not self.is_internal:
             version = "1" if " aiohttp/" in request.headers.get("User-Agent", "") else None
             code = ErrorCode.MALFORMED
         if version not in (None, str(PROTOCOL_VERSION)):

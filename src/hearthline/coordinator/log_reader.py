@@ -18,7 +18,8 @@ from hearthline.coordinator.replication.log import (
 from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
-BARRIER_INTERVAL_S = 0.2  # idle barriers detect a lost quorum, and serve expiring long polls
+BARRIER_INTERVAL_S = 0.4  # idle barriers detect a lost quorum, and serve expiring long polls
+MIN_BARRIER_INTERVAL_S = 0.02  # each barrier is a write of all members, so busy readers share more
 MIN_BARRIER_TIMEOUT_S = 2.0  # longer than an election
 MAX_BARRIER_TIMEOUT_S = 10.0
 PUBLIC_POLL_GRACE_S = 2.5  # an election must not make every waiting client reconnect
@@ -63,6 +64,12 @@ class LogReader:
             self._requested_time = max(self._requested_time, since)
             self._waiters.notify_topic("requested")
             await self._waiters.wait_for_topic("finished")
+
+    def record_barrier(self, start_time: float) -> None:
+        """Note that the replica has applied a record that was appended after `start_time`."""
+        if start_time > self._barrier_time and not self._is_outage_long():
+            self._barrier_time = start_time
+            self._waiters.notify_topic("finished")
 
     async def wait_until(
         self, predicate: Callable[[], bool], waiters: Waiters, topic: Hashable, timeout_s: float
@@ -110,12 +117,19 @@ class LogReader:
             if self.failure is None:
                 if self._is_outage_long():  # also after a pause, in which no barrier fails
                     self._replica.clock.is_synchronized = False
-                self._barrier_time = start_time
+                self._barrier_time = max(self._barrier_time, start_time)
             self._waiters.notify_topic("finished")
             if self.failure is not None:
                 await asyncio.sleep(RETRY_DELAY_S)
-            elif self._requested_time < start_time:
-                await self._waiters.wait_for_topic("requested", BARRIER_INTERVAL_S)
+            else:
+                await self._wait_until_barrier_due()
+                await asyncio.sleep(start_time + MIN_BARRIER_INTERVAL_S - time.monotonic())
+
+    async def _wait_until_barrier_due(self) -> None:
+        while self._requested_time < self._barrier_time:
+            if (delay_s := self._barrier_time + BARRIER_INTERVAL_S - time.monotonic()) <= 0:
+                return
+            await self._waiters.wait_for_topic("requested", delay_s)
 
     async def _run_barrier(self) -> str | None:
         """Wait until the replica reaches the current head; return the reason if it does not."""

@@ -45,6 +45,9 @@ ENDPOINTS = [
     *internal_api.ENDPOINTS,
 ]
 
+# Python's 700 promotes the objects of every waiting request, which causes full collections.
+_YOUNG_OBJECT_COUNT = 20_000
+
 _logger = logging.getLogger(__name__)
 
 
@@ -65,6 +68,7 @@ async def run_coordinator(
         if config.name != name
     }
     gc.freeze()  # full collections then skip the imported modules
+    gc.set_threshold(_YOUNG_OBJECT_COUNT)
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         database = stack.enter_context(

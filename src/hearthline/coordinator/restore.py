@@ -57,9 +57,13 @@ def rebase_database(
             min(item.last_round, state.final_round_number) for item in settlements
         ]
         was_paused = state.is_paused
-        first_unused = state.next_round_number + replica.has_open_version_1_round
-        skip = SkipRounds(max(next_round_number, first_unused))
+        skip = SkipRounds(max(next_round_number, state.next_round_number))
+        lost_round_count = skip.next_round_number - state.next_round_number
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
+        # The operator may have raised `gradient_batch_count` after the backup.
+        batch_count = pool.config.parameters.scoring.gradient_batch_count
+        extra_count = max(0, batch_count - state.parameters.scoring.gradient_batch_count)
+        state.skip_batches(lost_round_count * extra_count)
         state.process_operator_entry(SetStorageNodes(pool.config.storage_nodes))
         state.is_paused = was_paused
         machine_state = machine.get_checkpoint()

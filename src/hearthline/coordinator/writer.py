@@ -59,7 +59,7 @@ class Writer:
         self._has_forward_failed = False
         self._append_time = 0.0
         self._forward_tasks: set[asyncio.Task[None]] = set()
-        self._futures: dict[str, asyncio.Future[AppliedProposal]] = {}
+        self._futures: dict[str, tuple[asyncio.Future[AppliedProposal], float]] = {}
         self._scheduler = Scheduler()
         self._scheduler_proposal_id = ""
         self._planned_index = 0
@@ -76,7 +76,8 @@ class Writer:
         """Log `entries`. After `unavailable`, they may or may not be in the log."""
         proposal_id = self._create_proposal_id()
         self.enqueue_proposal(Proposal(proposal_id, entries, idempotency_key))
-        future = self._futures[proposal_id] = asyncio.get_running_loop().create_future()
+        future: asyncio.Future[AppliedProposal] = asyncio.get_running_loop().create_future()
+        self._futures[proposal_id] = (future, time.monotonic())
         return future
 
     def enqueue_proposal(self, proposal: Proposal[Entry]) -> None:
@@ -187,6 +188,7 @@ class Writer:
             return
         if record is not None:
             replica.apply_records([record])
+            self._reader.record_barrier(self._append_time)
             return
         self.conflict_count += 1
         if replica.position == previous:
@@ -216,13 +218,15 @@ class Writer:
     def _resolve_proposal(self, proposal_id: str, result: AppliedProposal) -> None:
         self._queued.pop(proposal_id, None)
         self._forwarded.pop(proposal_id, None)
-        future = self._futures.pop(proposal_id, None)
-        if future is not None and not future.done():
-            future.set_result(result)
+        if proposal_id in self._futures:
+            future, creation_time = self._futures.pop(proposal_id)
+            self._reader.record_barrier(creation_time)
+            if not future.done():
+                future.set_result(result)
 
     def _fail_proposals(self, reason: str) -> None:
         futures, self._futures, self._queued, self._forwarded = self._futures, {}, {}, {}
-        for future in futures.values():
+        for future, _ in futures.values():
             if not future.done():
                 future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
 

@@ -9,8 +9,12 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from enum import IntEnum
 
-if sys.platform != "win32":
+try:
     import resource
+except ImportError:  # Windows
+    HAS_OPEN_FILE_LIMIT = False
+else:
+    HAS_OPEN_FILE_LIMIT = True
 
 ACCEPT_LIMIT_FRACTION = 0.9  # of RLIMIT_NOFILE; the rest is for files and outbound connections
 INTERNAL_LIMIT_FRACTION = 0.95  # so that the internal port never waits for an eviction
@@ -93,7 +97,7 @@ def get_open_file_limit() -> int:
 
 def raise_open_file_limit() -> None:
     """Every connection needs a descriptor, and the usual soft limit is 1,024."""
-    if sys.platform != "win32":
+    if HAS_OPEN_FILE_LIMIT:
         soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         limit = _MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else hard_limit
         resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))

@@ -6,11 +6,15 @@
 import asyncio
 import socket
 import ssl
-import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 
-from hearthline.service.connections import LISTEN_BACKLOG, Priority, accept_connections
+from hearthline.service.connections import (
+    HAS_OPEN_FILE_LIMIT,
+    LISTEN_BACKLOG,
+    Priority,
+    accept_connections,
+)
 
 
 @asynccontextmanager
@@ -34,7 +38,7 @@ async def listen_on_port(
             handshakes.add(task := loop.create_task(start_transport(connection)))
             task.add_done_callback(handshakes.discard)
 
-    if sys.platform == "win32":  # has no RLIMIT_NOFILE, and its event loop has no `add_reader`
+    if not HAS_OPEN_FILE_LIMIT:  # the event loop of Windows has no `add_reader` either
         with closing(await loop.create_server(create_protocol, host, port, ssl=context)) as server:
             yield server.sockets[0].getsockname()[1]
         return

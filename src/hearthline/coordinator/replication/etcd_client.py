@@ -51,6 +51,24 @@ class TransactionResponse(msgspec.Struct):
     responses: list[OperationResponse] = []
 
 
+class WatchEvent(msgspec.Struct):
+    """A key that was written."""
+
+    kv: KeyValue
+
+
+class WatchResult(msgspec.Struct):
+    """Consecutive events of a watch."""
+
+    events: list[WatchEvent] = []
+
+
+class WatchResponse(msgspec.Struct):
+    """One line of a watch's stream."""
+
+    result: WatchResult
+
+
 class MemberStatus(msgspec.Struct, rename="camel"):
     """One member's local view. `leader` is 0 when it knows no leader."""
 

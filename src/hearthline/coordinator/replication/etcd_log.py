@@ -6,6 +6,7 @@ One key holds the head position, and one key per index holds a digest and a comp
 import asyncio
 import math
 import zlib
+from collections import deque
 from contextlib import suppress
 
 import aiohttp
@@ -16,6 +17,7 @@ from hearthline.coordinator.replication.etcd_client import (
     KeyValue,
     Request,
     TransactionResponse,
+    WatchResponse,
 )
 from hearthline.coordinator.replication.log import (
     LOG_START,
@@ -35,6 +37,7 @@ _PAGE_RECORD_COUNT = 64
 _MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
 _POLL_INTERVAL_S = 0.5  # bounds the delay when the watch loses an event
 _WATCH_RETRY_S = 0.1
+_WATCHED_RECORD_COUNT = 16
 _MAX_ATTEMPT_COUNT = 3
 _READ_HEAD: Request = {"request_range": {"key": _HEAD_KEY, "serializable": True}}
 # etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable range with stale data after a
@@ -54,6 +57,7 @@ class EtcdLog:
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._changed = asyncio.Event()
         self._last_read: tuple[LogPosition, asyncio.Event] | None = None  # head, and `_changed`
+        self._watched: deque[KeyValue] = deque(maxlen=_WATCHED_RECORD_COUNT)
         self._head_lock = asyncio.Lock()
         self._next_head_read: asyncio.Task[LogPosition | str] | None = None
 
@@ -122,17 +126,27 @@ class EtcdLog:
         with suppress(LogUnavailableError):
             await self._client.compact_history(response.header.revision)
 
-    async def watch_head(self) -> None:
-        """Wake waiting readers whenever the head key changes, until cancelled."""
-        url = f"{self._client.url}/v3/watch"
-        body = msgspec.json.encode({"create_request": {"key": _HEAD_KEY}})
-        timeout = aiohttp.ClientTimeout(total=None)
+    async def watch_records(self) -> None:
+        """Receive new records until cancelled, which saves readers a request for each."""
+        url, timeout = f"{self._client.url}/v3/watch", aiohttp.ClientTimeout(total=None)
+        key_range = {"key": _encode_key(0), "range_end": _encode_key(2**63)}
+        body = msgspec.json.encode({"create_request": {**key_range, "filters": ["NODELETE"]}})
         while True:
-            with suppress(aiohttp.ClientError, OSError):
+            with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
                 async with self._client.session.post(url, data=body, timeout=timeout) as response:
-                    async for _ in response.content.iter_any():
-                        self._notify_readers()
+                    await self._read_watch_stream(response.content)
             await asyncio.sleep(_WATCH_RETRY_S)
+
+    async def _read_watch_stream(self, stream: aiohttp.StreamReader) -> None:
+        buffer = bytearray()
+        async for chunk in stream.iter_any():
+            buffer += chunk
+            if b"\n" in chunk:
+                *lines, buffer = buffer.split(b"\n")
+                for line in filter(None, lines):
+                    response = msgspec.json.decode(line, type=WatchResponse, strict=False)
+                    self._watched.extend(event.kv for event in response.result.events)
+                self._notify_readers()
 
     def _notify_readers(self) -> None:
         self._changed.set()
@@ -169,7 +183,17 @@ class EtcdLog:
                 return str(error)
 
     async def _read_page(self, after: LogPosition) -> list[LogRecord]:
-        changed = self._changed
+        changed, next_key = self._changed, _encode_key(after.index + 1)
+        while self._watched and self._watched[0].key < next_key:
+            self._watched.popleft()
+        if self._watched and self._watched[0].key == next_key:
+            records = []
+            while self._watched and self._watched[0].key == next_key:
+                records.append(_decode_record(self._watched.popleft()))
+                next_key = _encode_key(records[-1].position.index + 1)
+            check_page(after, records, records[-1].position)
+            self._last_read = None if self._watched else (records[-1].position, changed)
+            return records
         response = await self._read_range(after.index + 1, _PAGE_RECORD_COUNT)
         if _decode_head(response).index < after.index:
             # Only a linearizable read distinguishes a lagging member from a rollback.

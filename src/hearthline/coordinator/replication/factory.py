@@ -70,7 +70,10 @@ async def _open_etcd_log(
                 peers.serve_state(credentials.create_context(ssl.Purpose.CLIENT_AUTH)),
                 asyncio.TaskGroup() as group,
             ):
-                tasks = [group.create_task(supervisor.run()), group.create_task(log.watch_head())]
+                tasks = [
+                    group.create_task(supervisor.supervise_member()),
+                    group.create_task(log.watch_records()),
+                ]
                 yield log
                 for task in tasks:
                     task.cancel()

@@ -1,7 +1,6 @@
 """Reads the Raft state in a stopped member's directory. etcd has no API for it without a quorum."""
 
 import asyncio
-import re
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -9,10 +8,12 @@ from typing import NamedTuple
 
 import aiohttp
 import msgspec
+from prometheus_client.parser import text_string_to_metric_families
 
 from hearthline.coordinator.replication.etcd_client import Member
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.wal import RaftPosition, WalState, read_wal_state
 
 # This file marks a member directory, and its parent, once the member has served as a voter.
 SERVED_MARKER = "served"
@@ -25,24 +26,11 @@ _OPTIONS: dict[str, object] = {
     "listen-client-urls": "unix://localhost:3",
     "advertise-client-urls": "unix://localhost:3",
     "pre-vote": "true",
+    "log-level": "error",
 }
-_RAFT_START_PATTERN = re.compile(
-    rb"newRaft (?P<id>[0-9a-f]+) .* commit: (?P<commit>\d+), applied: (?P<applied>\d+), "
-    rb"lastindex: (?P<index>\d+), lastterm: (?P<term>\d+)\]"
-)
-_APPLIED_PATTERN = re.compile(rb"^etcd_server_proposals_applied_total (\S+)", re.MULTILINE)
-_ERROR_PATTERN = re.compile(rb'panic: .*|"error":"[^"]*"|flag provided.*')
+_APPLIED_INDEX_METRIC = "etcd_server_proposals_applied_total"
+_MAX_ERROR_SIZE = 600
 _POLL_INTERVAL_S = 0.02
-
-
-class RaftPosition(NamedTuple):
-    """The last entry of a member's Raft log. A greater position is a more advanced log."""
-
-    term: int
-    entry_index: int
-
-
-EMPTY_POSITION = RaftPosition(0, 0)
 
 
 class VoterDisk(NamedTuple):
@@ -64,6 +52,7 @@ async def inspect_directory(launcher: EtcdLauncher, directory: Path) -> VoterDis
     if not any(map(_has_records, directory.glob("member/wal/*.wal"))):
         return None
     output = b""
+    state: WalState | None = None
     with tempfile.TemporaryDirectory() as name:
         async with launcher.run_isolated(directory, _OPTIONS, Path(name)) as process:
             assert process.stderr is not None
@@ -71,35 +60,31 @@ async def inspect_directory(launcher: EtcdLauncher, directory: Path) -> VoterDis
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_POLL_INTERVAL_S):
                         output += await process.stderr.read(2**16)
-                start = _RAFT_START_PATTERN.search(output)
-                members = await _fetch_replayed_members(Path(name), start) if start else None
-                if start and members is not None:
-                    voter_ids = {member.id for member in members if not member.is_learner}
-                    position = RaftPosition(int(start["term"]), int(start["index"]))
-                    is_voter = int(start["id"], 16) in voter_ids
-                    return VoterDisk(directory, position, members) if is_voter else None
+                with suppress(aiohttp.ClientError):
+                    applied_index = await _fetch_applied_index(Path(name))
+                    state = state or await asyncio.to_thread(read_wal_state, directory)
+                    if max(applied_index, state.snapshot_index) >= state.commit_index:
+                        members = await _fetch_members(Path(name))
+                        voter_ids = {member.id for member in members if not member.is_learner}
+                        disk = VoterDisk(directory, state.position, members)
+                        return disk if state.member_id in voter_ids else None
     if not (directory / SERVED_MARKER).exists():
         return None  # a power loss while etcd creates its files leaves them unreadable
-    reason = b"; ".join(_ERROR_PATTERN.findall(output)[-2:]).decode(errors="replace")
+    reason = output[:_MAX_ERROR_SIZE].decode(errors="replace")
     raise LogUnavailableError(
         f"etcd cannot read {directory} ({reason}); "
         "free disk space, or delete the directory if it is corrupt"
     )
 
 
-async def _fetch_replayed_members(
-    socket_directory: Path, start: re.Match[bytes]
-) -> list[Member] | None:
-    """Return the member list, or None until etcd has applied all of its committed entries."""
-    try:
-        metric = _APPLIED_PATTERN.search(
-            await _fetch_page(socket_directory / _METRICS_SOCKET, "metrics")
-        )
-        if metric is None or max(float(metric[1]), int(start["applied"])) < int(start["commit"]):
-            return None
-        data = await _fetch_page(socket_directory / _PEER_SOCKET, "members")
-    except aiohttp.ClientError:
-        return None
+async def _fetch_applied_index(socket_directory: Path) -> float:
+    page = await _fetch_page(socket_directory / _METRICS_SOCKET, "metrics")
+    families = text_string_to_metric_families(page.decode())
+    return sum(item.samples[0].value for item in families if item.name == _APPLIED_INDEX_METRIC)
+
+
+async def _fetch_members(socket_directory: Path) -> list[Member]:
+    data = await _fetch_page(socket_directory / _PEER_SOCKET, "members")
     # This endpoint spells the key "id", and the gateway spells it "ID".
     return [
         msgspec.convert(item | {"ID": item["id"]}, Member)

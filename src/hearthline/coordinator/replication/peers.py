@@ -15,8 +15,8 @@ from yarl import URL
 
 from hearthline.coordinator.replication.etcd_client import EtcdClient, Member, request_json
 from hearthline.coordinator.replication.etcd_process import get_listen_url
-from hearthline.coordinator.replication.inspection import RaftPosition
 from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.wal import RaftPosition
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import HearthlineError
 
@@ -32,7 +32,7 @@ class Stage(StrEnum):
     SERVING = "serving"  # a voter that knows the leader
 
 
-class Invitation(msgspec.Struct, frozen=True):
+class BootstrapConfig(msgspec.Struct, frozen=True):
     """Permission for the coordinators `names` to start one empty voter each."""
 
     names: list[str]
@@ -49,9 +49,9 @@ class PeerState(msgspec.Struct):
     leader_name: str | None = None
     position: RaftPosition | None = None  # None until the disk has been read
     is_erased: bool = False  # the disk shows no trace of a voter
-    reserved_by: str | None = None  # the only attempt whose invitation this supervisor accepts
-    invitation: Invitation | None = None
-    format_version: Literal[1] = 1
+    reserved_by: str | None = None  # the only attempt whose `bootstrap` this supervisor accepts
+    bootstrap: BootstrapConfig | None = None
+    format_version: Literal[1, 2] = 2
 
 
 class PeerGroup:

@@ -12,16 +12,16 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from hearthline.coordinator.replication.etcd_client import Member, request_json
-from hearthline.coordinator.replication.inspection import EMPTY_POSITION
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.membership import get_peer_urls
 from hearthline.coordinator.replication.peers import (
     POLL_INTERVAL_S,
-    Invitation,
+    BootstrapConfig,
     PeerGroup,
     PeerState,
     Stage,
 )
+from hearthline.coordinator.replication.wal import EMPTY_POSITION
 
 _BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
 _MIN_REQUEST_TIMEOUT_S = 5.0  # etcd adds two election timeouts
@@ -49,7 +49,7 @@ def is_majority_erased(states: dict[str, PeerState]) -> bool:
 
 
 async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
-    """Confirm that no member ran since `states` was read, and void all earlier invitations.
+    """Confirm that no member ran since `states` was read, and void all earlier configurations.
 
     The caller leaves `Stage.STOPPED` first, so at most one of two concurrent callers succeeds.
     """
@@ -63,12 +63,12 @@ async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
             raise LogUnavailableError(f"coordinator {name} changed state during recovery")
 
 
-def find_invitation(peers: PeerGroup, states: dict[str, PeerState]) -> Invitation | None:
-    """Return this coordinator's invitation from the source that reserved it last, if any."""
+def find_bootstrap(peers: PeerGroup, states: dict[str, PeerState]) -> BootstrapConfig | None:
+    """Return this coordinator's configuration from the source that reserved it last, if any."""
     for state in states.values():
         is_current = state.attempt_id == peers.state.reserved_by
-        if is_current and state.invitation and peers.own.name in state.invitation.names:
-            return state.invitation
+        if is_current and state.bootstrap and peers.own.name in state.bootstrap.names:
+            return state.bootstrap
     return None
 
 
@@ -80,48 +80,48 @@ def compute_startup_delay_s(
     A starting member of etcd 3.5 asks each running peer whether a downgrade is enabled. That needs
     a quorum, so each request runs into etcd's request timeout.
     """
-    source_id = peers.state.attempt_id if peers.state.invitation else peers.state.reserved_by
+    source_id = peers.state.attempt_id if peers.state.bootstrap else peers.state.reserved_by
     source = next((state for state in states.values() if state.attempt_id == source_id), None)
-    if source is None or source.invitation is None or source.invitation.is_new_cluster:
+    if source is None or source.bootstrap is None or source.bootstrap.is_new_cluster:
         return 0.0
     if any(
         name not in states or states[name].reserved_by != source_id
-        for name in source.invitation.names
+        for name in source.bootstrap.names
     ):
         return 0.0
     request_count = sum(range(len(peers.coordinators) // 2 + 1))
     return request_count * (_MIN_REQUEST_TIMEOUT_S + 2 * election_s)
 
 
-def build_invitation(peers: PeerGroup, members: list[Member]) -> Invitation:
+def build_bootstrap(peers: PeerGroup, members: list[Member]) -> BootstrapConfig:
     """Invite a quorum minus one of the voters among the source's `members`."""
     voters = [peers.get_member_name(member) for member in members if not member.is_learner]
     candidates = list((peers.coordinators.keys() & voters) - {peers.own.name})
     random.shuffle(candidates)  # an uncommitted entry may remove one; the next attempt differs
     names = candidates[: len(voters) // 2]
-    return Invitation(names, get_peer_urls(peers, members), is_new_cluster=False)
+    return BootstrapConfig(names, get_peer_urls(peers, members), is_new_cluster=False)
 
 
-async def publish_invitation(peers: PeerGroup, invitation: Invitation) -> None:
-    """Publish `invitation` one name at a time, each once the previous member serves its peers.
+async def publish_bootstrap(peers: PeerGroup, bootstrap: BootstrapConfig) -> None:
+    """Publish `bootstrap` one name at a time, each once the previous member serves its peers.
 
     A starting member binds its peer port, queries every peer and only then serves requests, so
     two that start together block each other.
     """
-    await _wait_for_member_list(peers, peers.own.name, invitation)
-    for count, name in enumerate(invitation.names, 1):
-        peers.state.invitation = replace(invitation, names=invitation.names[:count])
-        await _wait_for_member_list(peers, name, invitation)
-        if peers.state.invitation is None:
+    await _wait_for_member_list(peers, peers.own.name, bootstrap)
+    for count, name in enumerate(bootstrap.names, 1):
+        peers.state.bootstrap = replace(bootstrap, names=bootstrap.names[:count])
+        await _wait_for_member_list(peers, name, bootstrap)
+        if peers.state.bootstrap is None:
             return  # withdrawn, because the source was elected
 
 
-async def _wait_for_member_list(peers: PeerGroup, name: str, invitation: Invitation) -> None:
-    """Wait until the peer port of coordinator `name` serves the members of `invitation`."""
+async def _wait_for_member_list(peers: PeerGroup, name: str, bootstrap: BootstrapConfig) -> None:
+    """Wait until the peer port of coordinator `name` serves the members of `bootstrap`."""
     url = f"{peers.coordinators[name].etcd_peer_url}/members"
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
         with suppress(LogUnavailableError):
             members = await request_json(peers.session, url, None, list[Member])
-            if get_peer_urls(peers, members) == invitation.peer_urls:
+            if get_peer_urls(peers, members) == bootstrap.peer_urls:
                 return

@@ -17,7 +17,6 @@ from hearthline.coordinator.replication import membership, recovery
 from hearthline.coordinator.replication.etcd_log import MAX_ELECTION_TIMEOUT_COUNT, EtcdLog
 from hearthline.coordinator.replication.etcd_process import QUOTA_SIZE, EtcdLauncher
 from hearthline.coordinator.replication.inspection import (
-    EMPTY_POSITION,
     SERVED_MARKER,
     VoterDisk,
     inspect_directory,
@@ -25,11 +24,12 @@ from hearthline.coordinator.replication.inspection import (
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.peers import (
     POLL_INTERVAL_S,
-    Invitation,
+    BootstrapConfig,
     PeerGroup,
     PeerState,
     Stage,
 )
+from hearthline.coordinator.replication.wal import EMPTY_POSITION
 from hearthline.pool.files import write_atomically
 
 _logger = logging.getLogger(__name__)
@@ -64,7 +64,7 @@ class MemberSupervisor:
         self._leader = (0, 0)  # member ID and term
         self._last_message = ""
 
-    async def run(self) -> None:
+    async def supervise_member(self) -> None:
         """Start the member, and start it again whenever it stops, until cancelled."""
         while True:
             try:
@@ -83,8 +83,8 @@ class MemberSupervisor:
         states = await self._peers.fetch_states()
         if contact_name := membership.choose_contact(self._peers, states):
             await self._join_quorum(contact_name, states)
-        elif invitation := recovery.find_invitation(self._peers, states):
-            await self._accept_invitation(invitation)
+        elif bootstrap := recovery.find_bootstrap(self._peers, states):
+            await self._start_empty_voter(bootstrap)
         elif self._peers.state.position is None:
             await self._read_disk()
         elif recovery.choose_source(self._peers, states) == self._peers.own.name:
@@ -127,18 +127,18 @@ class MemberSupervisor:
         if self._best_disk is None:
             urls = {name: item.etcd_peer_url for name, item in self._peers.coordinators.items()}
             state.reserved_by = state.attempt_id
-            state.invitation = Invitation(list(urls), urls, is_new_cluster=True)
-            await self._accept_invitation(state.invitation)
+            state.bootstrap = BootstrapConfig(list(urls), urls, is_new_cluster=True)
+            await self._start_empty_voter(state.bootstrap)
         else:
             _logger.info("recovering the etcd cluster from this log at %s", state.position)
-            invitation = recovery.build_invitation(self._peers, self._best_disk.members)
-            await self._run_member(self._best_disk.directory, {}, invitation)
+            bootstrap = recovery.build_bootstrap(self._peers, self._best_disk.members)
+            await self._run_member(self._best_disk.directory, {}, bootstrap)
 
-    async def _accept_invitation(self, invitation: Invitation) -> None:
+    async def _start_empty_voter(self, bootstrap: BootstrapConfig) -> None:
         self._peers.state.stage = Stage.JOINING
-        cluster_state = "new" if invitation.is_new_cluster else "existing"
+        cluster_state = "new" if bootstrap.is_new_cluster else "existing"
         _logger.info("starting an empty voter of the %s etcd cluster", cluster_state)
-        await self._run_empty_member(invitation.peer_urls, cluster_state)
+        await self._run_empty_member(bootstrap.peer_urls, cluster_state)
 
     async def _run_empty_member(self, peer_urls: dict[str, str], cluster_state: str) -> None:
         directory = self._directory / f"etcd-{self._peers.state.attempt_id}"
@@ -152,7 +152,7 @@ class MemberSupervisor:
         await self._run_member(directory, options)
 
     async def _run_member(
-        self, directory: Path, options: dict[str, str], invitation: Invitation | None = None
+        self, directory: Path, options: dict[str, str], bootstrap: BootstrapConfig | None = None
     ) -> None:
         """Run etcd until it exits or must stop, and raise the reason."""
         self._failure_count += 1
@@ -161,8 +161,8 @@ class MemberSupervisor:
                 self._launcher.run_member(directory, options) as process,
                 asyncio.TaskGroup() as tasks,
             ):
-                if invitation is not None:
-                    tasks.create_task(recovery.publish_invitation(self._peers, invitation))
+                if bootstrap is not None:
+                    tasks.create_task(recovery.publish_bootstrap(self._peers, bootstrap))
                 tasks.create_task(_repeat_call(self._update_leader, POLL_INTERVAL_S))
                 tasks.create_task(self._stop_when_stalled())
                 tasks.create_task(self._maintain_member(directory))
@@ -231,7 +231,7 @@ class MemberSupervisor:
         _logger.info("the etcd member is serving; the leader is %s", self._log.get_leader_name())
         self._failure_count = 0
         self._last_message = ""
-        self._peers.state.invitation = None
+        self._peers.state.bootstrap = None
         for path in (directory / SERVED_MARKER, self._directory / SERVED_MARKER):
             await asyncio.to_thread(write_atomically, path, b"")
         (self._directory / DATA_LOSS_MARKER).unlink(missing_ok=True)
