@@ -19,6 +19,12 @@ from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
 
+def describe_reveal(reveal, final) -> str:
+    sent_ms = reveal.scheduled_pool_ms + reveal.lag_ms
+    is_early = final and sent_ms <= final.header.deadlines.send_by_ms - final.header.extension_ms
+    return f"{'by' if is_early else 'after'} send-by: {reveal.outcome}"
+
+
 def run_seed(output_directory: Path, seed: int) -> dict:
     scenario, directory = draw_scenario(seed), output_directory / str(seed)
     result = {"seed": seed, "coordinators": scenario.coordinators, "faults": {}, "reveals": {}}
@@ -34,7 +40,7 @@ def run_seed(output_directory: Path, seed: int) -> dict:
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
         result["reveals"] = Counter(
-            reveal.outcome
+            describe_reveal(reveal, history.final_rounds.get(reveal.round_number))
             for reveal in history.select_events(RevealAttempt)
             if reveal.worker_index < history.plan.honest_worker_count
         )

@@ -142,6 +142,7 @@ class LoadGenerator:
             if models is not None:
                 models.start_prefetch(opening)
             if submission_plan and await commits[worker.key]:
+                tasks.create_task(worker.wait_for_commit_close(round_number))
                 await worker.send_reveal(submission_plan, int(lead_times_ms[worker.index]))
             header_reads.add(await worker.fetch_round(opening, models))
 

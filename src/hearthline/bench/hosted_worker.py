@@ -38,6 +38,7 @@ from hearthline.protocol.records import (
     RoundOpening,
     compute_header_digest,
 )
+from hearthline.worker.connection import PoolConnection
 
 _MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s
 _STATUS_INTERVAL_S = 0.01
@@ -77,6 +78,8 @@ class HostedWorker:
             self.signing_key = self._context.plan.derive_key(*labels)
             self.key = get_public_key(self.signing_key)
         pool_id = self._context.pool.pool_id
+        if self._client.latest_status is None:
+            await self._client.get_status()
         try:
             return await reserve_slot(self._client, self.signing_key, pool_id, opening)
         except RefusedError as error:
@@ -113,6 +116,11 @@ class HostedWorker:
             )
         )
         return receipt
+
+    async def wait_for_commit_close(self, round_number: int) -> None:
+        """Poll the status as the standard worker does between its commit and its reveal."""
+        connection = PoolConnection(self._watcher.pool, self._client, self._watcher.storage)
+        await connection.wait_for_commit_close(round_number)
 
     async def send_reveal(self, submission_plan: SubmissionPlan, lead_time_ms: int) -> None:
         """Start the upload `lead_time_ms` before the deadline that the reveal phase began with."""
