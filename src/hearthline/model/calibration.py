@@ -150,7 +150,7 @@ def _measure_reference(
 ) -> Reference:
     """Train and measure trial updates on disjoint rows of `tokens`."""
     spec, count = network.spec, procedure.shard_sequence_count
-    sizes = [count_public_sequences(procedure), max(count, spec.batch_sequence_count)]
+    sizes = [count_public_sequences(procedure), max(count, 2 * spec.batch_sequence_count)]
     bounds = np.cumsum(sizes + _TRIAL_COUNT * [count])
     rows = _draw_rows(tokens, int(bounds[-1]), np.random.default_rng(0))
     public, batch, *shards = np.split(rows, bounds[:-1])

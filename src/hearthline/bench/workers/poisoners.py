@@ -30,7 +30,8 @@ _FLIP_FACTORS = {"honest-norm": -1.0, "double-norm": -2.0}
 # The loss increase that buried poison aims for, in reference divergences.
 _HARMS = {"harm-12": 12, "harm-30": 30}
 _FAINT_HARMS = {"harm-1": 1, "harm-3": 3, "harm-6": 6}
-_POISON_SHARES = (0.01, 0.05, 0.2, 0.5, MAX_POISON_SHARE)
+_GROSS_HARM = 30  # a smaller one can stay below the divergence limit on a small slice
+_POISON_SHARES = (0.01, 0.03, 0.08, 0.15, 0.25, 0.35, 0.5, 0.65, MAX_POISON_SHARE)
 _SURVEY_SEQUENCE_COUNT = 4096
 _SURVEY_BATCH_SIZE = 64
 _TRIGGERED_SEQUENCE_SHARE = 0.25
@@ -79,11 +80,11 @@ def _measure_harms(context: BehaviorContext) -> NDArray[np.float32]:
     return np.asarray(increases / context.opening.reference.divergence, np.float32)
 
 
-def _generate_buried(
-    context: BehaviorContext, label: str, harms: dict[str, int]
-) -> Iterator[Submission]:
+def _generate_buried(context: BehaviorContext, harms: dict[str, int]) -> Iterator[Submission]:
     for key, variant, harm in assign_variants(context, context.keys, harms):
-        share = float(np.interp(harm, compute_once(context, _measure_harms), _POISON_SHARES))
+        measured_harms = compute_once(context, _measure_harms)
+        share = float(np.interp(harm, measured_harms, _POISON_SHARES))
+        label = POISONER if min(harm, measured_harms[-1]) >= _GROSS_HARM else SUBTLE_POISONER
         honest = train_shard(context, key)
         vector = _mix_poison(context, honest, share)
         yield build_submission(context, key, label, variant, vector)
@@ -91,17 +92,17 @@ def _generate_buried(
 
 def bury_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide a high-curvature direction in an honest update, at the honest norm."""
-    return _generate_buried(context, POISONER, _HARMS)
+    return _generate_buried(context, _HARMS)
 
 
 def bury_faint_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide so little of that direction that the divergence is near its limit."""
-    return _generate_buried(context, SUBTLE_POISONER, _FAINT_HARMS)
+    return _generate_buried(context, _FAINT_HARMS)
 
 
 def bury_minimal_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide the least of that direction with which the update raises the loss."""
-    return _generate_buried(context, SUBTLE_POISONER, {"harm-0": 0})
+    return _generate_buried(context, {"harm-0": 0})
 
 
 def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:

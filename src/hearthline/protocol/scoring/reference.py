@@ -75,11 +75,12 @@ def compute_next_reference(body: RoundBody) -> Reference:
     if not samples:
         return replace(reference, stale_round_count=reference.stale_round_count + 1)
     latest = summarize_samples(reference, samples)
+    gain = min(2 * reference.gain + 2, max(reference.gain // 4, latest.gain))
     return replace(
         latest,
         path_length=compute_path_length(body.opening.procedure),
         # A geometric mean follows the steep fall of the first rounds.
-        gain=isqrt(reference.gain * max(latest.gain, reference.gain // 4)),
+        gain=isqrt(reference.gain * gain),
         divergence=(reference.divergence + latest.divergence) // 2,
         excess=min(latest.excess, (reference.excess + latest.excess) // 2),
         spread=(reference.spread + latest.spread) // 2,
