@@ -3,7 +3,8 @@ from concurrent.futures import CancelledError
 import numpy as np
 import pytest
 
-from hearthline.model.network import Network, set_thread_count
+from hearthline.model.kernels import set_thread_count
+from hearthline.model.network import Network
 from hearthline.model.parallel import start_jobs
 from tests.support.scoring import get_tiny_round
 

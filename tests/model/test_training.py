@@ -1,5 +1,6 @@
 """The training procedure, its tuning, and the known answer."""
 
+import dataclasses
 import os
 import subprocess
 import sys
@@ -20,7 +21,7 @@ from hearthline.model.training import ProcedureTrainer, measure_distance
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import UNSCORED_FLAG
-from hearthline.protocol.training.procedure import ScheduleState
+from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig
 from hearthline.protocol.training.schedule import compute_procedure
 from tests.support.scoring import calibrate_round, get_tiny_round
 
@@ -111,6 +112,27 @@ def test_prompts_are_no_targets_and_padding_costs_nothing(tiny):
     assert network.token_count - start_count == 4 * 30
     prompt, whole = (network.compute_loss(tiny.adapter, tiny.batch[:4, :end]) for end in (10, 30))
     assert loss == pytest.approx((29 * whole - 9 * prompt) / 20, rel=1e-5)
+
+
+def test_diverged_training_gives_a_zero_update(tiny):
+    trainer = build_trainer(dataclasses.replace(tiny, adapter=tiny.adapter * np.nan))
+    assert not trainer.train_shard(tiny.batch[:8]).values.any()
+
+
+def test_procedure_is_that_of_protocol_version_2(tiny):
+    """Any other result fails every existing pool's audits, so it needs a new protocol version."""
+    tokens = (np.arange(32 * 64, dtype=np.int32) ** 2 % 89 + 32).reshape(32, 64)
+    adapter = np.float32(np.arange(tiny.spec.value_count) ** 2 % 1009 / 1009 - 0.5) / 10
+    config = TrainingConfig(training_batch_size=4, learning_rate=0.005)
+    procedure = compute_procedure(Parameters(training=config), ScheduleState())
+    trainer = ProcedureTrainer(tiny.network, procedure, adapter, tokens)
+    difference, state, _ = trainer.compute_difference(tokens[16:])
+    assert difference[::9000].tolist() == pytest.approx(
+        [-0.017018, -0.0069645, -0.00095921, -0.0015505], abs=2e-6
+    )
+    assert state[::9000].tolist() == pytest.approx(
+        [0.0071258, 0.0061728, 0.0077604, 0.0026306], rel=1e-3
+    )
 
 
 def test_rows_without_targets_give_a_zero_update(tiny):

@@ -14,7 +14,8 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import torch
 
-from hearthline.model.network import Network, limit_thread_count
+from hearthline.model.kernels import limit_thread_count
+from hearthline.model.network import Network
 
 ParametersT = ParamSpec("ParametersT")
 ResultT = TypeVar("ResultT")

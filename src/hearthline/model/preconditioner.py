@@ -18,7 +18,7 @@ from hearthline.protocol.tokens import Tokens
 
 _MAX_RANK = 128  # directions per covariance; whole ones would be larger than the base model
 DAMPING = 0.2  # relative to a covariance's mean eigenvalue
-_REGULARIZATION = 1e-3  # keeps the sketch of a singular covariance invertible
+_REGULARIZATION = 4e-6  # per coordinate; exceeds the rounding error of a singular covariance
 
 
 class CovarianceSketch:
@@ -42,7 +42,7 @@ class CovarianceSketch:
         product = self._product.double()
         product *= product.shape[1] / self._trace.double().clamp(min=1e-300)
         core = DAMPING * self._fold_columns(product) + product @ product.T
-        core.diagonal().add_(_REGULARIZATION)
+        core.diagonal().add_(_REGULARIZATION * product.shape[1])
         factor = torch.linalg.cholesky_ex(core).L
         basis: Tensor = torch.linalg.solve_triangular(factor, product, upper=False)
         return basis.float().contiguous()

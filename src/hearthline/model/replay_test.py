@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import torch
+import transformers
 from msgspec.structs import replace
 
 from hearthline.model.adapter import Adapter
@@ -19,6 +20,13 @@ TOLERANCE_SHARE = 0.1  # of `audit_tolerance`; the rest is for other shards, mod
 _SEQUENCE_COUNT = 12
 _BATCH_SIZE = 4
 _SEED = hash_tagged("replay-test")
+
+
+def _describe_environment(network: Network) -> str:
+    return (
+        f"torch {torch.__version__}, transformers {transformers.__version__}, device "
+        f"{network.device} and {torch.backends.cpu.get_cpu_capability()} CPU kernels"
+    )
 
 
 def _compute_answer(
@@ -42,7 +50,9 @@ def build_replay_test(
         update_scale=UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent / update_rms,
     )
     answer = _compute_answer(network, procedure, adapter, tokens)
-    return ReplayTest(procedure=procedure, sketch=answer)
+    return ReplayTest(
+        procedure=procedure, sketch=answer, environment=_describe_environment(network)
+    )
 
 
 def check_replay_test(
@@ -54,10 +64,8 @@ def check_replay_test(
         if not is_sketch_close(answer[part], test.sketch[part], TOLERANCE_SHARE * tolerance):
             raise HearthlineError(
                 f"this machine does not reproduce the pool's training within "
-                f"{TOLERANCE_SHARE * tolerance:g}, so it would fail audits (torch "
-                f"{torch.__version__} on {network.device}, CPU kernels "
-                f"{torch.backends.cpu.get_cpu_capability()}). Use an x86-64 CPU with AVX2 and the "
-                "operator's versions of torch and transformers, leave ATEN_CPU_CAPABILITY, "
-                "ONEDNN_MAX_CPU_ISA and MKL_CBWR unset, and import hearthline.model before the "
-                "first torch operation"
+                f"{TOLERANCE_SHARE * tolerance:g}, so it would fail audits. It has "
+                f"{_describe_environment(network)}; the pool was calibrated with "
+                f"{test.environment}. Use the same, leave ATEN_CPU_CAPABILITY, ONEDNN_MAX_CPU_ISA "
+                "and MKL_CBWR unset, and import hearthline.model before the first torch operation"
             )

@@ -111,6 +111,8 @@ class ProcedureTrainer:
         """Train on `tokens` in order. `should_stop` is polled after each optimizer step."""
         difference, state, sequence_count = self.compute_difference(tokens, should_stop)
         difference *= np.float32(self._procedure.update_scale)
+        if not np.isfinite(difference).all() or not np.isfinite(state).all():
+            difference[:] = state[:] = 0  # earns nothing, and stops no worker or auditor
         values = quantize_update(self._network.spec, difference, self._max_update_norm)
         state *= np.float32(32767) / max(state.max(), np.float32(1e-20))
         return TrainedUpdate(values, np.rint(state).astype(np.int16), sequence_count)

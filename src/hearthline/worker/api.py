@@ -45,8 +45,8 @@ if TYPE_CHECKING:
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
-# The time for building an update's file, relative to its training time. Later rounds measure it.
-_INITIAL_FILE_TIME_RATIO = 1.0
+# The time for building an update's file, relative to its training time, unless more is measured.
+_MIN_FILE_TIME_RATIO = 0.9
 _FILE_TIME_SAFETY_FACTOR = 1.25
 
 _logger = logging.getLogger(__name__)
@@ -94,7 +94,7 @@ class Worker:
         self._last_round_number = 0
         self._last_step = 0  # of the round of the last submission
         self._training_start_s = 0.0
-        self._file_time_ratio = _INITIAL_FILE_TIME_RATIO
+        self._file_time_ratio = _MIN_FILE_TIME_RATIO
 
     @property
     def earnings(self) -> Account:
@@ -188,7 +188,7 @@ class Worker:
         pending = PendingSubmission(self.pool_id, messages, data)
         self._directory.save_pending(pending)
         ratio = (time.monotonic() - start_s) / max(1e-3, start_s - self._training_start_s)
-        self._file_time_ratio = _FILE_TIME_SAFETY_FACTOR * ratio
+        self._file_time_ratio = max(_MIN_FILE_TIME_RATIO, _FILE_TIME_SAFETY_FACTOR * ratio)
         self._models.start_prefetch(opening)
         return await self._deliver_submission(pending)
 

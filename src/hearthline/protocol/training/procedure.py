@@ -76,3 +76,4 @@ class ReplayTest(msgspec.Struct, frozen=True, kw_only=True):
 
     procedure: TrainingProcedure
     sketch: bytes  # of the update, then of the optimizer's state
+    environment: str = ""  # the libraries that computed it, for error messages
