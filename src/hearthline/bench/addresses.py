@@ -40,9 +40,8 @@ def build_config(
     for index, host in enumerate(coordinator_hosts):
         public, internal = allocate_addresses(host), allocate_addresses(host)
         etcd_urls = [f"https://{host}:{next(ports)}" for _ in range(_ETCD_PORT_COUNT)]
-        coordinators.append(
-            CoordinatorConfig(f"coordinator-{index}", *public, *etcd_urls, *internal)
-        )
+        addresses = [*public, *etcd_urls, *internal]
+        coordinators.append(CoordinatorConfig(f"coordinator-{index}", *addresses))
     storage = tuple(
         StorageConfig(f"storage-{index}", *allocate_addresses(host))
         for index, host in enumerate(storage_hosts)

@@ -32,7 +32,8 @@ from hearthline.bench.workers.behavior import (
 from hearthline.client.assets import AssetCache
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
-from hearthline.model.network import Network, set_thread_count
+from hearthline.model.kernels import set_thread_count
+from hearthline.model.network import Network
 from hearthline.model.training import ProcedureTrainer, count_public_sequences
 from hearthline.model.updates import build_update_file
 from hearthline.pool.files import write_atomically

@@ -12,7 +12,7 @@ from hearthline.bench.plan import PLAN_FILE, REFERENCE_COUNT, RunPlan, assign_ma
 from hearthline.bench.scenario import LEADER, Scenario, is_host_fault
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import load_behavior
-from hearthline.model.network import set_thread_count
+from hearthline.model.kernels import set_thread_count
 from hearthline.model.presets import PRESETS, ModelOptions
 from hearthline.operations.init import create_pool
 from hearthline.pool.config import (
