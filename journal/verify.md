@@ -3,7 +3,7 @@
 **Problem.** A full round has 20,000 updates of 2.2 MB. `verify` must add 44 GB without holding it.
 
 Each of several tasks downloads 32 MiB of updates, then adds them in a thread with the validators'
-own sum function. `benchmarks/verify_throughput.py` measures that stage against one storage node on
+own sum function. `benchmarks/verify_throughput.py` (commit 2b7f596) measures that stage against one storage node on
 loopback, with 500 distinct updates in its page cache, and checks the sum. The 32-core AMD EPYC
 machine was shared, at a load average of about 130.
 

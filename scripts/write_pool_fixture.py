@@ -1,33 +1,30 @@
 """Write an archive of a small pool with final rounds, which later versions must still open.
 
-Run `python -m scripts.write_pool_fixture` from the repository root, once per release.
+Run `python -m scripts.write_pool_fixture RELEASE` from the repository root, once per release.
 """
 
 import shutil
+import sys
 import tarfile
 import tempfile
-from importlib.metadata import version
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from hearthline.local.pool import LocalPool
 from hearthline.model.corpus.options import CorpusOptions
-from hearthline.model.presets import PRESETS
 from tests.support.operations import invoke_command, invoke_json, run_training_round
-from tests.support.pools import create_tiny_pool
+from tests.support.pools import build_test_parameters, create_tiny_pool
 
 ROUND_COUNT = 3
-OUTPUT_PATH = Path("tests/fixtures", f"pool-{version('hearthline')}.tar.xz")
 
 
-def main() -> None:
+def write_fixture(output_path: Path) -> None:
     with tempfile.TemporaryDirectory() as name:
         pool = create_tiny_pool(
             Path(name, "pool"),
             validator_count=3,
+            parameters=build_test_parameters(replays_per_validator=2),  # leaves rewards pending
             data=sorted(Path("src/hearthline").glob("[cp]*/*.py")),
-            model_options=replace(PRESETS["tiny"], rank=8),
+            model_options={"rank": 4, "batch_sequence_count": 16, "shard_sequence_count": 32},
             corpus_options=CorpusOptions(held_out_percent=50),
         )
         with LocalPool(pool, Path(name, "logs")) as nodes:
@@ -37,16 +34,17 @@ def main() -> None:
             invoke_json("payout-address", nodes.urls[0], "address-0", "--directory", directory)
             for _ in range(ROUND_COUNT - 1):
                 last_round = run_training_round(pool).header.round_number
+            assert invoke_json("settle", pool.path, "--paid-through-round=0")["is_new"]
+            assert invoke_json("status", nodes.urls[0])["status"]["pending_amount"]
             options = ["--first-round=1", f"--last-round={last_round}"]
             invoke_command(
                 "settlement", nodes.urls[0], *options, "--output", pool.path / "paid.json"
             )
         shutil.rmtree(pool.public_directory / "models")  # symbolic links, recreated on demand
-        OUTPUT_PATH.parent.mkdir(exist_ok=True)
-        with tarfile.open(OUTPUT_PATH, "w:xz") as archive:
+        with tarfile.open(output_path, "w:xz") as archive:
             archive.add(pool.path, "pool")
-    print(f"{OUTPUT_PATH}: {last_round} rounds, {OUTPUT_PATH.stat().st_size:,} bytes")
+    print(f"{output_path}: {last_round} rounds, {output_path.stat().st_size:,} bytes")
 
 
 if __name__ == "__main__":
-    main()
+    write_fixture(Path("tests/fixtures", f"pool-{sys.argv[1]}.tar.xz"))

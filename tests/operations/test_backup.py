@@ -8,7 +8,13 @@ from hearthline.operations.restore import compute_round_bound
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
-from tests.support.operations import call_pool, invoke_json, run_round, run_training_round
+from tests.support.operations import (
+    call_pool,
+    invoke_command,
+    invoke_json,
+    run_round,
+    run_training_round,
+)
 from tests.support.pools import build_test_parameters, create_tiny_pool
 
 
@@ -56,6 +62,9 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
         set_address(pool, "replacement")
         assert get_settled_address(url, key, opening.round_number) is None
         assert get_settled_address(url, key, run_round(pool).header.round_number) == "replacement"
+        with pytest.raises(HearthlineError, match="lost"):
+            get_settled_address(url, key, lost.header.round_number, option)
+        assert "Lost in restores" in invoke_command("status", url).stdout
         body = call_pool(
             pool, lambda connection: connection.coordinator.get_record(next_round)
         ).body

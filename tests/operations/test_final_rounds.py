@@ -2,7 +2,11 @@
 
 import asyncio
 import csv
+import json
+import re
 import shutil
+import urllib.request
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -14,9 +18,11 @@ from hearthline.client.assets import AssetCache, link_base_files
 from hearthline.local.pool import LocalPool
 from hearthline.operations.settlement import escape_cell
 from hearthline.operations.verify import RoundVerifier, verify_rounds
+from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import Settlement, is_payment_valid
+from tests.support.fixtures import extract_fixture
 from tests.support.operations import (
     call_pool,
     invoke_command,
@@ -58,6 +64,34 @@ def test_every_round_verifies(trained):
 def test_verify_refuses_an_unknown_round_or_pool(trained, option, message):
     with pytest.raises(HearthlineError, match=message):
         invoke_command("verify", trained.url, option)
+
+
+def test_urls_of_two_pools_are_refused(trained, tmp_path):
+    other = PoolDirectory(extract_fixture("pool-0.1.0", tmp_path) / "pool")
+    with LocalPool(other) as nodes:
+        nodes.start_coordinator("coordinator-0")
+        call_pool(other, lambda connection: connection.coordinator.get_status())
+        for command in ("status", "verify", "balances"):
+            with pytest.raises(HearthlineError, match="different pools"):
+                invoke_command(command, f"{trained.url},{nodes.urls[0]}")
+
+
+def test_status_shows_the_budget_and_why_training_stopped(trained):
+    invoke_json("pool", "set", trained.pool.path, "total_budget=1000")
+    output = invoke_command("status", trained.url).stdout
+    invoke_json("pool", "set", trained.pool.path, "total_budget=0")
+    assert "raise total_budget to continue" in output and " of 1,000; " in output
+
+
+def test_nodes_serve_every_metric_of_the_example_alerts_and_dashboard(trained):
+    directory = Path(__file__).parents[2] / "examples" / "monitoring"
+    dashboard = json.loads((directory / "grafana" / "dashboards" / "hearthline.json").read_text())
+    names = re.findall(r"hearthline_\w+", f"{dashboard} {(directory / 'alerts.yml').read_text()}")
+    served_names = set()
+    for node in (*trained.pool.config.coordinators, *trained.pool.config.storage):
+        with urllib.request.urlopen(f"{node.url}/metrics") as response:
+            served_names.update(re.findall(r"(?m)^\w+", response.read().decode()))
+    assert set(names) - served_names == set()
 
 
 def list_problems(pool, record):

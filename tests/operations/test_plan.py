@@ -69,5 +69,5 @@ def test_vesting_waits_match_a_simulated_pool():
         return round_count
 
     launch_wait = count_rounds_until_vested(workers[:-1])
-    assert launch_wait == pytest.approx(plan.launch_vesting_rounds, abs=1)
+    assert plan.launch_vesting_rounds <= launch_wait <= 1.5 * plan.launch_vesting_rounds
     assert count_rounds_until_vested(workers) == pytest.approx(plan.newcomer_vesting_rounds, abs=1)

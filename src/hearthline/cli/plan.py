@@ -80,8 +80,8 @@ def plan_deployment(
             "Evidence": f"{plan.tokens_per_update:,} tokens through each update",
             "Held-out data": f"{plan.held_out_batch_count} batches per round",
             "First pay vests": (
-                f"within about {plan.newcomer_vesting_rounds:,} rounds for a newcomer, and "
-                f"{plan.launch_vesting_rounds:,} if all workers start at once"
+                f"after about {plan.newcomer_vesting_rounds:,} rounds for a newcomer; if all start "
+                f"at once, the last waits at least {plan.launch_vesting_rounds:,}"
             ),
             "Validator download": (
                 f"{plan.bytes_per_validator / 1e9:,.2f} GB per round, "

@@ -1,6 +1,6 @@
 """`hearthline status`: the latest round, and the cause of any delay."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from hearthline.cli.connections import query_pool
 from hearthline.cli.options import DEFAULT_TIMEOUT_S, JsonOption, TimeoutOption, UrlArgument
@@ -8,7 +8,7 @@ from hearthline.cli.output import print_fields, print_json, print_note
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
-    from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, Status
+    from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, RoundOpening, Status
 
 
 def describe_round(status: "Status") -> str:
@@ -64,31 +64,54 @@ def _describe_spending(status: "Status", total_budget: int) -> str:
     return f"{status.spent_amount:,}{budget}; {status.pending_amount:,} of it awaits audits"
 
 
-async def _fetch_state(
-    client: "CoordinatorClient",
-) -> "tuple[PoolInfo, Status, RoundHeader | None, dict[str, str], int, list[str]]":
+def _describe_training(opening: "RoundOpening") -> str:
+    procedure, percent = opening.procedure, opening.schedule.last_half_percent
+    text = (
+        f"{procedure.mode}, {procedure.shard_sequence_count:,} sequences per shard at "
+        f"learning rate {procedure.learning_rate:.3g}"
+    )
+    if percent is not None:
+        text += f"; the last half of the workers adds about {percent:.0f}% to the learning speed"
+    return text
+
+
+class _State(NamedTuple):
+    pool: "PoolInfo"
+    status: "Status"
+    header: "RoundHeader | None"
+    opening: "RoundOpening | None"  # of the latest round, unless that has protocol version 1
+    health: dict[str, str]
+    total_budget: int
+
+
+async def _fetch_state(client: "CoordinatorClient") -> _State:
     from hearthline.client.sessions import create_session
     from hearthline.local.health import check_health
-    from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     pool = await client.get_pool()
     async with create_session() as session:
         health = await check_health(session, pool.coordinator_urls)
     status = await client.get_status()
     headers = await client.get_headers(status.round_number - 1, 2)
-    total_budget, warnings = (await client.get_parameters()).total_budget, []
-    if status.round_number:
-        opening = await client.get_worker_opening(status.round_number)
-        if opening.protocol_version > 1:
-            warnings = list_scoring_warnings(pool.genesis.model, opening)
-    return pool, status, headers[-1] if headers else None, health, total_budget, warnings
+    opening = await client.get_worker_opening(status.round_number) if status.round_number else None
+    return _State(
+        pool,
+        status,
+        headers[-1] if headers else None,
+        opening if opening and opening.protocol_version > 1 else None,
+        health,
+        (await client.get_parameters()).total_budget,
+    )
 
 
 def show_status(
     url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
     """Show the latest round and why it is delayed."""
-    pool, status, header, health, total_budget, warnings = query_pool(url, timeout_s, _fetch_state)
+    from hearthline.protocol.scoring.rules import list_scoring_warnings
+
+    pool, status, header, opening, health, total_budget = query_pool(url, timeout_s, _fetch_state)
+    warnings = list_scoring_warnings(pool.genesis.model, opening) if opening else []
     if as_json:
         print_json(
             {
@@ -97,6 +120,7 @@ def show_status(
                 "last_final": header,
                 "coordinators": health,
                 "total_budget": total_budget,
+                "last_half_percent": opening and opening.schedule.last_half_percent,
                 "warnings": warnings,
             }
         )
@@ -112,6 +136,7 @@ def show_status(
             "Extension": "; ".join(map(_describe_extension, status.extensions)) or None,
             "Paused": status.is_paused or None,
             "Training stopped": status.stop_reason,
+            "Training": opening and _describe_training(opening),
             "Last final": header and _describe_header(header),
             "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,

@@ -46,7 +46,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     tokens_per_update: int
     held_out_batch_count: int
     newcomer_vesting_rounds: int  # from a key's first award until pay vests, among audited keys
-    launch_vesting_rounds: int  # the same for the last key, when all keys are new
+    launch_vesting_rounds: int  # a lower bound for the last key, when all keys are new
     bytes_per_validator: int
     peak_bytes_per_s_per_validator: int
     required_storage_node_count: int

@@ -16,11 +16,6 @@ from hearthline.protocol.errors import HearthlineError
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 
-def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
-    """Read the TOML file at `path`. Errors name the file and the field."""
-    return convert_table(read_table(path), struct_type, str(path))
-
-
 def read_table(path: Path) -> dict[str, Any]:
     """Return the unvalidated content of the TOML file at `path`."""
     try:
