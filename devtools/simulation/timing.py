@@ -18,7 +18,7 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
-_URGENT, _NORMAL, _IDLE = range(3)
+_HIGH, _NORMAL, _IDLE = range(3)
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
 
 
@@ -78,7 +78,7 @@ class TimedValidator:
                 case tasks.ScoringStarted():
                     if self._is_available(event.gradient):
                         self.link.submit_job(
-                            _URGENT, event.gradient.size, lambda: True, self._start_scoring
+                            _HIGH, event.gradient.size, lambda: True, self._start_scoring
                         )
                 case tasks.UpdateRevealed():
                     measure = functools.partial(self._measure_update, event.update_index)
@@ -132,14 +132,14 @@ class TimedValidator:
                 context.replayed_token_counts[self._key, task.shard] += passes[-1]
                 self.thread.submit_job(_IDLE + task.task_id, passes.pop(), is_needed, continue_task)
             elif passes:
-                self.thread.submit_job(_URGENT, passes.pop(), is_needed, continue_task)
+                self.thread.submit_job(_HIGH, passes.pop(), is_needed, continue_task)
             elif action.is_guess or self._measured_indexes.issuperset(indexes):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
                 events.schedule_call(delay_ms, functools.partial(self._send_answer, task, action))
             elif is_needed():
                 self._waiting.append(continue_task)
 
-        self.link.submit_job(_URGENT, sum(size for _, size in downloads), is_needed, continue_task)
+        self.link.submit_job(_HIGH, sum(size for _, size in downloads), is_needed, continue_task)
 
     def _list_downloads(self, task: tasks.Task) -> list[tuple[BlobRef, int]]:
         """Return the blobs that `task` needs and the validator lacks, with the bytes to read."""

@@ -1,12 +1,16 @@
 """Colluding, lazy and absent validators against the real state machine and scheduler."""
 
+
 import pytest
 
 from devtools.simulation import world
 from devtools.simulation.pool import start_hostile_round
+from devtools.simulation.validator import ScriptedValidators
 from hearthline.bench.coalition.strategies import GROSS_ERROR, HONEST, STRATEGIES, Action
 from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.entries import CloseWave
+from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.committees import (
     finish_round,
@@ -48,17 +52,21 @@ def test_gross_lies_and_skipped_work_are_slashed(strategy):
 @pytest.mark.parametrize(
     "lie", [Action(GROSS_ERROR), Action(fails_row_checks=True), Action(skips_row_checks=True)]
 )
-def test_suspension_in_one_leaf_does_not_protect_a_gross_lie_in_another(monkeypatch, lie):
-    def choose_action(assignment):
-        if assignment.kind != "leaf":
-            return HONEST
-        return lie if assignment.task_index > 3 else Action(2.0, delay_ms=250)
-
-    monkeypatch.setitem(STRATEGIES, "test", choose_action)
+def test_suspension_in_one_leaf_does_not_protect_a_gross_lie_in_another(lie):
     pool = create_pool(20)
-    pool.scheduler.plan_entries = lambda machine: []  # one wave, so that all reports are on record
-    record = run_hostile_round(pool, "test", 200, paused_share=0)
-    assert all(result.slashed for result in split_results(pool, record)[0])
+    liar = pool.validator_keys[0]
+    pool.start_round(world.build_keys("worker", 200))
+    pool.coalition = Coalition("mixed", frozenset([liar]), frozenset())
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
+    run_until(pool, lambda: pool.machine.get_status().phase is Phase.SCORE)
+    validators, actions = ScriptedValidators(pool.machine), iter([Action(2.0)])
+    validators.choose_action = lambda key, task: (
+        next(actions, lie) if key == liar and isinstance(task, tasks.ScoreTask) else HONEST
+    )
+    # In one batch, with the liar's reports last, so that the small error gets the first dispute.
+    for entry in validators.answer_tasks(pool.validator_keys[::-1]):
+        pool.propose_entry(entry)
+    assert finish_round(pool).body.validators[0].slashed
 
 
 def test_small_errors_suspend_without_slashing():

@@ -1,0 +1,58 @@
+# Readers per update, waves and range sums
+
+## Problem
+
+With 40 MB updates, each of 20 validators downloads 14 GB per round, 70% of it in the last 30 s. Version 1 then
+downloaded a second time for backups, and summed only afterwards, with one validator reading eight whole sums.
+
+All times here are simulated, from the deadline to finality, with 15% colluders and 5% paused for the whole
+round. Ranges are over four strategies at one seed. `benchmarks/simulate_rounds.py` models validators' links and
+model threads, but neither storage nor coordinators, so real pools are slower.
+
+## Seven readers or three
+
+1,000 updates of 40 MB, 20 validators at 118 MB/s, evaluations of 2 to 4 s:
+
+| Readers, quorum | Seconds | GB, busiest validator | No honest reader: 20 validators | 400 validators |
+|---|---|---|---|---|
+| 7, 4 | 77-82 | 15.2-15.5 | 0 | 9.75e-6 |
+| 5, 3 | 53-59 | 11.0-12.4 | 0 | 2.7e-4 |
+| 3, 1 | 34-41 | 7.9-8.3 | 3.5e-3 | 7.7e-3 |
+
+The plan for three readers had storage attest gain and norm, and the four other members check rows against a
+sketch. But a row check is a forward pass through the update, and a sketch's error is half of the signal
+([shard binding](shard-binding.md)). Three colluding readers could therefore pass false rows as well as harm,
+and wrong weights would become more likely. So the attestation was not built. The last row, which is only a change
+of `committee_size` and `quorum_size`, estimates that design's best case. It still misses 30 s and 7 GB.
+
+Seven readers stay the default. Their download backlog alone ends 57 s after the deadline for the median member.
+
+## Waves
+
+| | One wave | Waves |
+|---|---|---|
+| 20,000 updates of 2.2 MB, 400 validators | 8.6-10.5 s | 4.4-5.1 s |
+| 1,000 updates of 40 MB, 20 validators | 91-132 s | 77-82 s |
+
+Early waves suspend liars and identify absent members before the deadline. Backups then download as reveals
+arrive, and the last leaves are small.
+
+Waves first made the large case slower: 94-139 s against 92-131 s. Each change, in order:
+
+| Change | Seconds |
+|---|---|
+| No second grace period for a validator that has missed one | 80-89 |
+| Close no wave that would end long after the deadline, since its sums add to the backlog | 77-83 |
+| Scale the grace by the spread of report times, instead of the time since the close | gained at most 1.3 s with one wave; removed |
+
+Committees are fixed at the commit deadline. Dealing updates in arrival order would balance a burst better, but
+would let a coalition time its reveals into a committee that it controls.
+
+A leaf is summed only once its weights are final. Summing earlier and correcting later would add a second kind of
+sum, to save only the last wave's.
+
+## Ranges
+
+Storage records a digest and a checksum for each range of an uploaded sum, so a merge task reads one verified byte
+range of many sums. With 22 leaves and 10 ranges, it reads 176 MB instead of 640 MB. One validator still joins the
+ranges, for 80 MB each way. Letting storage join them would save about 1.4 s of 80 (calculated).
