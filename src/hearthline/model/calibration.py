@@ -12,11 +12,11 @@ from msgspec.structs import replace
 
 from hearthline.model.adapter import Adapter, build_tensor_name, dequantize_update
 from hearthline.model.compatibility import check_model, check_network, compute_peft_logits
+from hearthline.model.kernels import limit_thread_count
 from hearthline.model.layers import get_weight_matrix
 from hearthline.model.network import (
     Network,
     compute_token_losses,
-    limit_thread_count,
     load_base_model,
 )
 from hearthline.model.parallel import JobRunner, start_jobs

@@ -5,10 +5,10 @@ import torch
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
+from hearthline.model.kernels import limit_thread_count
 from hearthline.model.network import (
     Network,
     compute_token_losses,
-    limit_thread_count,
     trim_padding,
 )
 from hearthline.protocol.arithmetic.tensors import encode_update
