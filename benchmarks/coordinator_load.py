@@ -12,7 +12,7 @@ import json
 import random
 import tempfile
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
 import psutil
@@ -31,6 +31,7 @@ from tests.support import synthetic_pool as synthetic
 PROCESS_COUNTS = {"storage": 5, "validator": 4, "worker": 8}
 BURST_SHARE = 0.7  # of the reveals, in the last quarter of the window
 HEARTBEAT_INTERVAL_S = 0.5
+HEARTBEAT_TIMEOUT_S = 3.0
 
 
 async def sleep_until(client, time_ms):
@@ -48,10 +49,14 @@ async def run_storage(pool, info, index, options):
     appender, application = RequestBatcher(client.append_entries, 2, 500), create_application("")
     PublicationRelay(client).add_routes(application)
 
+    async def send_heartbeat():
+        entry = entries.HeartbeatEntry(config.name, client.get_pool_time_ms())
+        with suppress(TimeoutError):
+            await asyncio.wait_for(client.append_entries([entry]), HEARTBEAT_TIMEOUT_S)
+
     async def send_heartbeats():
         while True:
-            entry = entries.HeartbeatEntry(config.name, client.get_pool_time_ms())
-            tasks.create_task(client.append_entries([entry]))
+            tasks.create_task(send_heartbeat())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def log_reveal(worker_index):

@@ -37,7 +37,9 @@ async def test_only_a_url_that_the_pool_has_signed_is_accepted(tmp_path):
         async with CoordinatorClient(copy_url) as client:
             with pytest.raises(HearthlineError, match="is not one of its coordinators"):
                 await change_payout_address(client, key, "address")
-        assert (await wait_for_pool([copy_url, url]))[1] == [url]
+        changes = {"internal_urls": (copy_url,)}
+        for _ in range(20):  # the client orders the URLs at random
+            assert await wait_for_pool([copy_url, url]) == (await cluster.client.get_pool(), [url])
 
         changes = {"coordinator_urls": (copy_url,)}
         with pytest.raises(HearthlineError, match="has not signed its coordinator_urls"):

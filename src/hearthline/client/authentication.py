@@ -43,6 +43,11 @@ async def fetch_authentic_pool(
             f"{', '.join(given_urls)} serves the records of pool {pool.pool_id}, but is not one of "
             f"its coordinators; if that is the pool that you mean, use {','.join(urls)}"
         )
+    if not set(map(_normalize_url, given_urls)) <= set(map(_normalize_url, urls)):
+        # An unsigned URL may have answered, with its own `internal_urls` or storage nodes.
+        client.replace_urls(urls)
+        check_pool_id(authentic_pool := await client.get_pool(), pool.pool_id)
+        return authentic_pool
     return pool
 
 

@@ -107,7 +107,7 @@ class CoordinatorTransport:
 
         async def run_attempt(attempt: Attempt) -> T:
             result = decode(await self._fetch_body(attempt, request))
-            if attempt.name != urls[0]:
+            if attempt.name != urls[0] and urls[0] in self.urls:
                 self.urls.append(self.urls.pop(self.urls.index(urls[0])))
             return result
 

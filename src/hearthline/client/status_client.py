@@ -41,8 +41,9 @@ _WORKERS_PER_STORAGE_NODE = 400
 _SUBMISSIONS_PER_S = 2000  # of all workers together, each on a new connection
 _SPREAD_DIVISOR = 40  # a spread takes at most this share of the commit window
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused node
-_IDLE_WAIT_DIVISOR = 20  # a poll in the commit phase may last this share of the remaining window
+_IDLE_WAIT_DIVISOR = 20  # a poll may last this share of the time until the next deadline
 _MAX_IDLE_WAIT_MS = 4000
+_VALIDATOR_STATUS_WAIT_MS = 2000
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 # `msgspec.json.decode` analyzes a type other than a Struct again in every call.
@@ -89,6 +90,11 @@ class StatusClient:
         """The known coordinator URLs, the preferred one first."""
         return tuple(self._transport.urls)
 
+    def replace_urls(self, urls: Iterable[str]) -> None:
+        """Forget every coordinator URL except `urls`."""
+        self._transport.urls = []
+        self._transport.add_urls(urls)
+
     def get_pool_time_ms(self) -> int:
         """Return an estimate of the pool time that errs early; 0 before the first `get_status`."""
         return self._clock.get_time_ms()
@@ -119,6 +125,8 @@ class StatusClient:
         query, wait_ms = "", 0
         if after_version is not None and after_version >= 0:
             wait_ms = self.choose_wait_ms()
+            if self._role == "validator":  # its feed, not the status, is on the critical path
+                wait_ms = max(wait_ms, _VALIDATOR_STATUS_WAIT_MS)
             query = f"?after_version={after_version}&wait_ms={wait_ms}"
         if self._relay_urls:
             await self._fetch_publication(query, wait_ms)
@@ -208,11 +216,11 @@ class StatusClient:
 
     def choose_wait_ms(self, polls_per_s: int = STATUS_POLLS_PER_S) -> int:
         """Return a long poll's duration. All workers together then send at most `polls_per_s`."""
-        if (status := self.latest_status) is None or self._role == "operator":
-            return _SHORT_WAIT_MS
         wait_ms = self._estimate_worker_count() * 1000 // polls_per_s
-        if status.phase is Phase.COMMIT and self._role is not None:
-            remaining_ms = status.commit_deadline_ms - self.get_pool_time_ms()
+        if (status := self.latest_status) is not None and self._role is not None:
+            is_commit = status.phase is Phase.COMMIT
+            deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
+            remaining_ms = deadline_ms - self.get_pool_time_ms()
             wait_ms = max(wait_ms, min(remaining_ms // _IDLE_WAIT_DIVISOR, _MAX_IDLE_WAIT_MS))
         return min(max(wait_ms, _SHORT_WAIT_MS), MAX_WAIT_MS)
 

@@ -40,7 +40,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, PoolInfo, RoundHeader, Status, WorkerStatement
 from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
 
-REVEAL_FEEDS_PER_S = 2000  # responses to all validators together that only announce reveals
+REVEAL_FEEDS_PER_S = 1000  # responses to all validators together that only announce reveals
 
 ENDPOINTS = EndpointTable()
 

@@ -6,6 +6,7 @@ conditional on its predecessor, so two coordinators that both act as the writer 
 
 import asyncio
 import itertools
+import logging
 import math
 import secrets
 import time
@@ -36,6 +37,8 @@ MAX_BATCH_INTERVAL_S = 0.1
 BATCHES_UNTIL_DEADLINE = 100  # between those bounds, the interval shrinks as a deadline nears
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
 FINALIZING_BATCH_INTERVAL_S = 0.01
+
+_logger = logging.getLogger(__name__)
 
 
 class Writer:
@@ -117,7 +120,12 @@ class Writer:
         is_planned = self._planned_index == replica.position.index
         if is_writer and not is_planned and self._scheduler_proposal_id not in self._queued:
             self._planned_index = replica.position.index
-            if entries := self._scheduler.plan_entries(replica.machine):
+            try:
+                entries = self._scheduler.plan_entries(replica.machine)
+            except Exception:  # otherwise each writer would halt in turn
+                _logger.exception("the scheduler failed")
+                return
+            if entries:
                 self._scheduler_proposal_id = self._create_proposal_id()
                 self.enqueue_proposal(Proposal(self._scheduler_proposal_id, [*entries]))
 

@@ -32,7 +32,8 @@ from hearthline.service.requests import encode_response, read_parameters
 PUBLICATION_PATH = "/v1/publication"
 MAX_STALENESS_S = 3.0  # exceeds an election, which must not send every worker to the coordinators
 
-_WAIT_MS = 400
+_MAX_FOLLOWER_WAIT_MS = 1000
+_RETRY_DELAY_S = 0.1
 _MAX_CONCURRENT_BATCHES = 4
 _UNAVAILABLE = f"this node has not reached a coordinator for {MAX_STALENESS_S:g} s"
 
@@ -106,16 +107,17 @@ class PublicationRelay:
         return self._latest
 
     async def _follow_coordinators(self) -> None:
-        query, previous_state = "", None
+        query, wait_ms, previous_state = "", 0, None
         while True:
             state = None
             try:
                 async with asyncio.timeout(MAX_STALENESS_S):
-                    status = await self._fetch_publication(query)
-                query = f"?after_version={status.version}&wait_ms={_WAIT_MS}"
+                    status = await self._fetch_publication(query, wait_ms)
+                wait_ms = min(self._coordinator.choose_wait_ms(), _MAX_FOLLOWER_WAIT_MS)
+                query = f"?after_version={status.version}&wait_ms={wait_ms}"
                 state = (status.version, is_round_published(status, status.round_number))
             except (TimeoutError, RefusedError):
-                await asyncio.sleep(_WAIT_MS / 1000)
+                await asyncio.sleep(_RETRY_DELAY_S)
             finally:
                 self._is_stale = state is None
                 if state != previous_state or state is None:
@@ -123,9 +125,9 @@ class PublicationRelay:
                     self._changed = asyncio.Event()
             previous_state = state
 
-    async def _fetch_publication(self, query: str) -> Status:
+    async def _fetch_publication(self, query: str, wait_ms: int) -> Status:
         response = await self._coordinator.send_request(
-            PUBLICATION_PATH + query, PublicationResponse[Raw, None], wait_ms=_WAIT_MS
+            PUBLICATION_PATH + query, PublicationResponse[Raw, None], wait_ms=wait_ms
         )
         publication = msgspec.json.decode(response.publication, type=Signed[Publication]).body
         self._latest = (publication, response.publication)

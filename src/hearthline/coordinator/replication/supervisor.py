@@ -36,6 +36,7 @@ _logger = logging.getLogger(__name__)
 
 DATA_LOSS_MARKER = "accept-data-loss"
 _MAINTENANCE_INTERVAL_S = 2.0
+_MAX_LEADER_AGE_S = 1.0
 _MIN_FREE_SIZE = 256 * 2**20  # etcd reuses free pages, so only a large excess is defragmented
 _MAX_BACKOFF_EXPONENT = 5
 _MAX_STATUS_FAILURES = 3  # one timeout may only mean that this process was paused or overloaded
@@ -163,7 +164,7 @@ class MemberSupervisor:
             ):
                 if bootstrap is not None:
                     tasks.create_task(recovery.publish_bootstrap(self._peers, bootstrap))
-                tasks.create_task(_repeat_call(self._update_leader, POLL_INTERVAL_S))
+                tasks.create_task(self._follow_leader())
                 tasks.create_task(self._stop_when_stalled())
                 tasks.create_task(self._maintain_member(directory))
                 raise LogUnavailableError(f"etcd exited with status {await process.wait()}")
@@ -172,6 +173,18 @@ class MemberSupervisor:
         finally:
             self._leader = (0, 0)
             self._log.set_leader(None, 0)
+
+    async def _follow_leader(self) -> None:
+        """Poll often only while no record arrives, since an election stops the log first."""
+        loop, poll_time = asyncio.get_running_loop(), 0.0
+        while True:
+            is_appending = loop.time() - self._log.record_time < 0.75 * self._election_s
+            is_current = loop.time() - poll_time < _MAX_LEADER_AGE_S
+            if not (is_appending and is_current and self._peers.state.stage is Stage.SERVING):
+                poll_time = loop.time()
+                with suppress(LogUnavailableError):
+                    await self._update_leader()
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _update_leader(self) -> None:
         state = self._peers.state
