@@ -16,10 +16,9 @@ from hearthline.model.training import UPDATE_RMS_UNITS, run_steps
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import Tokens, split_tokens
-from hearthline.protocol.training.procedure import TrainingConfig
+from hearthline.protocol.training.procedure import TRAINING_SHARE, TrainingConfig
 from hearthline.protocol.training.schedule import estimate_update_rms
 
-_TRAINING_SHARE = 0.4  # of the commit window; declaring the gains takes about as long again
 _MIN_SHARD_COUNT = 64  # in the training data; with fewer, shards overlap too much to tell apart
 _MIN_SHARD_SIZE = 16
 _FULL_RATE_SHARD_SIZE = 64
@@ -105,7 +104,7 @@ def tune_training(
     rows = tokens[np.random.default_rng(0).choice(len(tokens), row_count, len(tokens) < row_count)]
     shard_size, batch_size = options.shard_sequence_count, options.training_batch_size
     if shard_size is None:
-        window_s = _TRAINING_SHARE * parameters.commit_window_ms / 1000
+        window_s = TRAINING_SHARE * parameters.commit_window_ms / 1000
         size = int(window_s / measure_sequence_time_s(network, adapter, rows))
         size = max(_MIN_SHARD_SIZE, min(size, training_sequence_count // _MIN_SHARD_COUNT))
         batch_size = batch_size or choose_batch_size(size)

@@ -39,7 +39,7 @@ def describe_limit(
         return f"Measured divergence: {value:g} (maximum {limit:g})."
     if reason is ZeroReason.NO_GAIN:
         return f"Measured gain: {measurement.gain / LOSS_SCALE:g}."
-    minimum = compute_min_excess(rules, max(0, measurement.norm), sequence_count)
+    minimum = compute_min_excess(rules, measurement, sequence_count)
     if reason is ZeroReason.NOT_FROM_SHARD and minimum is not None and measurement.excess < minimum:
         value, limit = measurement.excess / LOSS_SCALE, minimum / LOSS_SCALE
         return f"Measured excess gain on the shard: {value:g} (minimum {limit:g})."

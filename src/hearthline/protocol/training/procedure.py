@@ -9,6 +9,10 @@ from hearthline.protocol.settings import describe_setting
 
 TrainingMode = Literal["replayed", "open"]
 
+# Of the commit window, for one thread to train a default shard. The draw, the downloads and the
+# declaration of gains take the rest.
+TRAINING_SHARE = 0.35
+
 
 class TrainingConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The operator's training settings."""
