@@ -1,4 +1,5 @@
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -90,6 +91,19 @@ async def test_corrupt_rows_and_proofs_are_never_returned(storage, assets):
             await assets.fetch_rows([segment], [index])
         storage.corrupt_digests = [blob.digest]
         assert np.array_equal(await assets.fetch_rows([segment], [index]), tokens[[index]])
+
+
+async def test_base_directory_needs_no_symbolic_links(storage, tmp_path, monkeypatch):
+    def refuse_link(path, target):
+        raise PermissionError
+
+    monkeypatch.setattr(Path, "symlink_to", refuse_link)
+    spec = SimpleNamespace(base_files={"config.json": write_to_store(b"{}", storage.directory)})
+    for _ in range(2):
+        assets = AssetCache(storage, SimpleNamespace(model=spec), tmp_path / "cache")
+        path = await assets.fetch_base_directory() / "config.json"
+        assert path.read_bytes() == b"{}"
+        path.write_bytes(b"corrupt")
 
 
 def test_proof_of_a_shard_is_smaller_than_its_rows_in_a_large_corpus():

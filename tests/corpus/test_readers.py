@@ -92,6 +92,11 @@ def test_irregular_record_is_skipped_and_reported(tmp_path, line, reason):
     assert reason in omission.reason and omission.first_location.endswith("data.jsonl, line 2")
 
 
+def test_text_unit_reads_json_without_its_suffix_as_text(tmp_path):
+    (tmp_path / "notebook.ipynb").write_text('{"cells": []}')
+    assert read_texts(tmp_path, text_unit="file") == ['{"cells": []}']
+
+
 def test_field_option_never_publishes_a_whole_file(tmp_path):
     (tmp_path / "table.txt").write_text(CSV)
     with pytest.raises(HearthlineError, match=r"--field does not apply to .*table\.txt"):

@@ -46,7 +46,7 @@ def link_base_directory(spec: ModelSpec, cache_directory: Path) -> Path:
 
 
 def link_base_files(base_files: dict[str, BlobRef], cache_directory: Path) -> Path:
-    """Return a Hugging Face model directory of symbolic links to files in `cache_directory`."""
+    """Return a Hugging Face model directory of links to files in `cache_directory`."""
     digests = {name: blob.digest for name, blob in base_files.items()}
     directory = cache_directory / "models" / hash_tagged("base-files", digests)
     directory.mkdir(parents=True, exist_ok=True)
@@ -54,8 +54,17 @@ def link_base_files(base_files: dict[str, BlobRef], cache_directory: Path) -> Pa
         if not BASE_FILE_PATTERN.fullmatch(name):
             raise HearthlineError(f"the pool's base model has a disallowed file name: {name!r}")
         with suppress(FileExistsError):
-            (directory / name).symlink_to(Path("..", "..", digest))
+            _link_file(directory / name, cache_directory / digest)
     return directory
+
+
+def _link_file(path: Path, target: Path) -> None:
+    try:
+        path.symlink_to(os.path.relpath(target, path.parent))
+    except OSError:  # it exists, or symbolic links need a privilege, as on Windows
+        if target.exists() and not (path.exists() and path.samefile(target)):
+            path.unlink(missing_ok=True)
+            path.hardlink_to(target)
 
 
 def _is_file_valid(path: Path, blob: BlobRef) -> bool:
@@ -91,12 +100,13 @@ class AssetCache:
                 await self._storage.download_blob(blob, download_directory / blob.digest)
                 await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)
 
-    async def fetch_base_directory(self) -> Path:
+    async def fetch_base_directory(self, *, with_weights: bool = True) -> Path:
         """Return a Hugging Face directory with the base model and its tokenizer."""
         spec = self._genesis.model
-        directory = link_base_directory(spec, self._directory)
-        await asyncio.gather(*map(self.fetch_file, spec.base_files.values()))
-        return directory
+        link_base_directory(spec, self._directory)  # refuses disallowed files before any download
+        names = (name for name in spec.base_files if with_weights or ".safetensors" not in name)
+        await asyncio.gather(*(self.fetch_file(spec.base_files[name]) for name in names))
+        return link_base_directory(spec, self._directory)
 
     async def fetch_training_set(self, segments: Sequence[DataSegment]) -> TrainingSet:
         """Download and map all sequences of `segments`. `fetch_rows` then needs no request."""

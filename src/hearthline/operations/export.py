@@ -7,7 +7,7 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 
-from hearthline.client.assets import AssetCache, get_default_cache_directory, link_base_directory
+from hearthline.client.assets import AssetCache
 from hearthline.operations.connection import Connection
 from hearthline.pool.files import fill_empty_directory
 from hearthline.protocol.crypto import Digest
@@ -49,10 +49,7 @@ async def export_model(
     assets = AssetCache(connection.storage, genesis, cache_directory)
     spec, hub_name = genesis.model, _HUB_NAME_PATTERN.fullmatch(genesis.model.name)
     with fill_empty_directory(output_directory):
-        base_directory = link_base_directory(spec, cache_directory or get_default_cache_directory())
-        for name, blob in spec.base_files.items():
-            if is_merged or not hub_name or ".safetensors" not in name:
-                await assets.fetch_file(blob)
+        base_directory = await assets.fetch_base_directory(with_weights=is_merged or not hub_name)
         if is_merged:
             base_model = None
             with TemporaryDirectory(dir=output_directory) as name:

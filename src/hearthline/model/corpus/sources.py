@@ -101,7 +101,7 @@ def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataRepo
         elif path.is_file():
             if not path.stat().st_size:
                 raise HearthlineError(f"data file {path} is empty")
-            sources.append(Source(path, _detect_format(path)))
+            sources.append(Source(path, _detect_format(path, options)))
         elif path.exists():
             raise HearthlineError(f"data path {path} is not a regular file; save it as one")
         elif _is_hub_name(path):
@@ -125,7 +125,7 @@ def _is_hub_name(path: Path) -> bool:
     return not is_local and _HUB_NAME_PATTERN.fullmatch(path.as_posix()) is not None
 
 
-def _detect_format(path: Path) -> Format:
+def _detect_format(path: Path, options: CorpusOptions) -> Format:
     """Recognize JSON under any name, because as plain text all of its fields would be published."""
     suffix = get_suffix(path)
     if suffix in _UNSUPPORTED_SUFFIXES:
@@ -134,12 +134,17 @@ def _detect_format(path: Path) -> Format:
         )
     if suffix in _RECORD_FORMATS:
         return _RECORD_FORMATS[suffix]
+    if options.text_unit and not options.fields:
+        return "text"
     with explain_read_errors(path), open_text(path, errors="replace") as file:
         return "json" if _JSON_START_PATTERN.match(file.read(_HEAD_LENGTH)) else "text"
 
 
 def _list_directory(directory: Path, options: CorpusOptions, report: DataReport) -> list[Source]:
-    found = [Source(path, _detect_format(path)) for path in sorted(_walk_files(directory, set()))]
+    found = [
+        Source(path, _detect_format(path, options))
+        for path in sorted(_walk_files(directory, set()))
+    ]
     has_records = any(source.format != "text" for source in found)
     has_splits = has_records and _has_data_set_metadata(directory)
     sources = []

@@ -1,0 +1,41 @@
+# Keeping held-out text out of later additions
+
+**Problem.** 0.1.0 recognized a known document by a hash of its rendered text. With a chat template
+that prints the date, adding the same file a day later published 223 of 251 held-out documents.
+Another `--field` or `--text-unit` had the same effect.
+
+| Option | Outcome |
+|---|---|
+| Fix the date given to the template | Not built: it covers one cause, and no stored pool. |
+| Hash the messages instead of their rendering | Kept. It cannot help a pool of 0.1.0, or another field. |
+| Drop a document with any 8-gram of held-out data | Not built: every conversation shares its template. |
+| Compare 8-grams that are held out and not public, sampled by hash to bound memory | With one in eight, it published 2, 5 and 25 of 347 held-out paragraphs in the three cases below. |
+| The same without sampling, indexing 2^25 n-grams at a time | Chosen. Each part costs one scan of the training files. |
+
+The test adds 4,000 known paragraphs of Perl's manual in another form, with 2,000 new ones, using
+SmolLM2's tokenizer:
+
+| Form | Held-out paragraphs published | Public paragraphs among the newly held out |
+|---|---|---|
+| with a dated prefix | 0 of 346 | 2 of 554 |
+| split into question and answer | 0 of 346 | 0 of 546 |
+| first half only | 0 of 346 | 0 of 545 |
+
+A limit of 75% public n-grams alone let 277 of 550 through in the second row, since a template adds
+n-grams. Holding out the clearly new documents first fixed that. This direction is still sampled.
+With an index so small that most paragraphs had no sample, 167 to 229 of about 500 got through.
+
+The price is new documents that are dropped. Adding the second half of a corpus to the first dropped
+29 of 7,767 paragraphs, 8 of 190 source files and 17 of 9,900 templated sums.
+
+On a pool that 0.1.0 created with the dated template and that was then upgraded, the same file added
+nothing. Together with 2,000 new conversations, it published 0 of 250 held-out ones.
+
+**Within one segment,** the same comparison returns near-duplicates of training text to the training
+set. That took 0.3 of 10 percentage points from the held-out share of the manual. For the templated
+sums it would take nearly all, so it stops at half and says so.
+
+**A wrong guess.** Dropped documents were at first not fingerprinted. Repeating the command then found
+three of them new, because other added documents had made their n-grams public.
+
+**Limit.** A fragment of under about 12 tokens, at the edge of a held-out row, is not protected.
