@@ -12,7 +12,7 @@ import psutil
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.local.pool import LocalPool
-from hearthline.model.corpus_files import CorpusOptions
+from hearthline.model.corpus.options import CorpusOptions
 from hearthline.model.presets import PRESETS
 from hearthline.operations.init import create_pool
 from hearthline.operations.verify import verify_rounds
@@ -74,7 +74,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=300)
     round_count = parser.parse_args().rounds
-    parameters = Parameters(commit_window_ms=1500, reveal_window_ms=1000)
+    parameters = Parameters(
+        commit_window_ms=2500,
+        reveal_window_ms=1000,
+        plateau_rounds=0,
+        max_rounds=round_count + SAMPLE_INTERVAL,
+    )
     model_options = msgspec.structs.replace(
         PRESETS["tiny"], batch_sequence_count=16, shard_sequence_count=16
     )

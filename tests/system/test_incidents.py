@@ -18,6 +18,7 @@ from hearthline.model.adapter import build_lora_config, dequantize_update, unfla
 from hearthline.model.network import MAX_LOSS, Network, load_base_model
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
+from hearthline.protocol.arithmetic.merge import compute_mean
 from hearthline.protocol.crypto import hash_tagged, sign_message
 from hearthline.protocol.entries import RetireValidator
 from hearthline.protocol.errors import HearthlineError
@@ -190,7 +191,7 @@ def measure_files(round_, network, names):
         compute_batch_gradient(round_.network, round_.adapter, batch, challenge.rules)
         for batch in batches
     ]
-    gradient = np.rint(np.mean(gradients, axis=0)).astype(np.int16)
+    gradient = compute_mean(np.sum(gradients, axis=0), len(gradients))
     scorer = UpdateScorer(network, round_.adapter, challenge, batches[0], gradient)
     return {
         name: scorer.measure_update(round_.derive_shard(name), round_.files[name]) for name in names
@@ -301,9 +302,7 @@ def test_measurements_depend_on_neither_order_nor_uptime(round_):
     new_network = Network(round_.spec, round_.base_directory)
     measurements = measure_files(round_, new_network, names)
     assert measure_files(round_, round_.network, names[::-1]) == measurements
-    rules = round_.record.body.challenge.rules
-    gain_tolerance = rules.row_tolerance.error  # the pooled gradient was recomputed
-    tolerance = np.array(rules.tolerance._replace(gain=gain_tolerance, excess=gain_tolerance))
+    tolerance = np.array(round_.record.body.challenge.rules.tolerance)
     for name, measurement in measurements.items():
         errors = np.subtract(measurement, round_.get_result(name).measurement)
         assert (abs(errors) <= tolerance / 16).all()

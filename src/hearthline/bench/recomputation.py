@@ -14,6 +14,7 @@ from hearthline.model.network import Network
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
+from hearthline.protocol.arithmetic.merge import compute_mean
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import RoundBody
 from hearthline.protocol.scoring.measurements import Measurement
@@ -103,7 +104,7 @@ async def _build_scorer(
         tokens = [decode_held_out_batch(spec, opening.data, batch) for batch in batches]
         for batch_tokens in tokens:
             total += compute_batch_gradient(network, adapter, batch_tokens, body.challenge.rules)
-        gradient = np.rint(total / len(tokens)).astype(np.int16)
+        gradient = compute_mean(total, len(tokens))
         return UpdateScorer(network, adapter, body.challenge, tokens[0], gradient)
 
     return await asyncio.to_thread(create_scorer)

@@ -21,6 +21,7 @@ VALIDATOR_COUNT = 3
 # Ten workers and three validators share as few as two cores.
 _STAND_IN_OPTIONS = {"shard_sequence_count": 8, "batch_sequence_count": 16}
 _PARAMETERS = {
+    "round_reward": 1_000_000,
     "full_reward_worker_count": 10,
     "scoring": {"gradient_batch_count": 2, "evaluation_budget": 12},
 }
