@@ -59,7 +59,7 @@ def print_honest_pay(outcomes):
         f"loss {outcomes[-1].evaluation_loss / 1e9:.3f}, paid {format_paid(updates)},",
         f"with test gain {format_paid([item for item in updates if item.test_gain > 0])},",
         f"Spearman per round {np.mean([correlate_pay(group) for group in rounds]):.2f},",
-        f"overall {correlate_pay(updates):.2f}, slow {format_paid(slow)} at",
+        f"slow {format_paid(slow)} at",
         f"{compute_relative_pay(slow, updates, 'sequence_count'):.2f}, shard test off",
         sum(outcome.rules.min_excess is None for outcome in outcomes),
         format_reasons(updates),

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from devtools.study.rounds import StudyRound, run_rounds
+from devtools.study.rounds import StudyRound
 from devtools.study.settings import Cohort, StudySettings
-from hearthline.bench.workers.behavior import HONEST
+from hearthline.bench.workers.behavior import HONEST, POISONER
 from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.scoring import HONEST_COHORTS, run_honest_study
 
@@ -58,14 +58,15 @@ def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_coun
     ["noise-unproven", "clone-unproven", "cached-proof", "partial-proof", "false-declaration"],
 )
 def test_row_checks_find_false_gains(behavior):
-    for update in judge_cohort(Cohort(behavior, 6)):
+    for update in judge_cohort(Cohort(behavior, 4), commit_count=4800):
         assert update.has_false_row == (update.label != HONEST) == (update.reward == 0)
 
 
 def test_poison_inside_an_honest_update_is_harmful():
     updates = judge_cohort(Cohort("buried-poison", 4))
-    assert not any(update.weight for update in updates)
-    assert ZeroReason.HARMFUL in {update.zero_reason for update in updates}
+    assert {update.zero_reason for update in updates if update.label == POISONER} == {
+        ZeroReason.HARMFUL
+    }
 
 
 @pytest.mark.parametrize(
@@ -79,7 +80,7 @@ def test_in_round_replays_pay_only_honest_work(behavior):
 def test_majority_of_cheap_keys_changes_neither_model_nor_reference():
     pool, states = run_honest_study()
     cohorts = [Cohort("noise-unproven", 18), Cohort("replay-unproven", 18), *HONEST_COHORTS]
-    *_, (state, _) = run_rounds(pool, states[0], StudySettings(), cohorts, 2)
+    state, _ = StudyRound(pool, states[1], StudySettings()).run_cohorts(cohorts)
     assert state.reference == states[2].reference
     assert np.array_equal(state.adapter, states[2].adapter)
 

@@ -88,7 +88,7 @@ def judge_update(measurement, sequence_count=64, rules=RULES, **flags):
     return compute_credit(rules, measurement, sequence_count, **defaults | flags)
 
 
-def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=64):
+def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=64, audited_round=1):
     """Return the next reference. `measurements` and `audits` map from worker keys."""
     updates = [
         UpdateResult(
@@ -106,7 +106,7 @@ def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=6
         validators=[],
         juries=[],
         audits=[
-            AuditResult(AuditTarget(1, Shard(key, "", 64), b""), is_passed)
+            AuditResult(AuditTarget(audited_round, Shard(key, "", sequence_count), b""), is_passed)
             for key, is_passed in dict(audits).items()
         ],
         transfers=[],
@@ -233,7 +233,7 @@ def test_reference_follows_only_reference_workers_while_they_work():
     assert (reference.gain, reference.max_update_norm) == (REFERENCE.gain, 100_001)
 
 
-def test_reference_follows_audited_keys_without_reference_workers():
+def test_reference_follows_replayed_updates_without_reference_workers():
     measurements = {
         "passed": TYPICAL._replace(gain=TYPICAL.gain // 2),
         "failed": TYPICAL,
@@ -242,6 +242,12 @@ def test_reference_follows_audited_keys_without_reference_workers():
     reference = advance_reference(measurements, {"passed": True, "failed": False})
     assert reference.stale_round_count == 0
     assert TYPICAL.gain // 2 <= reference.gain < TYPICAL.gain
+
+
+@pytest.mark.parametrize("options", [{"audited_round": 0}, {"sequence_count": 8}])
+def test_key_that_passed_an_audit_cannot_choose_the_limits(options):
+    reference = advance_reference({"key": TYPICAL._replace(norm=1)}, {"key": True}, **options)
+    assert reference == replace(REFERENCE, stale_round_count=1)
 
 
 def test_stale_reference_is_reported():

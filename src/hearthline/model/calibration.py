@@ -1,6 +1,7 @@
 """Derives a pool's model specification, initial adapter and configuration from trial runs."""
 
 import math
+import statistics
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -18,6 +19,7 @@ from hearthline.model.network import (
     Network,
     compute_token_losses,
     load_base_model,
+    trim_padding,
 )
 from hearthline.model.parallel import JobRunner, start_jobs
 from hearthline.model.presets import ModelOptions
@@ -52,7 +54,7 @@ from hearthline.protocol.training.schedule import compute_procedure
 ProgressCallback = Callable[[float, float], None]  # the completed share, and the seconds spent
 
 _SEED = hash_tagged("calibration")
-_TRIAL_COUNT = 3
+_TRIAL_COUNT = 2
 _MAX_TRIAL_BATCH_COUNT = 4  # held-out batches that are as long as a trial's shard, at most
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
@@ -200,11 +202,14 @@ def calibrate_reference(
     batch_size = min(batch_size, procedure.training_batch_size)
     count = min(shard_count, step_count * batch_size)
     trial = replace(procedure, shard_sequence_count=count, training_batch_size=batch_size)
-    pass_count = _TRIAL_COUNT * (GRADIENT_PASS_COST + ROW_PASS_COUNT) + GRADIENT_PASS_COST
+    gradient_count = _TRIAL_COUNT * (count + count_public_sequences(trial))
+    gradient_count += max(count, 2 * spec.batch_sequence_count)
+    row_count = GRADIENT_PASS_COST * gradient_count + ROW_PASS_COUNT * _TRIAL_COUNT * count
+    passes = network.split_passes(training_tokens[: spec.batch_sequence_count])
+    total_count = row_count * statistics.mean(trim_padding(rows).shape[1] for rows in passes)
 
     def report_tokens(token_count: int, elapsed_s: float) -> None:
-        share = token_count / (pass_count * count * spec.sequence_length)
-        report_progress(min(1.0, share), elapsed_s)
+        report_progress(min(1.0, token_count / total_count), elapsed_s)
 
     with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
         reference = _measure_reference(network, jobs, trial, adapter, training_tokens)

@@ -63,21 +63,26 @@ def summarize_samples(reference: Reference, samples: list[Sample]) -> Reference:
 def compute_next_reference(body: RoundBody) -> Reference:
     """Return the reference for the round after `body`.
 
-    Without reference workers, it follows the keys that passed an audit in this round.
+    Without reference workers, it follows updates of typical length whose own replay has passed. A
+    key that passed an audit of an earlier update can still choose this one freely.
     """
     reference = body.opening.reference
     if not any(update.measurement for update in body.updates):
         return reference
-    passed = {audit.target.shard.worker for audit in body.audits if audit.is_passed}
-    failed = {audit.target.shard.worker for audit in body.audits if not audit.is_passed}
+    audits = [item for item in body.audits if item.target.round_number == body.opening.round_number]
+    failed = {audit.target.shard.worker for audit in audits if not audit.is_passed}
+    shards = [audit.target.shard for audit in audits if audit.is_passed]
+    typical_count = body.challenge.rules.reference_sequence_count
+    replayed = {shard.worker for shard in shards if shard.sequence_count >= typical_count}
     samples = _select_samples(body, set(body.opening.parameters.reference_workers) - failed)
-    samples = samples or _select_samples(body, passed - failed)
+    samples = samples or _select_samples(body, replayed)
     if not samples:
         return replace(reference, stale_round_count=reference.stale_round_count + 1)
     latest = summarize_samples(reference, samples)
     gain = min(2 * reference.gain + 2, max(reference.gain // 4, latest.gain))
     return replace(
         latest,
+        max_update_norm=max(reference.max_update_norm // 2, latest.max_update_norm),
         path_length=compute_path_length(body.opening.procedure),
         # A geometric mean follows the steep fall of the first rounds.
         gain=isqrt(reference.gain * gain),

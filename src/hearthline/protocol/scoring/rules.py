@@ -135,8 +135,8 @@ def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
     warnings = []
     if count := opening.reference.stale_round_count:
         warnings.append(
-            f"no reference worker or audited key was measured in the last {count} scored rounds, "
-            "so the limits no longer follow the model; start a key of reference_workers"
+            f"no reference worker or replayed update was measured in {count} scored rounds, "
+            "so limits and pay rates no longer follow the model; start a key of reference_workers"
         )
     if compute_rules(spec, opening, 0).min_excess is None:
         warnings.append(
