@@ -15,7 +15,7 @@ class ScriptedCoordinator:
 
     def __init__(self, monkeypatch):
         self.now_ms = 50_000
-        self.client = CoordinatorClient("http://127.0.0.1:1", operator_token="token")
+        self.client = CoordinatorClient("http://127.0.0.1:1")
         clock = SimpleNamespace(monotonic=lambda: self.now_ms / 1000)
         monkeypatch.setattr(pool_time, "time", clock)
 

@@ -163,10 +163,10 @@ class StatusClient:
         node_count = len(self._pool.storage_nodes) if self._pool and self._relay_urls else 0
         wait_ms = self.choose_wait_ms(node_count * _POLLS_PER_RELAY_PER_S or STATEMENT_POLLS_PER_S)
         if (status := self.latest_status) is not None and status.round_number == round_number:
-            # Until the reveal deadline, a paused node costs no time.
+            # Until the reveal deadline, a paused node costs nothing, and polls slow uploads.
             remaining_ms = status.reveal_deadline_ms - self.get_pool_time_ms()
             jitter_ms = random.SystemRandom().randrange(wait_ms)
-            wait_ms = max(wait_ms, min(remaining_ms, MAX_WAIT_MS) - jitter_ms)
+            wait_ms = max(wait_ms, min(remaining_ms + wait_ms, MAX_WAIT_MS) - jitter_ms)
         return wait_ms
 
     async def _fetch_publication(

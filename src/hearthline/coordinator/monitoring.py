@@ -95,6 +95,9 @@ class CoordinatorCollector(Collector):
         if self._evaluation_loss is not None:
             loss = self._evaluation_loss / LOSS_SCALE
             yield "evaluation_loss_nats", "Latest loss on the evaluation set.", loss
+        schedule = self._coordinator.replica.machine.pool.schedule
+        if (percent := schedule.last_half_percent) is not None:
+            yield "last_half_percent", "Learning speed that half of the workers add.", percent
         if (header := self._header) is not None:
             for name, description, value in (
                 ("number", "Number", header.round_number),
