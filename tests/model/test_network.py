@@ -59,6 +59,8 @@ def check_loss_and_gradient(scoring_round):
     expected = flatten_adapter(spec, peft.get_peft_model_state_dict(model, gradients))
     network = scoring_round.network
     assert network.compute_loss(adapter, tokens) / LOSS_SCALE == pytest.approx(loss.item(), 1e-5)
+    merged = network.merge_adapter(network.load_vector(adapter))
+    assert network.compute_mean_loss(merged, tokens) == pytest.approx(loss.item(), 1e-5)
     error = network.compute_gradient(adapter, tokens) - expected
     assert np.linalg.norm(error) < 1e-4 * np.linalg.norm(expected)
 

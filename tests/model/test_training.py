@@ -44,7 +44,9 @@ def build_trainer(scoring_round, parameters=None, network=None):
 
 
 def check_machine(tiny, network):
-    check_replay_test(network, tiny.configuration.replay_test, tiny.adapter, tiny.batch, TOLERANCE)
+    return check_replay_test(
+        network, tiny.configuration.replay_test, tiny.adapter, tiny.batch, TOLERANCE
+    )
 
 
 def test_update_lowers_the_held_out_loss(tiny):
@@ -83,9 +85,11 @@ def test_thread_count_changes_no_bit_of_a_model_with_large_weights(tmp_path):
     assert np.linalg.norm(error) < 1e-4 * np.linalg.norm(expected)
 
 
-def test_machine_without_the_private_operator_passes_the_known_answer(tiny, monkeypatch):
+def test_machine_without_the_private_operator_passes_the_known_answer_inexactly(tiny, monkeypatch):
+    assert check_machine(tiny, tiny.network)
+    has_operator = kernels._ONEDNN_LINEAR is not None
     monkeypatch.setattr(kernels, "_ONEDNN_LINEAR", None)
-    check_machine(tiny, tiny.network)
+    assert check_machine(tiny, tiny.network) != has_operator
 
 
 def test_machine_with_less_precision_fails_the_known_answer(tiny):
@@ -94,6 +98,15 @@ def test_machine_with_less_precision_fails_the_known_answer(tiny):
         layer.register_forward_hook(lambda _layer, _inputs, outputs: outputs.half().float())
     with pytest.raises(HearthlineError, match="does not reproduce the pool's training"):
         check_machine(tiny, network)
+
+
+@pytest.mark.parametrize(("learning_rate", "expected"), [(0.005, True), (0.2, False)])
+def test_high_rate_makes_training_sensitive_to_rounding(tiny, learning_rate, expected):
+    parameters = tiny.configuration.parameters
+    training = replace(parameters.training, learning_rate=learning_rate)
+    trainer = build_trainer(tiny, replace(parameters, training=training))
+    update = trainer.train_shard(tiny.batch)
+    assert trainer.is_result_stable(tiny.batch, update, TOLERANCE) == expected
 
 
 def test_kernels_are_pinned_even_if_torch_is_imported_first():
@@ -167,7 +180,7 @@ def test_update_of_an_upgraded_pool_fits_its_finer_units(tiny):
 
 @pytest.mark.parametrize(
     ("commit_window_ms", "training_sequence_count", "expected_range"),
-    [(420_000, 10**7, range(1500, 2500)), (420_000, 6400, range(90, 101)), (1, 10**7, [16])],
+    [(420_000, 10**7, range(1400, 2100)), (420_000, 6400, range(90, 101)), (1, 10**7, [16])],
 )
 def test_shard_fills_the_commit_window_unless_the_data_is_small(
     tiny, monkeypatch, commit_window_ms, training_sequence_count, expected_range

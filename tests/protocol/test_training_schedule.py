@@ -96,3 +96,7 @@ def test_largest_step_that_lowers_the_loss_is_chosen():
     assert choose_step([(0, 100), (600, 90), (1200, 99)]) == 1200
     assert choose_step([(0, 100), (600, 99), (1200, 100)]) == 600
     assert choose_step([(0, 100), (600, 101)]) == choose_step([]) == 0
+
+
+def test_step_that_overshoots_far_is_not_chosen():
+    assert choose_step([(0, 2 * 10**9), (600, 18 * 10**8), (1200, 19 * 10**8)]) == 600

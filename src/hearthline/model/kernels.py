@@ -78,7 +78,10 @@ def apply_weight(rows: Tensor, weight: Tensor) -> Tensor:
     if map_blocks is None or weight.shape[0] <= row_count:
         return multiply_transposed(rows, weight)
     products = map_blocks(partial(multiply_transposed, rows.detach()), weight.split(row_count))
-    return torch.cat(list(products), 1)
+    outputs = rows.new_empty(rows.shape[0], weight.shape[0])
+    for block, product in zip(outputs.split(row_count, 1), products, strict=True):
+        block.copy_(product)
+    return outputs
 
 
 def apply_transposed_weight(rows: Tensor, weight: Tensor) -> Tensor:

@@ -8,6 +8,24 @@ from transformers.pytorch_utils import Conv1D
 
 from hearthline.model.kernels import apply_transposed_weight, apply_weight, multiply_transposed
 
+_LOGITS_PER_BLOCK = 2**18
+
+
+class TokenLosses(torch.autograd.Function):
+    """Cross-entropy by row. torch's allocates three more tensors as large as the logits."""
+
+    @staticmethod
+    def forward(context: Any, logits: Tensor, targets: Tensor) -> Any:
+        context.save_for_backward(logits, targets)
+        row_count = max(1, _LOGITS_PER_BLOCK // logits.shape[1]) if logits.is_cpu else len(logits)
+        blocks = zip(logits.split(row_count), targets.split(row_count), strict=True)  # type: ignore[no-untyped-call]
+        return -torch.cat([rows.log_softmax(1).gather(1, ids) for rows, ids in blocks])
+
+    @staticmethod
+    def backward(context: Any, *gradients: Tensor) -> Any:
+        logits, targets = context.saved_tensors
+        return logits.softmax(1).mul_(gradients[0]).scatter_add_(1, targets, -gradients[0]), None
+
 
 class _FrozenProduct(torch.autograd.Function):
     """Computes `rows @ weight.T`, and the gradient of `rows`."""
@@ -55,7 +73,10 @@ class _LoraProduct(torch.autograd.Function):
 
 
 class LoraLinear(nn.Module):
-    """A frozen linear layer plus `scale * B @ A`, where `factors` is (A, B)."""
+    """A frozen linear layer plus `scale * B @ A`, where `factors` is (A, B).
+
+    For a pass without gradients, `factors` may hold the result of `merge_factors` instead.
+    """
 
     def __init__(self, base: nn.Linear | Conv1D, scale: float) -> None:
         super().__init__()
@@ -64,6 +85,10 @@ class LoraLinear(nn.Module):
         self.bias = base.bias
         self.scale = scale
         self.factors: list[Tensor] = []
+
+    def merge_factors(self, a: Tensor, b: Tensor) -> Tensor:
+        """Return the weight plus `scale * b @ a`."""
+        return multiply_transposed(b, a.T).mul_(self.scale).add_(self.weight)
 
     def compute_outputs(self, rows: Tensor) -> tuple[Tensor, Tensor]:
         """Return the outputs and `scale * rows @ A.T`, without gradients."""
@@ -76,6 +101,9 @@ class LoraLinear(nn.Module):
         rows = inputs.reshape(-1, inputs.shape[-1])
         if torch.is_grad_enabled():
             outputs: Tensor = _LoraProduct.apply(rows, *self.factors, self)  # type: ignore[no-untyped-call]
+        elif len(self.factors) == 1:
+            outputs = apply_weight(rows, self.factors[0])
+            outputs = outputs if self.bias is None else outputs.add_(self.bias)
         else:
             outputs = self.compute_outputs(rows)[0]
         return outputs.view(*inputs.shape[:-1], -1)

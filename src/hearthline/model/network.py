@@ -15,7 +15,7 @@ from transformers.utils.logging import disable_progress_bar
 from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
 from hearthline.model.kernels import limit_thread_count as limit_thread_count
 from hearthline.model.kernels import set_thread_count as set_thread_count
-from hearthline.model.layers import FrozenLinear, LoraLinear
+from hearthline.model.layers import FrozenLinear, LoraLinear, TokenLosses
 from hearthline.model.library_errors import explain_library_errors
 from hearthline.model.targets import find_target_layers
 from hearthline.protocol.errors import HearthlineError
@@ -25,8 +25,10 @@ from hearthline.protocol.tokens import Tokens as Tokens
 from hearthline.protocol.tokens import split_tokens
 
 MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss
-_CPU_PASS_TOKEN_COUNT = 256  # bounds the activations that a pass keeps in memory
+_CPU_PASS_TOKEN_COUNTS = (1024, 512, 256)  # the first within `_CPU_PASS_VALUE_COUNT`, or the last
+_CPU_PASS_VALUE_COUNT = 2**24  # bounds the activations that a pass keeps in memory
 _ACCELERATOR_PASS_TOKEN_COUNT = 2048
+_MAX_MERGED_SIZE_RATIO = 10  # of a weight to its factors; merging a larger one gains under 10%
 _WEIGHTS_PER_THREAD = 2**16  # with less of a layer per thread, synchronization dominates
 
 
@@ -86,10 +88,11 @@ def compute_token_losses(logits: Tensor, tokens: Tokens) -> Tensor:
 
     The loss of a token that is no target is 0.
     """
-    ids, is_target = split_tokens(tokens[:, 1:])
-    targets = torch.tensor(ids[..., None], dtype=torch.int64, device=logits.device)
-    losses = -logits.log_softmax(-1).gather(-1, targets).squeeze(-1)
-    return losses.where(torch.tensor(is_target, device=logits.device), 0.0)
+    ids, is_target = split_tokens(np.roll(tokens, -1, axis=1))
+    targets = torch.tensor(ids.reshape(-1, 1), dtype=torch.int64, device=logits.device)
+    losses: Tensor = TokenLosses.apply(logits.flatten(0, 1), targets)  # type: ignore[no-untyped-call]
+    mask = torch.tensor(is_target[:, :-1], device=logits.device)
+    return losses.view(tokens.shape)[:, :-1].where(mask, 0.0)
 
 
 class Network:
@@ -115,6 +118,20 @@ class Network:
         for module in self.model.modules():
             if type(module) is torch.nn.Linear:
                 module.__class__ = FrozenLinear  # keeps its hooks and tied weights
+        self._pass_token_count = self._choose_pass_token_count()
+
+    def _choose_pass_token_count(self) -> int:
+        if self.device.type != "cpu":
+            return _ACCELERATOR_PASS_TOKEN_COUNT
+        width = sum(
+            module.in_features + module.out_features
+            for module in self.model.modules()
+            if isinstance(module, LoraLinear | torch.nn.Linear)
+        )
+        counts = (
+            count for count in _CPU_PASS_TOKEN_COUNTS if count * width <= _CPU_PASS_VALUE_COUNT
+        )
+        return next(counts, _CPU_PASS_TOKEN_COUNTS[-1])
 
     @property
     def max_thread_count(self) -> int:
@@ -129,6 +146,15 @@ class Network:
         """Return differentiable views of a flat `adapter` for `compute_logits`."""
         return split_vector(self.spec, adapter)
 
+    def merge_adapter(self, adapter: Tensor) -> dict[str, Tensor]:
+        """Return an equivalent of `split_adapter` that makes passes without gradients faster."""
+        factors = self.split_adapter(adapter)
+        for layer, a_name, b_name in self.layers:
+            factor_size = factors[a_name].numel() + factors[b_name].numel()
+            if layer.weight.numel() <= _MAX_MERGED_SIZE_RATIO * factor_size:
+                factors[a_name] = layer.merge_factors(factors[a_name], factors.pop(b_name))
+        return factors
+
     def split_trainable_adapter(self, adapter: Tensor, gradient: Tensor) -> dict[str, Tensor]:
         """Return views of `adapter` whose gradients accumulate in the flat `gradient`."""
         factors = self.split_adapter(adapter)
@@ -139,15 +165,13 @@ class Network:
 
     def split_passes(self, tokens: Tokens) -> list[Tokens]:
         """Split `tokens` into groups of sequences that one pass can hold."""
-        is_cpu = self.device.type == "cpu"
-        limit = _CPU_PASS_TOKEN_COUNT if is_cpu else _ACCELERATOR_PASS_TOKEN_COUNT
-        row_count = max(1, limit // tokens.shape[1])
+        row_count = max(1, self._pass_token_count // tokens.shape[1])
         return np.array_split(tokens, max(1, len(tokens) // row_count))
 
     def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
         """Run one forward pass with the adapter `factors`."""
         for layer, a_name, b_name in self.layers:
-            layer.factors[:] = factors[a_name], factors[b_name]
+            layer.factors[:] = [factors[name] for name in (a_name, b_name) if name in factors]
         input_ids = torch.tensor(split_tokens(tokens)[0], dtype=torch.int64, device=self.device)
         logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
         return logits

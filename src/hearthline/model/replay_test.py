@@ -57,8 +57,11 @@ def build_replay_test(
 
 def check_replay_test(
     network: Network, test: ReplayTest, adapter: Adapter, tokens: Tokens, tolerance: float
-) -> None:
-    """Raise unless `network` reproduces `test`. `tolerance` is the pool's `audit_tolerance`."""
+) -> bool:
+    """Return whether `network` reproduces `test` exactly; raise if it is not even close.
+
+    `tolerance` is the pool's `audit_tolerance`.
+    """
     answer = _compute_answer(network, test.procedure, adapter, tokens)
     for part in (slice(SKETCH_SIZE), slice(SKETCH_SIZE, None)):
         if not is_sketch_close(answer[part], test.sketch[part], TOLERANCE_SHARE * tolerance):
@@ -69,3 +72,4 @@ def check_replay_test(
                 f"{test.environment}. Use the same, leave ATEN_CPU_CAPABILITY, ONEDNN_MAX_CPU_ISA "
                 "and MKL_CBWR unset, and import hearthline.model before the first torch operation"
             )
+    return answer == test.sketch

@@ -1,5 +1,6 @@
 """The training procedure: what workers run on a shard, and auditors repeat."""
 
+import copy
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from hearthline.protocol.training.procedure import TrainingProcedure
 RowReader = Callable[[Sequence[int]], Tokens]
 
 UPDATE_RMS_UNITS = 512  # of a whole shard, at most; int16 holds values 64 times as large
+_STABLE_TOLERANCE_SHARE = 0.25
 _PUBLIC_SEQUENCE_RANGE = (16, 128)
 _SEQUENCES_PER_PUBLIC_SEQUENCE = 16
 
@@ -116,6 +118,18 @@ class ProcedureTrainer:
         values = quantize_update(self._network.spec, difference, self._max_update_norm)
         state *= np.float32(32767) / max(state.max(), np.float32(1e-20))
         return TrainedUpdate(values, np.rint(state).astype(np.int16), sequence_count)
+
+    def is_result_stable(self, tokens: Tokens, update: TrainedUpdate, tolerance: float) -> bool:
+        """Return whether other rounding errors leave `update` well within `tolerance`.
+
+        A machine that passes the known answer only inexactly needs this for every result, because
+        high learning rates amplify rounding errors without limit. It costs a second training.
+        """
+        perturbed = copy.copy(self)
+        perturbed._adapter = self._adapter * np.float32(1 + 2**-22)
+        other = perturbed.train_shard(tokens[: update.sequence_count])
+        distances = map(measure_distance, other[:2], update[:2])
+        return max(distances) <= _STABLE_TOLERANCE_SHARE * tolerance
 
     def compute_difference(
         self, tokens: Tokens, should_stop: Callable[[], bool] | None = None

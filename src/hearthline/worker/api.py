@@ -212,7 +212,11 @@ class Worker:
             await asyncio.to_thread(
                 self._builder.check_machine, test, adapter, tokens, parameters.audit_tolerance
             )
-            _logger.info("this machine reproduces the pool's training")
+            if self._builder.is_exact:
+                _logger.info("this machine reproduces the pool's training exactly")
+            else:
+                _logger.warning("this machine rounds differently, so it trains each shard twice")
+                self._file_time_ratio = _MIN_FILE_TIME_RATIO + _FILE_TIME_SAFETY_FACTOR
 
     def _check_update(
         self, training_round: TrainingRound, update: NDArray[np.int16], proof: int

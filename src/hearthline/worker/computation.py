@@ -1,7 +1,7 @@
 """A worker's model computations, and the checks that keep it from forfeiting by accident."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -17,6 +17,12 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import Tokens
 from hearthline.protocol.training.procedure import ReplayTest
 from hearthline.worker.round import TrainingRound
+
+
+class _TrainingResult(NamedTuple):
+    training_round: TrainingRound
+    trainer: Trainer
+    update: TrainedUpdate
 
 
 def _check_precision() -> None:
@@ -38,7 +44,8 @@ class UpdateBuilder:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._checked_tolerance = float("inf")
-        self._last_result: tuple[TrainingRound, TrainedUpdate] | None = None
+        self._last_result: _TrainingResult | None = None
+        self.is_exact = True  # whether this machine gave the known answer bit for bit
 
     def needs_machine_check(self, parameters: Parameters) -> bool:
         """Return whether `parameters` demand more than `check_machine` has proved."""
@@ -49,7 +56,7 @@ class UpdateBuilder:
         self, test: ReplayTest, adapter: Adapter, tokens: Tokens, tolerance: float
     ) -> None:
         """Raise unless this machine reproduces the pool's known answer."""
-        check_replay_test(self._network, test, adapter, tokens, tolerance)
+        self.is_exact = check_replay_test(self._network, test, adapter, tokens, tolerance)
         self._checked_tolerance = tolerance
 
     def train_update(
@@ -64,8 +71,8 @@ class UpdateBuilder:
             _check_precision()
         trainer = Trainer(self._network, training_round.opening, training_round.adapter, read_rows)
         update = trainer.train_shard(tokens, should_stop)
-        self._last_result = training_round, update._replace(values=update.values.copy())
-        return update
+        self._last_result = _TrainingResult(training_round, trainer, update)
+        return update._replace(values=update.values.copy())
 
     def build_file(
         self,
@@ -75,20 +82,36 @@ class UpdateBuilder:
         read_rows: RowReader,
     ) -> bytes:
         """Return the update file of `values`, or raise if an audit would refuse them."""
-        tokens, opening = training_round.tokens[:sequence_count], training_round.opening
-        if opening.procedure.mode == "replayed":
-            last = self._last_result
-            if last and last[0] is training_round and last[1].sequence_count == sequence_count:
-                expected = last[1]
-            else:
-                expected = self.train_update(training_round, tokens, read_rows)
-            distance = measure_distance(values, expected.values)
-            max_distance = TOLERANCE_SHARE * opening.parameters.audit_tolerance
-            if distance > max_distance:
+        tokens, last = training_round.tokens[:sequence_count], self._last_result
+        if training_round.opening.procedure.mode == "replayed":
+            if not (
+                last
+                and last.training_round is training_round
+                and last.update.sequence_count == sequence_count
+            ):
+                self.train_update(training_round, tokens, read_rows)
+            if problem := self._find_audit_problem(values):
                 raise HearthlineError(
-                    f"the update was not submitted, because an audit would forfeit this key's "
-                    f"pending pay: its relative distance from the pool's procedure on "
-                    f"{sequence_count} sequences is {distance:.3g} (maximum {max_distance:.3g}). "
-                    "Use worker.train_update; other optimizers need a pool with open training"
+                    "the update was not submitted, because an audit would forfeit this key's "
+                    f"pending pay: {problem}"
                 )
+        self._last_result = None
         return build_update_file(self._network, training_round.adapter, values, tokens)
+
+    def _find_audit_problem(self, values: NDArray[np.int16]) -> str | None:
+        assert self._last_result is not None
+        training_round, trainer, expected = self._last_result
+        tolerance = training_round.opening.parameters.audit_tolerance
+        distance = measure_distance(values, expected.values)
+        if distance > TOLERANCE_SHARE * tolerance:
+            return (
+                f"its relative distance from the pool's procedure on {expected.sequence_count} "
+                f"sequences is {distance:.3g} (maximum {TOLERANCE_SHARE * tolerance:.3g}). "
+                "Use worker.train_update; other optimizers need a pool with open training"
+            )
+        if self.is_exact or trainer.is_result_stable(training_round.tokens, expected, tolerance):
+            return None
+        return (
+            "this machine rounds differently from the auditors, and the round's procedure "
+            "amplifies that. Use an x86-64 CPU with the operator's library versions"
+        )

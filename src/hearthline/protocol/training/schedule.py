@@ -17,6 +17,7 @@ _MIN_RATE_FACTOR = 1 / 32
 _MAX_RATE_FACTOR = 4.0
 _MIN_UPDATE_SCALE = 1e-3
 _MAX_UPDATE_SCALE = 100.0  # keeps the steps, in whole thousandths, accurate
+_MAX_OVERSHOOT = 30_000_000  # in 1e-9 nats above the best candidate's loss
 _AVERAGED_ROUND_COUNT = 5
 _DECAY_SHARE = 0.6  # of `max_rounds`, over which the rate falls linearly to 0
 
@@ -108,7 +109,9 @@ def advance_schedule(opening: RoundOpening, header: RoundHeader) -> ScheduleStat
 def choose_step(step_losses: Iterable[tuple[int, int]]) -> int:
     """Return the largest step whose loss is below that of step 0, or 0 if there is none.
 
-    The step with the lowest loss is too small in the long run (journal/step-search.md).
+    The step with the lowest loss is too small in the long run (journal/step-search.md). But after
+    more than `_MAX_OVERSHOOT`, all updates only undo the step, and fail the shard test.
     """
     losses = dict(step_losses)
-    return max((step for step, loss in losses.items() if loss < losses.get(0, 0)), default=0)
+    limit = min(losses.get(0, 0), min(losses.values(), default=0) + _MAX_OVERSHOOT)
+    return max((step for step, loss in losses.items() if loss < limit), default=0)
