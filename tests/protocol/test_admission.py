@@ -107,3 +107,14 @@ def test_slot_of_an_absent_key_expires():
         pool.run_until_final()
         is_established.append(key in pool.machine.pool.established.standings)
     assert is_established == [True, True, True, False]
+
+
+def test_established_keys_cannot_exclude_newcomers_or_hold_an_idle_pool():
+    pool, commit_counts = create_pool(7, max_workers=8), []
+    for _ in range(3):
+        pool.start_round(WORKERS[:8])
+        pool.run_until_final()
+    for _ in range(12):
+        pool.start_round(WORKERS[8:16], unrevealed=WORKERS)
+        commit_counts.append(pool.run_until_final().header.commit_count)
+    assert (commit_counts[0], commit_counts[-1]) == (1, 8)

@@ -125,3 +125,13 @@ def test_a_validator_that_leaves_is_replaced_in_an_unfinished_audit():
     reports = itertools.chain.from_iterable(item.reports for item in record.body.evidence.audits)
     assert {report.body.round_number for report in reports} == {2, 3}
     assert vested_amount + record.header.vested_amount == reward
+
+
+def test_unrevealed_commits_neither_end_in_round_audits_nor_get_one():
+    pool, flood = create_pool(7), world.build_keys("flood", 50)
+    workers = world.build_keys("worker", 6)
+    pool.start_round(workers[1:])
+    pool.run_until_final()
+    pool.start_round(flood + workers, unrevealed=flood)
+    run_until(pool, lambda: pool.machine.committees.is_complete)
+    assert {task.shard.worker for _, task in list_events(pool, tasks.AuditTask)} == set(workers)

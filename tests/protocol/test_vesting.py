@@ -112,3 +112,14 @@ def test_open_training_vests_at_once_without_audits():
     record = pool.run_until_final()
     assert record.header.vested_amount == record.header.worker_reward > 0
     assert not record.body.audits and not pool.machine.get_status().pending_amount
+
+
+def test_operator_can_waive_the_audits_of_a_round_that_cannot_be_replayed():
+    ledger = VestingLedger()
+    add_awards(ledger, {2: 100})
+    start_audit(ledger)
+    add_awards(ledger, {3: 50})
+    assert ledger.waive_audits(1) == []
+    assert [transfer.vested for transfer in ledger.waive_audits(2)] == [100]
+    assert run_audit(ledger, 4, is_passed=False) == (6, 0, 50)
+    assert ledger == VestingLedger()

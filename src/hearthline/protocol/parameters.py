@@ -104,6 +104,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     audit_tolerance: Annotated[
         float, Meta(description="Largest distance from a replay, relative to its norm.", ge=0, le=1)
     ] = 0.003
+    last_waived_round: Annotated[
+        int, describe_setting("Last round whose audits pass without a replay; for lost models.", 0)
+    ] = 0
 
     total_budget: Annotated[
         int, describe_setting("Reward units of all rounds together; 0 is unlimited.", 0, 2**53)

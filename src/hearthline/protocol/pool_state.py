@@ -55,7 +55,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     data: tuple[DataSegment, ...]
     used_batch_count: int = 0  # the index of the next batch, counted through all segments
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
-    last_commit_count: int = 0
+    last_reveal_count: int = 0
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
     vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
     settled_rounds: list[int] = []  # the last round of each recorded settlement
@@ -145,8 +145,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Apply one of the operator's entries to the state that outlasts a round."""
         match entry:
             case entries.SetParameters():
-                if not (entry.is_initial and self.storage_nodes):
-                    self.parameters = entry.parameters
+                return self._set_parameters(entry)
             case entries.SetPaused():
                 return self._set_paused(entry.is_paused)
             case entries.SetStorageNodes():
@@ -166,6 +165,14 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._upgrade_protocol(entry)
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
+        return None
+
+    def _set_parameters(self, entry: entries.SetParameters) -> Refusal | None:
+        if entry.is_initial and self.storage_nodes:
+            return None
+        if (number := entry.parameters.last_waived_round) >= self.next_round_number:
+            return Refusal(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
+        self.parameters = entry.parameters
         return None
 
     def _set_paused(self, is_paused: bool) -> Refusal | None:

@@ -8,6 +8,7 @@ from hearthline.model.training import Trainer
 from hearthline.protocol.arithmetic.sketch import compute_sketch
 from hearthline.protocol.committees.tasks import AuditTask
 from hearthline.protocol.committees.votes import Row, join_sketches
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.shards import Shard, compute_shard_indexes
@@ -19,7 +20,8 @@ MAX_KEPT_REPLAY_COUNT = 64  # for audits whose report missed the end of a round
 class Auditor:
     """Runs one replay at a time, and starts at most `replays_per_validator` in a round."""
 
-    def __init__(self, context: ValidatorContext) -> None:
+    def __init__(self, context: ValidatorContext, *, is_exact: bool = True) -> None:
+        self._is_exact = is_exact  # whether this machine reproduced the known answer bit for bit
         self._context = context
         self._replays: OrderedDict[tuple[int, Shard], asyncio.Task[Row]] = OrderedDict()
         self._lock = asyncio.Lock()  # held from the start of a replay until its end
@@ -79,6 +81,10 @@ class Auditor:
 
         def train_shard(_: Network) -> Row:
             update = trainer.train_shard(tokens)
+            tolerance = opening.parameters.audit_tolerance
+            if not (self._is_exact or trainer.is_result_stable(tokens, update, tolerance)):
+                message = f"this machine's rounding errors exceed audit_tolerance ({tolerance})"
+                raise RefusedError(ErrorCode.UNAVAILABLE, message)
             return join_sketches(
                 compute_sketch(seed, update.values), compute_sketch(seed, update.state)
             )

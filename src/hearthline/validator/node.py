@@ -75,13 +75,13 @@ async def run_validator(
         context = ValidatorContext(
             pool, signing_key, key, directory, coordinator, storage, assets, threads
         )
-        await run_preflight(context)
+        is_exact = await run_preflight(context)
         follower.threads = threads  # any earlier, and a sealed round would pause the replay test
         application = create_application("validator")
         recorder = UsageRecorder(context, application[METRICS_REGISTRY])
         if listen is not None:
             await stack.enter_async_context(serve_application(application, listen, None))
-        auditor = Auditor(context)
+        auditor = Auditor(context, is_exact=is_exact)
         stack.push_async_callback(auditor.close)
         await _serve_rounds(
             context, follower, recorder, functools.partial(round_class, context, auditor)

@@ -14,8 +14,11 @@ MIN_DOWNLOAD_TIME_S = 0.5
 _logger = logging.getLogger(__name__)
 
 
-async def run_preflight(context: ValidatorContext) -> None:
-    """Raise HearthlineError on wrong numerics, which risk stake; log slowness, which costs pay."""
+async def run_preflight(context: ValidatorContext) -> bool:
+    """Raise HearthlineError on wrong numerics, which risk stake; log slowness, which costs pay.
+
+    Return whether this machine reproduces the pool's replay test exactly.
+    """
     genesis, network = context.pool.genesis, context.threads.network
     parameters = await context.coordinator.get_parameters()
     warn_about_missing_address(await context.coordinator.get_account(context.key))
@@ -26,7 +29,7 @@ async def run_preflight(context: ValidatorContext) -> None:
     )
     replay_test, tolerance = context.pool.replay_test, parameters.audit_tolerance
     assert replay_test is not None
-    await context.threads.run_replay(
+    is_exact = await context.threads.run_replay(
         lambda copy: check_replay_test(copy, replay_test, adapter, tokens, tolerance)
     )
 
@@ -50,3 +53,4 @@ async def run_preflight(context: ValidatorContext) -> None:
         _logger.warning("evaluations are too slow for this pool; late reports earn nothing")
     if download_s > MIN_DOWNLOAD_TIME_S and bytes_per_s < parameters.validator_bytes_per_s:
         _logger.warning("downloads are too slow for this pool; late reports earn nothing")
+    return is_exact

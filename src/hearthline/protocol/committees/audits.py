@@ -3,7 +3,7 @@
 import dataclasses
 import functools
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees.context import RevealedUpdate
@@ -33,7 +33,7 @@ from hearthline.protocol.committees.votes import (
     compute_suspension_lead,
     split_sketches,
 )
-from hearthline.protocol.crypto import Seed
+from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
 
@@ -177,7 +177,7 @@ class Audit(Vote):
 
 
 class Audits:
-    """One round's audits of earlier updates and, if the budget covers all of them, of its own."""
+    """One round's audits of earlier updates and, if the budget covers them, of its own."""
 
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self._registry = registry
@@ -185,7 +185,7 @@ class Audits:
         self._unstarted_audits: deque[Audit] = deque()
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
-        self._in_round_audits: list[Audit] = []  # by update index
+        self._in_round_audits: dict[int, Audit] = {}  # by update index
 
     def open_requests(self, requests: Iterable[AuditRequest], expected_commit_count: int) -> int:
         """Open the longest prefix of `requests` that the budget allows, and return its length.
@@ -209,14 +209,24 @@ class Audits:
         self.advance_audits()
         return len(self._audits)
 
-    def open_in_round_audits(self, shards: Sequence[Shard]) -> None:
-        """Audit all of `shards` if the budget and the reveal window allow it, else none."""
-        budget = self._budget
-        if 0 < self._count_in_round_replays(len(shards)) <= budget.total_count - budget.used_count:
-            self._in_round_audits = [Audit(self._registry, budget, item, None) for item in shards]
-            self._audits += self._in_round_audits
-            self._open_audits += self._in_round_audits
-            self._unstarted_audits.clear()
+    def open_in_round_audits(
+        self, shards: Sequence[Shard], established_workers: Container[PublicKey]
+    ) -> None:
+        """Audit all of `shards` if they are covered, else those of established keys if they are."""
+        by_index = dict(enumerate(shards))
+        if not self._open_if_covered(by_index):
+            self._open_if_covered(
+                {
+                    index: item
+                    for index, item in by_index.items()
+                    if item.worker in established_workers
+                }
+            )
+
+    def add_reveal(self, update: RevealedUpdate) -> None:
+        """Audit a newcomer's update in a round whose other commits may never be revealed."""
+        if self._in_round_audits and update.update_index not in self._in_round_audits:
+            self._open_if_covered({update.update_index: update.shard})
 
     def advance_audits(self) -> None:
         """Count the new replays, and start further audits while the queues are short."""
@@ -245,13 +255,13 @@ class Audits:
 
     def is_auditing(self, update_index: int) -> bool:
         """Return whether an update of this round has an open audit."""
-        return bool(self._in_round_audits) and self._in_round_audits[update_index].is_open
+        audit = self._in_round_audits.get(update_index)
+        return audit is not None and audit.is_open
 
     def finish_in_round_audit(self, update: RevealedUpdate) -> AuditResult | None:
         """Close the audit of `update`, whose weight is being fixed, and return any result."""
-        if not self._in_round_audits:
+        if (audit := self._in_round_audits.get(update.update_index)) is None:
             return None
-        audit = self._in_round_audits[update.update_index]
         audit.close_task()
         return audit.build_result(update.sketch)
 
@@ -275,6 +285,21 @@ class Audits:
             for audit in self._audits
             if audit.result and audit.result.is_conclusive
         )
+
+    def _open_if_covered(self, shards: dict[int, Shard]) -> bool:
+        """Audit all of `shards`, by update index, if the budget and the reveal window allow it."""
+        budget, count = self._budget, self._count_in_round_replays(len(shards))
+        total_count = self._count_in_round_replays(len(self._in_round_audits) + len(shards))
+        if not (total_count and 0 < count <= budget.total_count - budget.used_count):
+            return False
+        audits = {
+            index: Audit(self._registry, budget, item, None) for index, item in shards.items()
+        }
+        self._in_round_audits |= audits
+        self._audits += audits.values()
+        self._open_audits += audits.values()
+        self._unstarted_audits.clear()
+        return True
 
     def _count_replays(self, lead: int) -> int:
         return min(lead, len(self._registry.keys) // 2 + 1)

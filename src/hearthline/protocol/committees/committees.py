@@ -1,7 +1,7 @@
 """All of the validators' work in one round, as the state machine sees it."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -118,18 +118,23 @@ class Committees:
         return self._audits.open_requests(requests, expected_commit_count)
 
     def close_commits(
-        self, shards: Sequence[Shard], challenge: RoundChallenge, score_batches: Sequence[BatchId]
+        self,
+        shards: Sequence[Shard],
+        challenge: RoundChallenge,
+        score_batches: Sequence[BatchId],
+        established_workers: Container[PublicKey],
     ) -> None:
         """Draw the committees of at least one commitment, and open the first tasks."""
         registry = self.registry
         draws = Draws(self._seed, registry.parameters, len(registry.keys), len(shards))
         self._inputs = (draws, challenge, score_batches)
         self._start_attempt()
-        self._audits.open_in_round_audits(shards)
+        self._audits.open_in_round_audits(shards, established_workers)
 
     def add_reveal(self, update: RevealedUpdate) -> None:
         """Send `update` to its committee."""
         self._reveals.append(update)
+        self._audits.add_reveal(update)
         if self.attempt is not None:
             self.attempt.waves.add_update(update)
 

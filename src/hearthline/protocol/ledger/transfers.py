@@ -12,6 +12,7 @@ class TransferReason(StrEnum):
 
     AUDIT_PASSED = "audit_passed"
     AUDIT_FAILED = "audit_failed"
+    AUDIT_WAIVED = "audit_waived"  # by the operator's `last_waived_round`
     OPEN_TRAINING = "open_training"  # the round had no procedure to replay
 
 

@@ -133,6 +133,19 @@ class VestingLedger(msgspec.Struct):
         self.pending_amount -= sum(item.vested + item.forfeited for item in transfers)
         return transfers
 
+    def waive_audits(self, last_round: int) -> list[Transfer]:
+        """Vest each open audit's amount whose target is from `last_round` or earlier."""
+        transfers = []
+        for key, account in list(self.accounts.items()) if last_round else ():
+            if (tranche := account.in_audit) and tranche.samples[0].round_number <= last_round:
+                reason, number = TransferReason.AUDIT_WAIVED, tranche.samples[0].round_number
+                transfers.append(Transfer(key, tranche.amount, 0, reason, number))
+                self.pending_amount -= tranche.amount
+                account.in_audit = account.progress = None
+                if not account.amount:
+                    del self.accounts[key]
+        return transfers
+
     def _add_award(self, target: AuditTarget, amount: int, draws: Sequence[int]) -> None:
         """Add to the key's unaudited tranche, by weighted reservoir sampling."""
         account = self.accounts.setdefault(target.shard.worker, PendingAccount())

@@ -9,12 +9,13 @@ from hearthline.protocol.records import RoundBody
 
 # Holding a slot therefore costs at least a quarter of an honest worker's training.
 SLOT_ROUNDS_PER_SHARD = 4
+MAX_HELD_PERCENT = 95  # of the capacity, so that no set of keys can exclude all newcomers
 
 
 class WorkerStanding(msgspec.Struct, array_like=True, gc=False):
     """One key's claim to a slot."""
 
-    last_round: int  # in which the slot is held
+    round_count: int  # further training rounds in which the slot is held
     has_vested: bool = False
 
 
@@ -23,29 +24,38 @@ class EstablishedWorkers(msgspec.Struct):
 
     standings: dict[str, WorkerStanding] = {}
 
-    def list_slot_holders(self, parameters: Parameters, capacity: int) -> list[PublicKey]:
+    def select_slot_holders(self, parameters: Parameters, capacity: int) -> set[PublicKey]:
         """Return the keys that need no ticket in a round with `capacity` slots."""
-        vested_keys = [key for key, standing in self.standings.items() if standing.has_vested]
-        keys = dict.fromkeys([*parameters.reference_workers, *vested_keys])
-        count = min(capacity, max(len(keys), capacity * parameters.reserved_percent // 100))
-        return list(keys | dict.fromkeys(self.standings))[:count]
+        holders = set(parameters.reference_workers[:capacity])
+        ranking = sorted(
+            self.standings.items(),
+            key=lambda item: (item[1].has_vested, item[1].round_count),
+            reverse=True,
+        )
+        for key, standing in ranking:
+            percent = 100 if standing.has_vested else parameters.reserved_percent
+            if len(holders) >= capacity * min(percent, MAX_HELD_PERCENT) // 100:
+                break
+            holders.add(key)
+        return holders
 
-    def add_round(self, body: RoundBody) -> None:
+    def add_round(self, body: RoundBody, *, is_abandoned: bool) -> None:
         """Extend the slots of rewarded keys, and drop expired ones and those of failed audits."""
         opening, standings = body.opening, self.standings
-        number, shard_size = opening.round_number, opening.procedure.shard_sequence_count
-        latest_round = number + opening.parameters.slot_retention_rounds
-        accepted = [update.commit for update in body.updates if update.credit]
-        for commit in accepted:
-            standing = standings.setdefault(commit.key, WorkerStanding(number))
+        if opening.capacity and not is_abandoned:
+            for standing in standings.values():
+                standing.round_count -= 1
+        shard_size, limit = (
+            opening.procedure.shard_sequence_count,
+            opening.parameters.slot_retention_rounds,
+        )
+        for commit in (update.commit for update in body.updates if update.credit):
+            standing = standings.setdefault(commit.key, WorkerStanding(0))
             earned_count = SLOT_ROUNDS_PER_SHARD * commit.body.sequence_count // shard_size
-            standing.last_round = min(latest_round, max(number, standing.last_round) + earned_count)
+            standing.round_count = min(limit, standing.round_count + earned_count)
         for transfer in body.transfers:
             if transfer.reason is TransferReason.AUDIT_FAILED:
                 standings.pop(transfer.key, None)
             elif transfer.key in standings:
                 standings[transfer.key].has_vested = True
-        if accepted:  # an idle, stopped or abandoned round costs no key its slot
-            self.standings = {
-                key: item for key, item in standings.items() if item.last_round > number
-            }
+        self.standings = {key: item for key, item in standings.items() if item.round_count > 0}

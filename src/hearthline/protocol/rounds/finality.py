@@ -123,9 +123,10 @@ def _settle_awards(
             Transfer(item.shard.worker, reward, 0, reason, number) for item, reward in awards
         ]
         awards = []
-    return transfers + pool.vesting.settle_round(
+    transfers += pool.vesting.settle_round(
         number, sample_seed, awards, results.audits, results.unfinished_audits
     )
+    return transfers + pool.vesting.waive_audits(round_.opening.parameters.last_waived_round)
 
 
 def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -> RoundHeader:
@@ -165,6 +166,6 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header)
-    pool.established.add_round(body)
+    pool.established.add_round(body, is_abandoned=header.abandon_reason is not None)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
-    pool.last_commit_count = header.commit_count
+    pool.last_reveal_count = header.reveal_count

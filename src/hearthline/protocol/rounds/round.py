@@ -73,8 +73,10 @@ class Round:
         self.seed = derive_seed(secret, "round", self.number)
         self.opening = opening = build_opening(spec, pool, self.seed)
         self.windows = Windows(opening.parameters, pool.storage_health, opening.deadlines)
-        slot_holders = pool.established.list_slot_holders(opening.parameters, opening.capacity)
-        self.submissions = Submissions(pool_id, spec, opening, self.seed, slot_holders)
+        self._established_workers = pool.established.select_slot_holders(
+            opening.parameters, opening.capacity
+        )
+        self.submissions = Submissions(pool_id, spec, opening, self.seed, self._established_workers)
         self.committees = Committees(spec, opening, self.seed)
         self.challenge: RoundChallenge | None = None
         self.disclosed_batches = DisclosedBatches()
@@ -224,7 +226,7 @@ class Round:
         queue = vesting.list_audit_queue(self.number)
         opened_count = self.committees.open_audits(
             vesting.build_requests(queue, self.opening.parameters),
-            min(self.opening.capacity, self._pool.last_commit_count),
+            min(self.opening.capacity, self._pool.last_reveal_count),
         )
         vesting.start_audits(queue[:opened_count])
 
@@ -262,7 +264,9 @@ class Round:
             self.disclosed_batches = DisclosedBatches(
                 self._pool.take_batches(self.opening.data, rules.gradient_batch_count)
             )
-            self.committees.close_commits(shards, self.challenge, self.disclosed_batches.score)
+            self.committees.close_commits(
+                shards, self.challenge, self.disclosed_batches.score, self._established_workers
+            )
 
     def _seal_reveals(self) -> None:
         self.submissions.is_sealed = True

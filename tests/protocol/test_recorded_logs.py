@@ -1,0 +1,25 @@
+"""A failure here means that a rule changed: revert it, or raise PROTOCOL_VERSION."""
+
+import pytest
+
+from devtools.recorded_logs import SCENARIOS, read_log, replay_log
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_recorded_log_gives_the_recorded_digests(name):
+    log = read_log(name)
+    assert replay_log(log)[1] == log.digests
+
+
+def test_recorded_logs_cover_the_rare_paths():
+    records = [record for name in SCENARIOS for record in replay_log(read_log(name))[0]]
+    for field in (
+        "jury_count",
+        "extension_ms",
+        "abandon_reason",
+        "vested_amount",
+        "forfeited_amount",
+    ):
+        assert any(getattr(record.header, field) for record in records), field
+    assert any(result.slashed for record in records for result in record.body.validators)
+    assert any(update.has_false_row for record in records for update in record.body.updates)
