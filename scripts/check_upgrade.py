@@ -1,6 +1,6 @@
 """Upgrade a live pool with three coordinators that an earlier release created, and check it.
 
-Usage: python -m scripts.check_upgrade OLD_CHECKOUT WORK_DIRECTORY
+Usage: python -m scripts.check_upgrade OLD_CHECKOUT WORK_DIRECTORY [INIT_OPTION...]
 
 The pool is first stopped in mid-round, and one coordinator misses the earlier release's last round.
 """
@@ -110,10 +110,10 @@ def are_coordinators_healthy(state: Any) -> bool:
     return set(state["coordinators"].values()) == {"healthy"}
 
 
-def check_upgrade(old: Release, new: Release) -> None:
+def check_upgrade(old: Release, new: Release, init_options: list[str]) -> None:
     servers, pool = COORDINATORS + STORAGE_NODES, old.pool
-    windows = ["--set=commit_window_ms=8000", "--set=reveal_window_ms=4000"]
-    old.run_command("init", pool, "--model=tiny", "--coordinators=3", "--storage=3", *windows)
+    defaults = ["--model=tiny", "--set=commit_window_ms=8000", "--set=reveal_window_ms=4000"]
+    old.run_command("init", pool, "--coordinators=3", "--storage=3", *defaults, *init_options)
     old.start_nodes(servers + VALIDATORS + WORKERS)
     old.wait_for_training(2)
     old.stop_nodes(servers)
@@ -156,11 +156,11 @@ def check_upgrade(old: Release, new: Release) -> None:
 
 
 if __name__ == "__main__":
-    old_checkout, work_directory = map(Path, sys.argv[1:])
+    old_checkout, work_directory = map(Path, sys.argv[1:3])
     releases = [Release("old", old_checkout, work_directory)]
     releases.append(Release("new", NEW_CHECKOUT, work_directory))
     try:
-        check_upgrade(*releases)
+        check_upgrade(releases[0], releases[1], sys.argv[3:])
     finally:
         for release in releases:
             release.stop_nodes()

@@ -33,7 +33,8 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
     pool, backup_path = create_tiny_pool(tmp_path / "old", validator_count=1), tmp_path / "backup"
     with LocalPool(pool) as nodes:
         nodes.start_all()
-        invoke_json("pool", "set", pool.path, "round_reward=12345")
+        invoke_json("pool", "set", pool.path, "round_reward=12345", "replays_per_validator=1")
+        run_training_round(pool)  # pending pay then depends on a model other than the initial one
         key = set_address(pool, "compromised")["key"]
         saved = run_training_round(pool).header
         balances = invoke_json("balances", nodes.urls[0])
@@ -56,6 +57,7 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
             get_settled_address(url, key, saved.round_number)
         option = "--allow-revoked-addresses"
         assert get_settled_address(url, key, saved.round_number, option) == "compromised"
+        invoke_json("pool", "set", pool.path, "replays_per_validator=8")
         opening = run_training_round(pool).body.opening
         assert opening.parameters.round_reward == 12345
         assert get_settled_address(url, key, opening.round_number) is None
@@ -72,6 +74,14 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
         assert body.opening.velocity.digest == saved.velocity.digest
         verdicts = invoke_json("verify", url, "--first-round", saved.round_number + 1)
         assert verdicts[0]["round_number"] == next_round
+
+        def has_old_pay_vested():
+            vested = {row["key"]: row["vested"] for row in invoke_json("balances", url)}
+            return all(vested[row["key"]] > row["vested"] for row in balances if row["pending"])
+
+        assert any(row["pending"] for row in balances)
+        while not has_old_pay_vested():
+            assert run_round(pool).header.round_number < opening.round_number + 10
 
         async def list_batches(connection):
             numbers = [verdict["round_number"] for verdict in verdicts]

@@ -98,7 +98,7 @@ def test_trained_pool_with_three_validators_is_upgraded(tmp_path):
         assert invoke_json("settlement", nodes.urls[0], *options) == expected
 
 
-def test_mid_round_backup_restores_with_its_log_tail(tmp_path):
+def test_mid_round_backup_restores_with_its_log_tail_and_later_settlements(tmp_path):
     extract_fixture("history-0.1.0", tmp_path)
     options = ["--last-opened-round=9", "--keep-payout-addresses"]
     path, backup_path = tmp_path / "restored", tmp_path / "mid-round-backup"
@@ -113,6 +113,14 @@ def test_mid_round_backup_restores_with_its_log_tail(tmp_path):
         check_settlements(tmp_path, nodes.urls[0])
         assert invoke_json("status", nodes.urls[0])["status"]["lost_rounds"] == [[6, 6], [9, 9]]
         assert len(invoke_json("verify", nodes.urls[0], "--first-round=1", "--records-only")) == 7
+        assert invoke_json("settle", path, "--paid-through-round=0")["is_new"]
+
+    shutil.rmtree(pool.get_node_directory("coordinator-0"))
+    invoke_json("pool", "restore", path, backup_path, *options)
+    with LocalPool(pool) as nodes:
+        nodes.start_servers()
+        wait_for_storage(pool)
+        assert invoke_json("settle", path, "--last-settlement=1")["settlement"] is None
 
 
 def test_pool_stopped_in_mid_round_is_left_for_its_own_release(tmp_path):

@@ -101,6 +101,7 @@ def test_header_needs_the_signature_of_the_pool(history):
         ("validators.0.reward", increment_value, "reward is"),
         ("validators.0.slashed", 1, "without a gross error"),
         ("audit_passed.key", OTHER_DIGEST, "has no audit_passed"),
+        ("audit_passed.reason", "audit_waived", "last_waived_round"),
         ("audit_passed.vested", 10**12, "is pending"),
         ("audit_passed.forfeited", 1, "forfeits 1"),
         ("audit_failed.forfeited", 1, "is pending"),

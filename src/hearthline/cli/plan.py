@@ -36,7 +36,7 @@ def plan_deployment(
     as_json: JsonOption = False,
 ) -> None:
     """Size a deployment: capacity, risk, load per node and the wait for pay."""
-    from hearthline.operations.plan import Deployment, compute_plan
+    from hearthline.operations.plan import Deployment, compute_plan, estimate_shard_size
     from hearthline.pool.config_editing import override_parameters
     from hearthline.protocol.parameters import Parameters
 
@@ -49,6 +49,10 @@ def plan_deployment(
         validator_bytes_per_s=validator_mbit * 125_000,
         storage_bytes_per_s=storage_mbit * 125_000,
     )
+    shard_size = estimate_shard_size(
+        override_parameters(parameters, assignments or []), batch_sequence_count
+    )
+    assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
     plan = compute_plan(
         Deployment(
             worker_count=workers,
@@ -59,7 +63,7 @@ def plan_deployment(
             silent_share=silent,
             sequence_length=sequence_length,
             batch_sequence_count=batch_sequence_count,
-            parameters=override_parameters(parameters, assignments or []),
+            parameters=override_parameters(parameters, assignments),
         )
     )
     if as_json:
@@ -75,7 +79,8 @@ def plan_deployment(
             ),
             "Validator work": (
                 f"{plan.evaluations_per_validator:.1f} evaluations for "
-                f"{plan.updates_per_validator:,} updates and the audits"
+                f"{plan.updates_per_validator:,} updates and audits of "
+                f"{plan.shard_sequence_count:,}-sequence shards"
             ),
             "Evidence": f"{plan.tokens_per_update:,} tokens through each update",
             "Held-out data": f"{plan.held_out_batch_count} batches per round",

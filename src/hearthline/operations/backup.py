@@ -1,4 +1,4 @@
-"""Backs up a running pool: its directory, a coordinator's database, its model and velocity."""
+"""Backs up a running pool: its directory, a coordinator's database and its recent models."""
 
 import asyncio
 import shutil
@@ -20,6 +20,7 @@ from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.pool_state import PoolState
 
 MANIFEST_FILE = "backup.json"
@@ -60,7 +61,7 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
             state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
-        for blob in filter(None, (state.model, state.velocity)):
+        for blob in await _list_required_models(connection, state):
             blob_path = path / layout.PUBLIC_DIRECTORY / blob.digest
             await connection.storage.download_blob(blob, blob_path)
         manifest = Manifest(
@@ -76,6 +77,20 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
         )
         write_manifest(path, manifest)
     return manifest
+
+
+async def _list_required_models(connection: Connection, state: PoolState) -> list[BlobRef]:
+    """Return the latest model and velocity, and each model that an audit of pending pay needs."""
+    round_numbers = {
+        target.round_number
+        for account in state.vesting.accounts.values()
+        for tranche in filter(None, (account.unaudited, account.in_audit, account.held))
+        for target in tranche.samples
+    }
+    blobs = [state.model, state.velocity]
+    for number in round_numbers:
+        blobs.append((await connection.coordinator.get_worker_opening(number)).model)
+    return list({blob.digest: blob for blob in blobs if blob}.values())
 
 
 def write_manifest(path: Path, manifest: Manifest) -> None:

@@ -12,8 +12,9 @@ from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
-from hearthline.protocol.training.procedure import ScheduleState
+from hearthline.protocol.training.procedure import TRAINING_SHARE, ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
@@ -44,6 +45,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     updates_per_validator: int
     evaluations_per_validator: float  # audits included
     tokens_per_update: int
+    shard_sequence_count: int
     held_out_batch_count: int
     newcomer_vesting_rounds: int  # from a key's first award until pay vests, among audited keys
     launch_vesting_rounds: int  # a lower bound for the last key, when all keys are new
@@ -53,6 +55,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     peak_bytes_per_s_per_storage_node: int
     stored_bytes_per_storage_node: int
     stored_bytes_per_day: int
+
+
+def estimate_shard_size(parameters: Parameters, batch_sequence_count: int) -> int:
+    """Return the shard size that `init` chooses on a machine with `evaluation_time_ms`."""
+    batch_ms = GRADIENT_PASS_COST * parameters.evaluation_time_ms
+    return math.ceil(TRAINING_SHARE * parameters.commit_window_ms / batch_ms * batch_sequence_count)
 
 
 def compute_plan(deployment: Deployment) -> Plan:
@@ -78,10 +86,11 @@ def compute_plan(deployment: Deployment) -> Plan:
     replay_tokens *= parameters.replays_per_validator
     round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
     replay_ms = replay_tokens / spec.batch_token_count * parameters.evaluation_time_ms
+    audit_share = min(1, round_ms / replay_ms)  # of the budget, for which a round leaves time
 
     def count_vesting_rounds(audit_size: int) -> int:
         audit_count = compute_audits_per_round(parameters, count, audit_size)
-        return math.ceil(deployment.worker_count / audit_count * max(1, replay_ms / round_ms))
+        return math.ceil(deployment.worker_count / (audit_count * audit_share))
 
     update_count = compute_updates_per_validator(parameters, count, deployment.worker_count)
     peak_share_per_s = 2 * BURST_SHARE / (parameters.reveal_window_ms / 4000)
@@ -104,10 +113,11 @@ def compute_plan(deployment: Deployment) -> Plan:
         ),
         updates_per_validator=update_count,
         evaluations_per_validator=(
-            (token_count + replay_tokens) / spec.batch_token_count
+            (token_count + audit_share * replay_tokens) / spec.batch_token_count
             + math.ceil(loss_count * jury_share)
         ),
         tokens_per_update=evidence.tokens_per_update,
+        shard_sequence_count=procedure.shard_sequence_count,
         held_out_batch_count=evidence.gradient_batch_count + 1,
         newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size),
         launch_vesting_rounds=count_vesting_rounds(parameters.first_audit_size),

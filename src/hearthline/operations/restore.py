@@ -28,6 +28,7 @@ from hearthline.pool.directory import (
     SECRET_FILE,
     PoolDirectory,
 )
+from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.protocol.errors import HearthlineError
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
@@ -135,6 +136,8 @@ def _install_databases(
         copy_file(pool_path / CONFIG_FILE, directory / CONFIG_FILE)
         for file_name in (SECRET_FILE, DATABASE_FILE_NAME):
             copy_file(backup_path / file_name, directory / file_name)
+        for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
+            copy_file(source, directory / SETTLEMENTS_DIRECTORY / source.name)
         path = directory / DATABASE_FILE_NAME
         next_round_number = rebase_database(
             PoolDirectory(directory), path, next_round_number, keep_addresses

@@ -25,7 +25,11 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
         causes |= {(key, number, TransferReason.OPEN_TRAINING) for key in awards}
     for transfer in body.transfers:
         key, is_failure = transfer.key, transfer.reason is TransferReason.AUDIT_FAILED
-        if (cause := (key, transfer.audited_round, transfer.reason)) not in causes:
+        cause = (key, transfer.audited_round, transfer.reason)
+        if transfer.reason is TransferReason.AUDIT_WAIVED:
+            if not 0 < transfer.audited_round <= body.opening.parameters.last_waived_round:
+                yield f"the audit of {key} is waived, although last_waived_round does not cover it"
+        elif cause not in causes:
             yield f"the transfer of {key} has no {transfer.reason} of its own"
         causes.discard(cause)
         amounts = (transfer.vested, transfer.forfeited)

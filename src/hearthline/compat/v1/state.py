@@ -23,7 +23,11 @@ from hearthline.protocol.genesis import (
 )
 from hearthline.protocol.pool_state import PoolState, build_initial_state, decode_state
 from hearthline.protocol.records import Stake
-from hearthline.protocol.rounds.established import EstablishedWorkers, WorkerStanding
+from hearthline.protocol.rounds.established import (
+    SLOT_ROUNDS_PER_SHARD,
+    EstablishedWorkers,
+    WorkerStanding,
+)
 
 _BATCHES_PER_ROUND = 2
 _VERSIONS_PER_ROUND = 2**20
@@ -83,7 +87,9 @@ def load_state(machine_state: bytes) -> PoolState:
         return decode_state(machine_state)
     fields = asdict(msgspec.msgpack.decode(machine_state, type=_Checkpoint))
     next_round_number = fields["next_round_number"]
-    standings = {key: WorkerStanding(next_round_number) for key in fields.pop("paid_workers")}
+    standings = {
+        key: WorkerStanding(SLOT_ROUNDS_PER_SHARD, True) for key in fields.pop("paid_workers")
+    }
     fields["reference"] = convert_reference(fields["reference"])
     fields["parameters"] = convert_parameters(fields["parameters"])
     state = PoolState(
