@@ -144,7 +144,7 @@ async def run_round(cluster, options, seed):
     digests = (compute_digest(build_update(template, index)) for index in range(options.workers))
     submissions = await cluster.open_reveal_window(
         [BlobRef(digest, len(template)) for digest in digests],
-        commit_window_ms=4000,
+        commit_window_ms=8000,
         reveal_window_ms=int(1000 * options.burst_s) + 5000,
         storage_bytes_per_s=options.link_mbit_s * 100_000,
     )
@@ -157,7 +157,9 @@ async def run_round(cluster, options, seed):
     await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
     seal_s = time.monotonic() - deadline_s
     nodes = [psutil.Process(processes.get_pid(name)) for name in cluster.names]
-    cpu_s = np.mean([sum(node.cpu_times()[:2]) for node in nodes])
+    cpu_s = sum(
+        sum(item.cpu_times()[:2]) for node in nodes for item in (node, *node.children())
+    ) / len(nodes)
     values = decode_update(cluster.spec, PARAMETERS.training.shard_sequence_count, template)[0]
     compute_sum = cluster.compute_sum
 

@@ -286,12 +286,13 @@ class StorageCluster:
 
     async def _submit_commits(self, submissions):
         """Return False if the machine was too slow for the commit window."""
+        client, slots = self.coordinator, asyncio.Semaphore(100)
 
         async def submit_commit(submission):
-            client = self.coordinator
-            while not (await client.submit_reservation(submission.reservation)).body.shard_seed:
-                await asyncio.sleep(0.01)
-            await client.submit_commit(submission.commit)
+            async with slots:
+                while not (await client.submit_reservation(submission.reservation)).body.shard_seed:
+                    await asyncio.sleep(0.01)
+                await client.submit_commit(submission.commit)
 
         results = await asyncio.gather(*map(submit_commit, submissions), return_exceptions=True)
         errors = [result for result in results if isinstance(result, Exception)]

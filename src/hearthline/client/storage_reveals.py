@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections.abc import AsyncGenerator
 
 import aiohttp
 import msgspec
@@ -21,9 +22,11 @@ from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 
-# Two unresponsive nodes in a row cost 1 + 2 s, which is within the default `failover_ms`.
-_POLICY = HedgePolicy(stall_timeout_s=1.0, retry_timeout_s=math.inf, skips_not_found=True)
-_PROBE_INTERVAL_S = 0.5
+# Two unresponsive nodes in a row cost at most 4.5 s, which is within the default `failover_ms`.
+_POLICY = HedgePolicy(stall_timeout_s=0.5, retry_timeout_s=math.inf, skips_not_found=True)
+_PROBE_INTERVAL_S = 0.5  # doubles with each answer, so that probes do not add to an overload
+_MAX_PROBE_INTERVAL_S = 1.5
+_PROBE_DELAY_S = 0.2  # without progress before a probe
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=_POLICY.abandon_timeout_s / 2)
 _LATENCY_FACTOR = 3  # a hedge waits this multiple of its probe's latency beyond the stall timeout
 _MAX_REDIRECT_COUNT = 4
@@ -86,7 +89,8 @@ class RevealUpload:
                 hedge.record_progress()
                 await asyncio.sleep(_PROBE_INTERVAL_S / 5)
             if state.is_connected or all(
-                time.monotonic() - other.last_alive_s >= timeout_s for other in attempts
+                time.monotonic() - other.last_alive_s >= timeout_s + _PROBE_INTERVAL_S
+                for other in attempts
             ):
                 return
             await asyncio.sleep(_PROBE_INTERVAL_S)  # an outage of the log affects every node
@@ -99,7 +103,12 @@ class RevealUpload:
             path, data = f"/v1/reveals?{query}", self._data[offset:]
             try:
                 return await self._transport.put_chunks(
-                    attempt, path, split_buffer(data), len(data), Signed[Receipt], self._message
+                    attempt,
+                    path,
+                    _split_body(attempt, data),
+                    len(data),
+                    Signed[Receipt],
+                    self._message,
                 )
             except aiohttp.ClientError:
                 state = await self._probe_node(attempt.name)
@@ -114,21 +123,27 @@ class RevealUpload:
 
     async def _monitor_attempt(self, attempt: Attempt) -> None:
         """Poll the node for progress, which socket buffers hide from the sender."""
+        interval_s = _PROBE_INTERVAL_S
         while True:
-            await asyncio.sleep(_PROBE_INTERVAL_S)
-            while (
-                delay_s := attempt.last_progress_s + _PROBE_INTERVAL_S - time.monotonic()
-            ) > 0.01:
+            while (delay_s := attempt.last_progress_s + _PROBE_DELAY_S - time.monotonic()) > 0.01:
                 await asyncio.sleep(delay_s)
             with contextlib.suppress(*REQUEST_ERRORS):
                 state = await self._probe_node(attempt.name)
                 if state.is_active:
                     attempt.last_alive_s = time.monotonic()
                     if state.is_connected:
-                        attempt.record_progress()
+                        interval_s = min(2 * interval_s, _MAX_PROBE_INTERVAL_S)
+                        attempt.record_progress(interval_s)
+            await asyncio.sleep(_PROBE_INTERVAL_S)
 
     async def _probe_node(self, name: str) -> UploadState:
         path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
         return await self._transport.send_request(
             name, "GET", path, UploadState, timeout=_PROBE_TIMEOUT
         )
+
+
+async def _split_body(attempt: Attempt, data: Buffer) -> AsyncGenerator[Buffer, None]:
+    async for chunk in split_buffer(data):
+        attempt.record_progress(_PROBE_INTERVAL_S)  # most receipts follow within this time
+        yield chunk

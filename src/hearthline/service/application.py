@@ -14,7 +14,12 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
+from hearthline.service.connections import (
+    Priority,
+    TlsTerminator,
+    find_connection,
+    raise_open_file_limit,
+)
 from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import encode_response
 
@@ -102,6 +107,7 @@ async def serve_application(
     listen: str,
     tls: TlsConfig | None = None,
     internal_listen: str = "",
+    terminate_tls: TlsTerminator | None = None,
 ) -> AsyncIterator[int]:
     """Serve `application` on `listen` ("host:port") and yield the bound port.
 
@@ -130,7 +136,9 @@ async def serve_application(
                 raise HearthlineError(f"listen address {address!r} must have the form host:port")
             priority = Priority.ROUND if bound_ports else Priority.IDLE
             host = host.strip("[]") or "127.0.0.1"
-            listener = listen_on_port(host, int(port), runner.server, context, priority)
+            listener = listen_on_port(
+                host, int(port), runner.server, context, priority, terminate_tls
+            )
             try:
                 bound_ports.append(await stack.enter_async_context(listener))
             except OSError as error:

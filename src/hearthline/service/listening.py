@@ -13,6 +13,7 @@ from hearthline.service.connections import (
     HAS_OPEN_FILE_LIMIT,
     LISTEN_BACKLOG,
     Priority,
+    TlsTerminator,
     accept_connections,
 )
 
@@ -24,6 +25,7 @@ async def listen_on_port(
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None,
     min_priority: Priority,
+    terminate_tls: TlsTerminator | None = None,
 ) -> AsyncIterator[int]:
     """Accept connections on every address of `host`, and yield the first bound port."""
     loop = asyncio.get_running_loop()
@@ -31,10 +33,12 @@ async def listen_on_port(
 
     async def start_transport(connection: socket.socket) -> None:
         with suppress(OSError):  # from a TLS handshake; the transport closes `connection`
-            await loop.connect_accepted_socket(create_protocol, connection, ssl=context)
+            await loop.connect_accepted_socket(
+                create_protocol, connection, ssl=None if terminate_tls else context
+            )
 
     def start_transports(listener: socket.socket) -> None:
-        for connection in accept_connections(listener, min_priority):
+        for connection in accept_connections(listener, min_priority, terminate_tls):
             handshakes.add(task := loop.create_task(start_transport(connection)))
             task.add_done_callback(handshakes.discard)
 
