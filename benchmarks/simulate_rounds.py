@@ -35,7 +35,11 @@ def simulate_round(options, strategy, seed):
     spec = replace(
         world.SPEC, layout=(TensorSpec("adapter", (round(options.update_mb * 500_000),)),)
     )
-    timing = Timing(hop_ms=options.hop_ms, bytes_per_ms=options.link_mb_s * 1000)
+    timing = Timing(
+        hop_ms=options.hop_ms,
+        bytes_per_ms=options.link_mb_s * 1000,
+        speed_range=(options.slowdown / 2, options.slowdown),
+    )
     pool = SimulatedPool(options.validators, parameters, seed, timing, spec)
     pool.is_entry_lost = lambda entry: options.one_wave and isinstance(entry, CloseWave)
     for colluding_share in (0, options.colluding):
@@ -75,6 +79,7 @@ def main():
         "update-mb": 2.2,
         "link-mb-s": 118,
         "evaluation-ms": 1600,
+        "slowdown": 1.0,  # of the validators, which the pool's parameters do not expect
         "hop-ms": 60,
         "processes": 4,
     }

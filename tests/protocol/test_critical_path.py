@@ -52,6 +52,14 @@ def test_backups_for_absent_members_download_during_the_reveal_window():
     finish_round(pool)
 
 
+def test_backups_for_slow_members_do_not_multiply_the_work():
+    parameters = build_parameters(reveal_window_ms=60_000, evaluation_time_ms=1000)
+    pool = SimulatedPool(20, parameters, 0, Timing(speed_range=(3.0, 6.0)))
+    pool.start_round(WORKERS)
+    leaves = finish_round(pool).body.evidence.leaves
+    assert sum(leaf.answers.draw_count for leaf in leaves) < 1.25 * 7 * len(leaves)
+
+
 def test_backups_do_not_shorten_the_grace_period_of_members():
     pool = create_pool(20, grace_ms=5000)
     member = pool.validator_keys[predict_draws(pool, 22).committees[0][0]]

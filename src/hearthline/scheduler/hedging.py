@@ -19,6 +19,8 @@ from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
 
 SHORT_LEAF_DIVISOR = 16  # backups for a sixteenth of the leaves add about 3% to the work
+BACKUP_DIVISOR = 32  # a wave's first limit on backups, as a share of its assignments
+MAX_DOUBLING_COUNT = 20
 LATENCY_SAMPLE_COUNT = 15
 
 
@@ -99,6 +101,11 @@ def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask,
     registry = tasks[0].registry
     parameters, clock_ms = registry.parameters, registry.clock_ms
     unresponsive = registry.unresponsive
+    backup_count = sum(
+        max(0, len(task.assigned_ms.keys() - registry.suspended) - parameters.committee_size)
+        for task in tasks
+        if task.draw_count > parameters.committee_size
+    )
     tasks = [
         task
         for task in tasks
@@ -115,7 +122,9 @@ def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask,
             replaced_ms = progress.start_ms
     delay_ms = parameters.task_timeout_ms // (2 if is_wave_over else 1)
     due_ms = clock_ms - (parameters.hedge_delay_ms if replaced_ms >= 0 else delay_ms)
-    counts: dict[OpenTask, int] = {}
+    if progress.end_ms is not None and not is_wave_over:
+        due_ms = -1  # the wave's own pace overrides the estimates
+    counts: dict[Agreement, int] = {}
     for task in tasks:
         absent = {
             item
@@ -126,7 +135,32 @@ def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask,
         }
         if count := task.count_missing(absent):
             counts[task] = count + 2 * is_wave_over  # so that one of the backups may be absent too
-    return counts
+    budget = _compute_backup_limit(progress, tasks) - backup_count if counts else 0
+    allowed_counts: dict[OpenTask, int] = {}
+    for task in sorted(counts, key=lambda task: task.draw_count):
+        if budget > 0:
+            allowed_counts[task] = min(counts[task], parameters.committee_size)
+            budget -= allowed_counts[task]
+    return allowed_counts
+
+
+def _compute_backup_limit(progress: Progress, tasks: list[Agreement]) -> int:
+    """Return how many backups the open tasks of one wave may have.
+
+    Slow members look absent, and their backups make further members slow. The limit therefore
+    starts low, and doubles only as the wave takes multiples of the time that its majority needed.
+    """
+    registry = tasks[0].registry
+    parameters, clock_ms = registry.parameters, registry.clock_ms
+    limit = -(-parameters.seats_per_validator * len(registry.keys) // BACKUP_DIVISOR)
+    if progress.start_ms is None:
+        return limit
+    if (end_ms := progress.end_ms) is None:  # no majority has reported, and perhaps none will
+        end_ms = max(progress.start_ms, *(item.last_answer_ms or 0 for item in registry.statistics))
+    period_ms = max(parameters.hedge_delay_ms, (end_ms - progress.start_ms) // 2)
+    if progress.end_ms is None:
+        period_ms += 2 * parameters.task_timeout_ms
+    return limit << min(MAX_DOUBLING_COUNT, max(0, clock_ms - end_ms) // period_ms)
 
 
 def _count_sum_assignees(sums: list[Sum], open_tasks: set[OpenTask]) -> dict[OpenTask, int]:
