@@ -46,14 +46,14 @@ class ResourceSampler:
         )
 
     def sample_processes(self) -> None:
-        """Update the CPU time and peak RSS of every running node and etcd member."""
+        """Update the CPU time and peak RSS of every running node, and of the servers' children."""
         for name in set(self._group.names) - self._group.get_exit_codes().keys():
             role = name.partition("-")[0]
             with suppress(psutil.NoSuchProcess):
                 process = psutil.Process(self._group.get_pid(name))
                 self._sample_process(role, process)
-                for child in process.children() if role == "coordinator" else ():
-                    self._sample_process("etcd", child)
+                for child in process.children() if role in ("coordinator", "storage") else ():
+                    self._sample_process("etcd" if role == "coordinator" else role, child)
 
     def summarize_roles(self) -> Iterator[RoleUsage]:
         """Yield the totals of each role."""
