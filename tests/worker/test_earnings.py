@@ -96,3 +96,10 @@ def test_header_needs_the_signature_of_the_pool_for_its_round():
     ]:
         with pytest.raises(HearthlineError, match="is not signed by pool"):
             check_statement(pool, number, WorkerStatement(STATUS, *fields))
+
+
+@pytest.mark.parametrize("reason", TransferReason)
+async def test_every_transfer_reason_is_explained(coordinator, caplog, reason):
+    statement = WorkerStatement(STATUS, transfers=(Transfer(KEY, 1, 0, reason, 3),))
+    await EarningsTracker(coordinator, ACCOUNT, STATUS).follow_statement(5, statement)
+    assert "round 3" in caplog.text

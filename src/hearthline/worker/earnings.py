@@ -14,6 +14,7 @@ from hearthline.protocol.records import Status, WorkerStatement
 _CAUSES = {
     TransferReason.AUDIT_PASSED: "auditors reproduced the update of round %d",
     TransferReason.AUDIT_FAILED: "auditors did not reproduce the update of round %d",
+    TransferReason.AUDIT_WAIVED: "the operator waived the audit of round %d",
     TransferReason.OPEN_TRAINING: "round %d had open training, which needs no audit",
 }
 
