@@ -42,7 +42,7 @@ def test_largest_step_lengthens_the_next_steps_and_any_other_lowers_the_rate():
 
 def test_adaptation_is_bounded_and_recovers():
     procedures = run_rounds([0] * 500 + [2] * 500)
-    assert procedures[500].learning_rate > CONFIG.learning_rate / 100
+    assert procedures[500].learning_rate == CONFIG.learning_rate / 8
     assert procedures[-1] == replace(procedures[0], step_candidates=(2400, 4800))
 
 

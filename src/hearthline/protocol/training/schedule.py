@@ -13,7 +13,7 @@ from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig
 
 _RATE_INCREASE = 1.04  # after a round that took its largest step
 _RATE_DECREASE = 0.85  # after any other; the two balance when 4 of 5 rounds take it
-_MIN_RATE_FACTOR = 1 / 32
+_MIN_RATE_FACTOR = 1 / 8  # the step batch's noise alone can lower the factor without end
 _MAX_RATE_FACTOR = 4.0
 _MIN_UPDATE_SCALE = 1e-3
 _MAX_UPDATE_SCALE = 100.0  # keeps the steps, in whole thousandths, accurate
