@@ -25,7 +25,33 @@ sketch. But a row check is a forward pass through the update, and a sketch's err
 and wrong weights would become more likely. So the attestation was not built. The last row, which is only a change
 of `committee_size` and `quorum_size`, estimates that design's best case. It still misses 30 s and 7 GB.
 
-Seven readers stay the default. Their download backlog alone ends 57 s after the deadline for the median member.
+The download backlog of seven readers alone ends 57 s after the deadline for the median member.
+
+## Previews
+
+The third design keeps seven measuring members and shrinks what they read. Storage rounds each value to 4 bits,
+stochastically and after the commitment, so gain and row gains are unbiased; the norm stays exact. One validator
+reads the whole update, to sum it, and the checksum decides that sum. Two strategies at two seeds:
+
+| | Seconds, 4 s evaluations | 1 s evaluations | GB, busiest validator |
+|---|---|---|---|
+| Whole updates | 80-82 | 75-78 | 15.4-15.5 |
+| Previews | 42-45 | 31-36 | 6.9-7.5 |
+
+The cost is noise of 16-17% of the norm. The guess was that it would fail every honest row check. Measured on
+single honest updates, 16 or 32 rows each:
+
+| Model, values | Shard | RMS error of a row gain, in spreads | Honest excess, in spreads |
+|---|---|---|---|
+| stand-in, 20.0 M | 16; 256 | 0.001; 0.004 | 2.0-2.3; 0.9 |
+| SmolLM2-135M, 9.8 M | 16 | 0.001-0.004 | 2.6-3.1 |
+| stand-in, 1.1 M | 64; 512; 2,048 | 0.004-0.008; 0.023; 0.025 | 1.3-1.7; 1.1; 0.4 |
+
+Gain and divergence moved by under 0.8%. The row error is at most 3 sqrt(shard / values) spreads, so `max_row_error`
+grows by 24 times that root. A liar can add as much to every row for free, and the honest excess shrinks with the
+shard. Previews are therefore used only while that margin is at most 13%: up to about 580 sequences at 40 MB.
+Longer shards still cost seven whole reads. Reading the whole update only after a failed row check would lift that
+limit, but lets workers cause downloads; it was not built.
 
 ## Waves
 

@@ -11,6 +11,7 @@ from devtools.simulation.events import EventQueue
 from devtools.simulation.timing import RoundContext, TimedValidator, Timing
 from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.crypto import PublicKey, derive_seed
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.machine import StateMachine
@@ -170,6 +171,8 @@ class SimulatedPool:
             else:
                 lead_ms = self._rng.uniform(window_ms / 4, window_ms)
             entry = world.build_reveal_entry(reveal.message, deadline_ms - int(lead_ms))
+            if has_previews(self.machine.parameters, self.machine.spec.value_count):
+                entry = world.add_preview(self.machine.spec, entry)
             self._schedule_entry(window_ms - int(lead_ms), entry)
 
     def _send_feeds(self) -> None:

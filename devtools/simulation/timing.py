@@ -82,7 +82,7 @@ class TimedValidator:
                         )
                 case tasks.UpdateRevealed():
                     measure = functools.partial(self._measure_update, event.update_index)
-                    self.link.submit_job(_NORMAL, event.blob.size, lambda: True, measure)
+                    self.link.submit_job(_NORMAL, event.measured_blob.size, lambda: True, measure)
                 case tasks.TaskClosed():
                     self._open_tasks.pop(event.task_id, None)
                 case _:
@@ -146,11 +146,13 @@ class TimedValidator:
         updates = self._script.feed.updates
         match task:
             case tasks.SumTask():
-                held = {update.blob.digest for update in updates.values()}
+                held = {update.measured_blob.digest for update in updates.values()}
                 inputs = (item for item in task.inputs if item.blob.digest not in held)
                 return [(item.blob, (item.part or item.blob).size) for item in inputs]
             case tasks.MeasureTask() | tasks.RowTask():
-                blobs = (item.blob for item in task.updates if item.update_index not in updates)
+                blobs = (
+                    item.measured_blob for item in task.updates if item.update_index not in updates
+                )
                 return [(blob, blob.size) for blob in blobs]
             case tasks.StepTask() if task.mean:
                 return [(task.mean, task.mean.size)]

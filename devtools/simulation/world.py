@@ -13,6 +13,7 @@ from nacl.signing import SigningKey
 from hearthline.bench.coalition.view import build_typical_measurement, draw_sketch
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.merge import combine_checksums
+from hearthline.protocol.arithmetic.previews import compute_preview_size
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.committees.tasks import EvaluationTask, StepTask, UpdateRevealed
 from hearthline.protocol.committees.votes import Row, join_sketches
@@ -175,6 +176,12 @@ def build_reveal_entry(message: Signed[Reveal], arrival_ms: int) -> entries.Reve
     digest, holders = message.body.digest, tuple(node.name for node in STORAGE_NODES)
     sketch = compute_update_sketch(digest)
     return entries.RevealEntry(message, arrival_ms, holders, get_checksum(digest), sketch)
+
+
+def add_preview(spec: ModelSpec, entry: entries.RevealEntry) -> entries.RevealEntry:
+    """Return `entry` as storage logs it in a round with previews."""
+    digest, size = hash_tagged("preview", entry.message.body.digest), compute_preview_size(spec, 1)
+    return msgspec.structs.replace(entry, preview=BlobRef(digest, size, entry.holders))
 
 
 def build_submission(

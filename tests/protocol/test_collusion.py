@@ -1,6 +1,5 @@
 """Colluding, lazy and absent validators against the real state machine and scheduler."""
 
-
 import pytest
 
 from devtools.simulation import world

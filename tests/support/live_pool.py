@@ -69,11 +69,13 @@ class LivePool(LocalPool):
 
 
 @contextlib.contextmanager
-def start_live_pool(path, **overrides):
+def start_live_pool(path, model_options=None, **overrides):
     """Yield a paused pool of the tiny model whose three validators are ready."""
     defaults = {"quorum_size": 2, "commit_window_ms": 8_000, "reveal_window_ms": 5_000}
     parameters = build_test_parameters(**defaults | overrides)
-    pool = create_tiny_pool(path, parameters=parameters, secret=bytes(range(32)))
+    pool = create_tiny_pool(
+        path, parameters=parameters, secret=bytes(range(32)), model_options=model_options or {}
+    )
     with LivePool(pool) as live_pool:
         live_pool.preload_torch()
         live_pool.start_servers()

@@ -11,10 +11,11 @@ from hearthline.model.network import Network, count_targets
 from hearthline.model.slices import draw_slice
 from hearthline.model.training import RowReader
 from hearthline.model.updates import average_token_gains, measure_token_gains
-from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
+from hearthline.protocol.arithmetic.previews import decode_preview
+from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import count_training_sequences
+from hearthline.protocol.genesis import ModelSpec, count_training_sequences
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.declarations import (
@@ -63,6 +64,15 @@ class _Update(NamedTuple):
     gain: int
 
 
+def _decode_file(
+    spec: ModelSpec, sequence_count: int, data: Buffer
+) -> tuple[NDArray[np.int16], NDArray[np.int32], int | None]:
+    """Return the values and row gains of an update file, or of a preview with its norm."""
+    if len(data) == build_update_header(spec, sequence_count)[1]:
+        return *decode_update(spec, sequence_count, data), None
+    return decode_preview(spec, sequence_count, data)
+
+
 class UpdateScorer:
     """Measures updates against `adapter`, the pooled `gradient` and a slice of `batch_tokens`.
 
@@ -92,20 +102,20 @@ class UpdateScorer:
         if not rules.min_sequence_count <= shard.sequence_count <= rules.shard_sequence_count:
             return None
         try:
-            values, row_gains = decode_update(spec, shard.sequence_count, data)
+            values, row_gains, norm = _decode_file(spec, shard.sequence_count, data)
         except RefusedError:
             return None
         if shard not in self._products:
             product = -compute_dot_product(values, self._gradient) * LOSS_SCALE
             gain = round(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
             self._products[shard] = (
-                compute_update_norm(values),
+                compute_update_norm(values) if norm is None else norm,
                 max(-_MAX_GAIN, min(_MAX_GAIN, gain)),
             )
         return _Update(values, row_gains, *self._products[shard])
 
     def measure_update(self, shard: Shard, data: Buffer) -> Measurement:
-        """Return the measurement of the update file `data`, which may be any bytes."""
+        """Return the measurement of `data`: an update file, its preview, or any other bytes."""
         update = self._decode_update(shard, data)
         if update is None:
             return Measurement(MALFORMED_NORM)

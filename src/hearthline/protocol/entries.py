@@ -35,6 +35,7 @@ class RevealEntry(LogEntry, frozen=True):
     holders: tuple[str, ...]
     checksum: int  # under `StorageKeys.checksum_seed`
     sketch: bytes  # under `RoundChallenge.seed`
+    preview: BlobRef | None = None  # if the round has previews; it is kept until the round is final
 
 
 class ModelEntry(LogEntry, frozen=True):

@@ -57,6 +57,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     jury_size: Annotated[
         int, describe_setting("Seats per jury and per step candidate.", 1, 1000)
     ] = 41
+    min_preview_update_size: Annotated[
+        int, describe_setting("Update size, in bytes, from which committees read 4-bit previews.")
+    ] = 16_000_000
     merge_fan_in: Annotated[int, describe_setting("Inputs per inner sum task.", 2, 1000)] = 8
     step_candidates: Annotated[
         tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],

@@ -204,6 +204,7 @@ class UpdateResult(msgspec.Struct, frozen=True, gc=False):
     credit: int  # the score after caps; weight and reward are proportional to it
     weight: int
     reward: int  # pending until a `Transfer` settles it
+    preview_digest: Digest | None = None  # of what the committee measured, if that was a preview
 
 
 class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):

@@ -6,18 +6,21 @@ for a peer or for another upload.
 
 import asyncio
 import contextlib
+import itertools
 import time
 
 from aiohttp import web
 
 from hearthline.client.storage_reveals import UploadState
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, Status
 from hearthline.storage.bodies import IngressMeter, check_body_size
-from hearthline.storage.context import NodeContext
+from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.heartbeat import HEARTBEAT_INTERVAL_S, HeartbeatLogger
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
@@ -213,17 +216,35 @@ class RevealReceiver:
         if 0 < remaining_s < min(pause_s, context.parameters.failover_ms / 1000):
             await asyncio.sleep(remaining_s)
         async with self._copy_slots:
-            blob, (checksum, sketch) = await asyncio.gather(
+            blob, preview, (checksum, sketch) = await asyncio.gather(
                 self._replicator.store_copies(blob, location),
+                self._store_preview(upload, seeds),
                 context.store.disk.run_computation(
                     lambda: upload.compute_checksum_and_sketch(seeds)
                 ),
             )
         arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
-        entry = RevealEntry(upload.message, arrival_ms, blob.holders, checksum, sketch)
+        entry = RevealEntry(upload.message, arrival_ms, blob.holders, checksum, sketch, preview)
         outcome = await context.append_entry(entry)
         outcome.raise_refusal()
         return outcome.receipt
+
+    async def _store_preview(self, upload: Upload, seeds: RoundSeeds) -> BlobRef | None:
+        context, store = self._context, self._context.store
+        if not has_previews(context.parameters, context.genesis.model.value_count):
+            return None
+        location, parts = (
+            Location(BlobKind.SUM, upload.message.body.round_number),
+            upload.iterate_preview(seeds),
+        )
+        with store.disk.create_partial_file(0) as file:
+            while data := await store.disk.run_computation(
+                lambda: b"".join(itertools.islice(parts, 8))
+            ):
+                file.append(data)
+                await file.drain()
+            blob = await store.add_file(file, location)
+        return await self._replicator.store_copies(blob, location)
 
 
 def _is_sealed(status: Status, round_number: int) -> bool:

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 
 import numpy as np
 
+from hearthline.protocol.arithmetic.previews import encode_preview
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, ChecksumBuilder, SketchBuilder
 from hearthline.protocol.arithmetic.tensors import find_update_header
 from hearthline.protocol.crypto import Signed
@@ -70,6 +71,14 @@ class Upload:
                 checksum_builder.add_values(values)
                 sketch_builder.add_values(values)
         return checksum_builder.checksum, sketch_builder.compute_sketch()
+
+    def iterate_preview(self, seeds: RoundSeeds) -> Iterator[bytes]:
+        """Yield the parts of the preview of the complete, flushed file. Each step blocks."""
+        data = np.memmap(self.file.path, np.uint8, "r", len(self._header))
+        values = np.frombuffer(data, "<i2", self._value_count)
+        yield from encode_preview(
+            seeds.challenge, values, np.frombuffer(data, "<i4", offset=values.nbytes)
+        )
 
     async def _append_chunks(self, chunks: AsyncIterator[bytes], offset: int) -> None:
         scope, file = self._request_scope, self.file

@@ -73,7 +73,7 @@ class Downloads:
         if blob.digest not in self._spill_offsets:
             async with contextlib.nullcontext() if is_high_priority else self._semaphore:
                 data = await self.fetch_blob(blob)
-                if self._free_buffers:
+                if self._free_buffers and blob.size <= len(self._free_buffers[-1]):
                     buffer = self._free_buffers.pop()[: blob.size]
                     buffer[:] = data
                     return self._in_memory.setdefault(blob.digest, buffer)

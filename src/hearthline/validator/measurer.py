@@ -114,7 +114,7 @@ class Measurer:
 
     async def measure_update(self, update: UpdateRevealed) -> Row:
         """Return the measurement of `update`, ahead of the backlog."""
-        data = await self._downloads.fetch_update(update.blob, is_high_priority=True)
+        data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
         scorer, _ = await asyncio.shield(self._scorer)
         return await self._context.threads.run_task(scorer.measure_update, update.shard, data)
 
@@ -126,7 +126,7 @@ class Measurer:
 
     async def _fetch_inputs(self, scorer: RoundScorer, update: UpdateRevealed) -> Buffer:
         """Return the update file. Its rows are cached, so the model thread awaits no request."""
-        data = await self._downloads.fetch_update(update.blob, is_high_priority=True)
+        data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
         indexes = await asyncio.to_thread(scorer.select_rows, update.shard, data, update.check_seed)
         if indexes:
             await self._context.assets.fetch_rows(self._opening.data, indexes)
@@ -134,9 +134,9 @@ class Measurer:
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
         shard, seed = update.shard, update.check_seed
-        key = hash_tagged("saved-update", shard, update.blob.digest, seed)
+        key = hash_tagged("saved-update", shard, update.measured_blob.digest, seed)
         if key not in self._saved_rows:
-            await self._downloads.fetch_update(update.blob)
+            await self._downloads.fetch_update(update.measured_blob)
         scorer, file = await asyncio.shield(self._scorer)
         if key in self._saved_rows:
             return self._saved_rows[key]

@@ -12,6 +12,7 @@ from hearthline.model.adapter import Adapter
 from hearthline.model.scorer import RoundScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.previews import compute_preview_size, has_previews
 from hearthline.protocol.arithmetic.tensors import build_update_header, decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import compute_updates_per_validator
@@ -213,6 +214,8 @@ class ValidatorRound:
             opening.parameters, len(opening.validators), commit_count
         )
         _, size = build_update_header(self.spec, opening.procedure.shard_sequence_count)
+        if has_previews(opening.parameters, self.spec.value_count):
+            size = compute_preview_size(self.spec, opening.procedure.shard_sequence_count)
         await self.downloads.reserve_buffers(count, size)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
         if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * size:

@@ -174,4 +174,5 @@ class Attempt:
             )
             accepted += [(update, credit.weight)] if credit.weight else []
         if accepted:
-            self.tree.add_leaf(accepted, leaf.counted, is_last=is_last)
+            holders = [] if any(update.preview for update, _ in accepted) else leaf.counted
+            self.tree.add_leaf(accepted, holders, is_last=is_last)

@@ -225,7 +225,7 @@ class Committees:
             gradient_count * count_gradient_tokens(registry.spec) + rules.shared_token_count
         )
         costs = CostModel(registry.spec, parameters)
-        transfer_ms = costs.estimate_transfer_ms(update_count * costs.update_size)
+        transfer_ms = costs.estimate_transfer_ms(update_count * costs.read_size)
         return transfer_ms + costs.estimate_compute_ms(token_count)
 
     def describe_delay(self) -> str | None:

@@ -24,13 +24,14 @@ class RevealedUpdate(NamedTuple):
     blob: BlobRef
     checksum: int
     sketch: bytes
+    preview: BlobRef | None = None
 
 
 def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
     """Return `update` with the check seed of validator `checker`, if there is one."""
     index = update.update_index
     seed = UNUSED_CHECK_SEED if checker is None else draws.derive_check_seed(index, checker)
-    return UpdateRevealed(index, update.shard, update.blob, seed)
+    return UpdateRevealed(index, update.shard, update.blob, seed, update.preview)
 
 
 class AttemptContext:
@@ -51,6 +52,7 @@ class AttemptContext:
         self.backlog = Backlog(len(registry.keys))
         self.gradient: BlobRef | None = None
         self.download_ms = registry.costs.estimate_transfer_ms(registry.costs.update_size)
+        self.read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)
         token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update
         self.measure_ms = registry.costs.estimate_compute_ms(token_count)
 

@@ -1,5 +1,6 @@
 """The tokens of each kind of work, and the time that the slowest supported validator needs."""
 
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
@@ -10,6 +11,13 @@ def compute_updates_per_validator(
 ) -> int:
     """Return the mean number of updates that a validator scores, rounded up."""
     return -(-update_count * min(parameters.committee_size, validator_count) // validator_count)
+
+
+def compute_read_size(parameters: Parameters, update_size: int) -> int:
+    """Return the mean bytes that a member downloads per update: one member also sums it."""
+    if not has_previews(parameters, update_size // 2):
+        return update_size
+    return update_size * 17 // 64 + update_size // parameters.committee_size
 
 
 def count_replay_tokens(spec: ModelSpec, sequence_count: int) -> int:
@@ -27,6 +35,7 @@ class CostModel:
 
     def __init__(self, spec: ModelSpec, parameters: Parameters) -> None:
         self.update_size = 2 * spec.value_count
+        self.read_size = compute_read_size(parameters, self.update_size)
         self._batch_token_count = spec.batch_token_count
         self._parameters = parameters
 

@@ -161,7 +161,8 @@ class _EvidenceChecker:
             shard = Shard(
                 key, derive_shard_seed(self._body.seed, key), result.commit.body.sequence_count
             )
-            updates.append(RevealedUpdate(index, shard, blob, 0, b""))
+            preview = BlobRef(result.preview_digest, 0) if result.preview_digest else None
+            updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview))
         return updates
 
     def _compute_subject(

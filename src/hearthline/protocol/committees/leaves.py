@@ -74,7 +74,7 @@ class Confirmation(Agreement):
         if validator == self.checker:
             return
         context, leaf, clock_ms = self._context, self._leaf, self.registry.clock_ms
-        work_ms = context.measure_ms + (0 if validator in leaf.due_ms else context.download_ms)
+        work_ms = context.measure_ms + (0 if validator in leaf.due_ms else context.read_ms)
         assert self.checker is not None and self.progress.start_ms is not None
         latency_ms = leaf.answered_ms[self.checker] - self.progress.start_ms
         latency_ms = min(latency_ms, self.registry.parameters.task_timeout_ms)
@@ -212,9 +212,7 @@ class Leaf(Agreement):
         event = build_update_event(context.draws, update, validator)
         self._events[validator].append(event)
         registry.publish_event((validator,), event)
-        context.backlog.add_work(
-            validator, registry.clock_ms, context.download_ms, context.measure_ms
-        )
+        context.backlog.add_work(validator, registry.clock_ms, context.read_ms, context.measure_ms)
 
     def _publish_task(self, validator: int) -> None:
         self.due_ms[validator] = max(

@@ -61,7 +61,10 @@ class Subjects:
         updates: Iterable[tasks.UpdateRevealed],
     ) -> Digest:
         """Return the subject of a task of `task_type` on `updates`."""
-        inputs = [(item.shard, item.blob.digest, item.check_seed) for item in updates]
+        inputs = [
+            (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
+            for item in updates
+        ]
         name = task_type.__name__
         return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)
 

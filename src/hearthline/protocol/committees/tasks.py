@@ -27,6 +27,12 @@ class UpdateRevealed(_Event, frozen=True):
     shard: Shard
     blob: BlobRef
     check_seed: Seed
+    preview: BlobRef | None = None  # if set, it is measured and checked instead of `blob`
+
+    @property
+    def measured_blob(self) -> BlobRef:
+        """The file that committees and disputes read."""
+        return self.preview or self.blob
 
 
 class GradientTask(_Event, frozen=True):

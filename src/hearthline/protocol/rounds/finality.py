@@ -75,8 +75,11 @@ def _settle_round(
     for index, commit in enumerate(commits):
         entry = reveals.get(index)
         reveal, arrival_ms = (entry.message.body, entry.arrival_ms) if entry else (None, None)
+        preview_digest = entry.preview.digest if entry and entry.preview else None
         updates.append(
-            UpdateResult(commit, reveal, arrival_ms, *outcomes[index], worker_rewards[index])
+            UpdateResult(
+                commit, reveal, arrival_ms, *outcomes[index], worker_rewards[index], preview_digest
+            )
         )
     return RoundBody(
         opening=opening,

@@ -171,7 +171,9 @@ class Round:
             BlobRef(reveal.digest, reveal.size, entry.holders),
             self.submissions.shards[index],
         )
-        self.committees.add_reveal(RevealedUpdate(index, shard, blob, entry.checksum, entry.sketch))
+        self.committees.add_reveal(
+            RevealedUpdate(index, shard, blob, entry.checksum, entry.sketch, entry.preview)
+        )
         self._reveal_seconds[max(0, arrival_ms - deadlines.commit_deadline_ms) // 1000] += 1
         return receipt
 

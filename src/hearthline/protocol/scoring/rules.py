@@ -7,6 +7,7 @@ anyone can inflate, only divides the tokens of the slice and of the row checks, 
 from math import isqrt
 from typing import NamedTuple
 
+from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
@@ -190,6 +191,9 @@ def build_rules(
     rounding = _compute_rounding_tolerance(reference, slice_tokens)
     row_tolerance = 4 * _compute_rounding_tolerance(reference, spec.sequence_length)
     row_tolerance += reference.spread // 1000
+    row_margin_percent = 2
+    if has_previews(parameters, spec.value_count):
+        row_margin_percent += compute_row_margin_percent(parameters, spec.value_count)
     return ScoringRules(
         gradient_batch_count=plan.gradient_batch_count,
         gradient_exponent=reference.gradient_exponent,
@@ -202,7 +206,7 @@ def build_rules(
         # An honest update's divergence varies more on fewer tokens.
         max_divergence=max_divergence
         + max_divergence * _MIN_SLICE_TOKEN_COUNT // (3 * slice_tokens),
-        max_row_error=row_tolerance * 5 // 4 + reference.spread // 50,
+        max_row_error=row_tolerance * 5 // 4 + reference.spread * row_margin_percent // 100,
         min_excess=min_excess,
         gain_margin=gain_margin,
         reference_credit=typical_credit,

@@ -1,0 +1,38 @@
+"""Real storage nodes and validators in a round with previews."""
+
+import asyncio
+
+from hearthline.model.adapter import compute_update_norm
+from hearthline.worker.connection import connect_pool
+from tests.support.live_pool import start_live_pool
+from tests.support.operations import invoke_command
+from tests.support.scripted_round import ScriptedRound
+
+
+async def run_round(live_pool):
+    async with connect_pool(live_pool.urls) as connection:
+        round_ = await ScriptedRound(live_pool, connection).prepare_training()
+        values = round_.add_worker("honest")
+        round_.add_worker("copier", values)
+        round_.files["liar"] = round_.files["honest"]
+        await round_.open_round()
+        await asyncio.gather(*map(round_.send_commit, round_.files))
+        status = await connection.coordinator.get_status()
+        while status.phase == "commit" or status.round_number < round_.number:
+            status = await connection.coordinator.get_status(status.version)
+        await asyncio.gather(*map(round_.send_reveal, round_.files))
+        await round_.wait_for_record()
+        return round_, values
+
+
+def test_previews_alone_separate_honest_work_from_copies(tmp_path):
+    options = {"rank": 128, "shard_sequence_count": 16, "batch_sequence_count": 16}
+    parameters = {"min_preview_update_size": 1, "replays_per_validator": 1}
+    with start_live_pool(tmp_path / "pool", options, **parameters) as live_pool:
+        round_, values = asyncio.run(run_round(live_pool))
+        invoke_command("verify", live_pool.urls[0])
+    honest, copier, liar = map(round_.get_result, round_.files)
+    assert not round_.record.body.audits
+    assert honest.preview_digest and honest.measurement.norm == compute_update_norm(values)
+    assert honest.reward and not copier.reward and not copier.has_false_row
+    assert liar.has_false_row
