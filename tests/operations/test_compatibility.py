@@ -113,7 +113,9 @@ def test_mid_round_backup_restores_with_its_log_tail_and_later_settlements(tmp_p
         check_settlements(tmp_path, nodes.urls[0])
         assert invoke_json("status", nodes.urls[0])["status"]["lost_rounds"] == [[6, 6], [9, 9]]
         assert len(invoke_json("verify", nodes.urls[0], "--first-round=1", "--records-only")) == 7
-        assert invoke_json("settle", path, "--paid-through-round=0")["is_new"]
+        assert invoke_json("settle", path, "--paid-through-round=0", "--last-settlement=0")[
+            "is_new"
+        ]
 
     shutil.rmtree(pool.get_node_directory("coordinator-0"))
     invoke_json("pool", "restore", path, backup_path, *options)
