@@ -6,7 +6,11 @@ import msgspec
 
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
 from hearthline.protocol.committees.audits import compute_audits_per_round
-from hearthline.protocol.committees.costs import compute_updates_per_validator, count_replay_tokens
+from hearthline.protocol.committees.costs import (
+    compute_read_size,
+    compute_updates_per_validator,
+    count_replay_tokens,
+)
 from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
@@ -94,7 +98,8 @@ def compute_plan(deployment: Deployment) -> Plan:
 
     update_count = compute_updates_per_validator(parameters, count, deployment.worker_count)
     peak_share_per_s = 2 * BURST_SHARE / (parameters.reveal_window_ms / 4000)
-    validator_rate = update_count * deployment.update_size * peak_share_per_s
+    download_size = update_count * compute_read_size(parameters, deployment.update_size)
+    validator_rate = download_size * peak_share_per_s
     round_size = deployment.worker_count * deployment.update_size
     replica_count = min(parameters.replica_count, deployment.storage_count or math.inf)
     receive_rate = replica_count * round_size * peak_share_per_s
@@ -121,7 +126,7 @@ def compute_plan(deployment: Deployment) -> Plan:
         held_out_batch_count=evidence.gradient_batch_count + 1,
         newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size),
         launch_vesting_rounds=count_vesting_rounds(parameters.first_audit_size),
-        bytes_per_validator=update_count * deployment.update_size,
+        bytes_per_validator=download_size,
         peak_bytes_per_s_per_validator=round(validator_rate),
         required_storage_node_count=required_count,
         peak_bytes_per_s_per_storage_node=round(storage_rate / storage_count),
