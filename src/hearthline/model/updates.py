@@ -16,6 +16,7 @@ from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_UNIT
 from hearthline.protocol.tokens import Tokens
 
 _DIFFERENCE_STEP = 0.125  # a smaller step amplifies rounding errors; a larger one is not linear
+_MIN_MERGED_TOKEN_COUNT = 1024  # fewer do not repay merging the adapter into the weights
 _MAX_TOKEN_GAIN = 20.0  # in nats; keeps a row's gain within int32
 
 
@@ -26,8 +27,10 @@ def measure_token_gains(
     """Return the first-order drop of each token's loss under the update `values`, in nats."""
     gains = np.zeros((len(tokens), tokens.shape[1] - 1), np.float32)
     offset = np.multiply(values, _DIFFERENCE_STEP * 2.0**-network.spec.scale_exponent, dtype="f")
+    is_long = tokens.size >= _MIN_MERGED_TOKEN_COUNT
+    load_factors = network.merge_adapter if is_long else network.split_adapter
     for sign, moved in ((1, adapter - offset), (-1, adapter + offset)):
-        factors, start = network.split_adapter(network.load_vector(moved)), 0
+        factors, start = load_factors(network.load_vector(moved)), 0
         for rows in map(trim_padding, network.split_passes(tokens)):
             losses = compute_token_losses(network.compute_logits(factors, rows), rows)
             gains[start:][: len(rows), : losses.shape[1]] += sign * losses.float().cpu().numpy()
