@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.config import build_local_config
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.errors import HearthlineError, RefusedError
@@ -48,8 +49,9 @@ async def test_final_rounds_move_to_the_bucket_outlive_all_disks_and_expire(tmp_
         for name in cluster.names:
             cluster.processes.restart_node(name)
         await cluster.wait_until_healthy(*cluster.names)
-        for blob in (expired.blob, repeated.blob, header.model, header.velocity):
-            assert len(await client.fetch_blob(blob)) == blob.size
+        verifier = RoundVerifier(await cluster.coordinator.get_pool(), cluster.coordinator, client)
+        result = await verifier.verify_round(header.round_number)
+        assert (result.problems, result.is_model_checked, result.accepted_count) == ([], True, 2)
         url = f"{client.urls['storage-0']}/v1/blobs/{expired.blob.digest}"
         async with cluster.session.get(url, headers={"Range": "bytes=7-99"}) as response:
             assert await response.read() == expired.data[7:100]

@@ -111,13 +111,28 @@ async def test_slow_upload_that_progresses_is_not_repeated_on_another_node(proxi
     assert all(cluster.proxies[name].received_size < 50_000 for name in other_names)
 
 
-async def test_node_that_only_sends_heartbeats_delays_nothing(proxied_cluster):
+async def test_node_that_only_sends_heartbeats_gets_its_copies_once_it_responds(proxied_cluster):
     cluster = proxied_cluster
     submissions = await cluster.open_reveal_window(12)
     cluster.proxies["storage-0"].is_forwarding.clear()
     await cluster.upload_reveals(submissions)
     for submission in submissions:
         assert cluster.list_holders(submission.blob) == {"storage-1", "storage-2"}
+    cluster.proxies["storage-0"].is_forwarding.set()
+    await wait_until(lambda: all(len(cluster.list_holders(item.blob)) == 3 for item in submissions))
+
+
+async def test_slow_third_node_is_awaited_for_its_copy(proxied_cluster):
+    cluster = proxied_cluster
+    (submission,) = await cluster.open_reveal_window(storage_timeout_ms=600_000)
+    cluster.proxies["storage-0"].is_forwarding.clear()
+    upload = asyncio.ensure_future(
+        cluster.upload_reveals([submission], cluster.create_client("storage-1"))
+    )
+    assert not (await asyncio.wait([upload], timeout=1.5))[0]
+    cluster.proxies["storage-0"].is_forwarding.set()
+    await upload
+    assert len(cluster.list_holders(submission.blob)) == 3
 
 
 @pytest.mark.parametrize("restarted_names", [[], ["storage-0"]])

@@ -1,6 +1,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.pool.files import write_to_store
 from hearthline.protocol.entries import SetStorageNodes
@@ -81,8 +82,9 @@ async def test_corrupt_truncated_and_missing_copies_are_repaired(cluster, trigge
     truncated.write_bytes(b"")
     missing.unlink()
     if trigger == "read":
-        for submission in submissions:
-            assert await cluster.create_client().fetch_blob(submission.blob) == submission.data
+        for name, submission in zip(names, submissions, strict=True):
+            blob = replace(submission.blob, holders=(name,))
+            assert await cluster.create_client().fetch_blob(blob) == submission.data
     else:
         for name in set(names):
             cluster.processes.restart_node(name)

@@ -47,6 +47,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.synthetic_pool import create_segment
 from tests.support.tcp_proxy import TcpProxy
 
 (VALIDATOR,) = world.build_keys("validator", 1)
@@ -95,7 +96,7 @@ def create_pool_directory(path, config, value_count):
     genesis = replace(
         genesis,
         initial_model=write_to_store(tensors.encode_model(spec, adapter), path / "public"),
-        data=replace(genesis.data, held_out_digest=write_to_store(b"-", path / "held-out").digest),
+        data=create_segment(path / "held-out", seed=0),
     )
     (path / "genesis.json").write_bytes(msgspec.json.encode(genesis))
     (path / "secret").write_text(world.SECRET.hex())

@@ -135,12 +135,15 @@ class Repairer:
             if self.is_pool_idle():
                 for location in filter(context.is_expired, context.store.list_locations()):
                     await context.store.remove_location(location)
+            faulty_names, are_all_copied = set(self._faulty_names), True
+            while self._replicator.incomplete_locations:
+                self.pending_locations.add(self._replicator.incomplete_locations.pop())
+                self._faulty_names.add(context.name)
             for location in sorted(self.pending_locations, reverse=True):
-                if self._may_copy():
-                    await self._repair_location(location)
+                are_all_copied &= self._may_copy() and await self._repair_location(location)
+            if are_all_copied:
+                self._faulty_names -= faulty_names
             retry_count = retry_count + 1 if self.pending_locations and self._may_copy() else 0
-            if not self.pending_locations:
-                self._faulty_names.clear()
 
     def is_pool_idle(self) -> bool:
         """Return whether background traffic would not compete with a round."""
@@ -170,18 +173,17 @@ class Repairer:
             await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
         self._unsent_notices.discard((name, notice))
 
-    async def _repair_location(self, location: Location) -> None:
+    async def _repair_location(self, location: Location) -> bool:
+        """Return whether all copies exist. `location` stays pending while surplus ones do too."""
+        is_final = 0 < location.round_number <= self._context.status.final_round_number
         self.pending_locations.discard(location)  # a fault during the repair adds it again
-        self._is_repairing, is_complete = True, False
+        self._is_repairing, is_copied, is_complete = True, False, False
         try:
             if not self._context.is_member:
                 is_complete = await self._handover.upload_location(location, self._may_copy)
-            elif (
-                self._is_archiving
-                and 0 < location.round_number <= self._context.status.final_round_number
-            ):
+            elif self._is_archiving and is_final:
                 is_complete = True
-            elif await self._copy_location(location):
+            elif is_copied := await self._copy_location(location):
                 is_complete = await self._remove_surplus(location)
         except RefusedError as error:
             _logger.warning("cannot repair %s: %s", location, error)
@@ -189,6 +191,7 @@ class Repairer:
             self._is_repairing = False
             if not is_complete:
                 self.pending_locations.add(location)
+        return is_copied or is_complete
 
     async def _copy_location(self, location: Location) -> bool:
         """Put each blob on its first `replica_count` live nodes; return whether that succeeded."""

@@ -24,6 +24,7 @@ class Replicator:
     def __init__(self, context: NodeContext, ingress: IngressMeter) -> None:
         self._context = context
         self._ingress = ingress
+        self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
 
     async def store_copies(
         self, blob: BlobRef, location: Location, *, is_cached: bool = False
@@ -42,6 +43,8 @@ class Replicator:
         holders = await self.copy_blob(
             blob, location, names, count, context.write_quorum, is_cached
         )
+        if len(holders) < count:
+            self.incomplete_locations.add(location)
         return BlobRef(blob.digest, blob.size, tuple(holders))
 
     async def copy_blob(
@@ -68,6 +71,8 @@ class Replicator:
             return attempt.name
 
         stall_timeout_s = _STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
+        if min_count < count:  # a slow node must not reduce the number of copies
+            stall_timeout_s += self._context.parameters.storage_timeout_ms / 1000
         policy = HedgePolicy(
             stall_timeout_s,
             _ABANDON_STALL_COUNT * stall_timeout_s,

@@ -233,13 +233,11 @@ class RevealReceiver:
         context, store = self._context, self._context.store
         if not has_previews(context.parameters, context.genesis.model.value_count):
             return None
-        location, parts = (
-            Location(BlobKind.SUM, upload.message.body.round_number),
-            upload.iterate_preview(seeds),
-        )
+        location = Location(BlobKind.SUM, upload.message.body.round_number)
+        parts = upload.iterate_preview(seeds)
         with store.disk.create_partial_file(0) as file:
             while data := await store.disk.run_computation(
-                lambda: b"".join(itertools.islice(parts, 8))
+                lambda: b"".join(itertools.islice(parts, 4))
             ):
                 file.append(data)
                 await file.drain()

@@ -30,7 +30,7 @@ _LOCATION_PATTERN = re.compile("(sum|relayed|update|permanent)-([0-9]+)")
 class BlobKind(IntEnum):
     """Why a node holds a blob, in order of increasing lifetime."""
 
-    SUM = 0
+    SUM = 0  # or a preview
     RELAYED = 1  # a mean, or a cached or locally built copy of a permanent blob
     UPDATE = 2
     PERMANENT = 3  # a model, a velocity or a public file

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import AsyncIterator, Iterator
+from typing import BinaryIO
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.previews import encode_preview
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, ChecksumBuilder, SketchBuilder
@@ -16,7 +19,22 @@ from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
 
-_VALUES_PER_READ = 8 * BLOCK_LENGTH
+_VALUES_PER_READ = 4 * BLOCK_LENGTH
+
+
+class _FileValues:
+    """The `count` values at `offset` of `file`. A memory map would turn disk errors into SIGBUS."""
+
+    def __init__(self, file: BinaryIO, offset: int, count: int) -> None:
+        self._file, self._offset, self._count = file, offset, count
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __getitem__(self, indexes: slice) -> NDArray[np.int16]:
+        start, end, _ = indexes.indices(self._count)
+        data = os.pread(self._file.fileno(), 2 * (end - start), self._offset + 2 * start)
+        return np.frombuffer(data, "<i2", end - start)
 
 
 class Upload:
@@ -64,21 +82,19 @@ class Upload:
         checksum_builder = ChecksumBuilder(seeds.checksum)
         sketch_builder = SketchBuilder(seeds.challenge)
         with self.file.path.open("rb") as file:
-            file.seek(len(self._header))
+            all_values = _FileValues(file, len(self._header), self._value_count)
             for start in range(0, self._value_count, _VALUES_PER_READ):
-                count = min(_VALUES_PER_READ, self._value_count - start)
-                values = np.frombuffer(file.read(2 * count), "<i2", count)
+                values = all_values[start : start + _VALUES_PER_READ]
                 checksum_builder.add_values(values)
                 sketch_builder.add_values(values)
         return checksum_builder.checksum, sketch_builder.compute_sketch()
 
     def iterate_preview(self, seeds: RoundSeeds) -> Iterator[bytes]:
         """Yield the parts of the preview of the complete, flushed file. Each step blocks."""
-        data = np.memmap(self.file.path, np.uint8, "r", len(self._header))
-        values = np.frombuffer(data, "<i2", self._value_count)
-        yield from encode_preview(
-            seeds.challenge, values, np.frombuffer(data, "<i4", offset=values.nbytes)
-        )
+        with self.file.path.open("rb") as file:
+            values = _FileValues(file, len(self._header), self._value_count)
+            file.seek(len(self._header) + 2 * self._value_count)
+            yield from encode_preview(seeds.challenge, values, np.frombuffer(file.read(), "<i4"))
 
     async def _append_chunks(self, chunks: AsyncIterator[bytes], offset: int) -> None:
         scope, file = self._request_scope, self.file

@@ -7,7 +7,7 @@ validator that sums an accepted update reads all of its bytes.
 
 from collections.abc import Iterator
 from math import isqrt
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,14 @@ _GROUP_COUNT = 4096  # per chunk
 _CHUNK_LENGTH = _GROUP_COUNT * _GROUP_LENGTH
 _MAX_CODE = 7  # in magnitude
 _CHUNK_DTYPE = np.dtype([("scales", "<i2", (_GROUP_COUNT, 1)), ("codes", "u1", _CHUNK_LENGTH // 2)])
+
+
+class SliceableValues(Protocol):
+    """An update's values, which need not all be in memory."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, indexes: slice, /) -> NDArray[np.int16]: ...
 
 
 class Preview(NamedTuple):
@@ -57,7 +65,7 @@ def compute_preview_size(spec: ModelSpec, sequence_count: int) -> int:
 
 
 def encode_preview(
-    seed: Seed, values: NDArray[np.int16], row_gains: NDArray[np.int32]
+    seed: Seed, values: SliceableValues, row_gains: NDArray[np.int32]
 ) -> Iterator[bytes]:
     """Yield the consecutive parts of an update's preview, which are equal on every platform."""
     squared_norm, buffer = 0, np.empty(_CHUNK_LENGTH, np.float32)
@@ -65,8 +73,7 @@ def encode_preview(
     for start in range(0, len(values), _CHUNK_LENGTH):
         chunk = values[start : start + _CHUNK_LENGTH]
         buffer[: len(chunk)], buffer[len(chunk) :] = chunk, 0
-        exact_values = chunk.astype(np.float64)
-        squared_norm += int(exact_values @ exact_values)
+        squared_norm += int(np.square(chunk, dtype=np.int32).sum(dtype=np.int64))
         scales = np.ceil(np.abs(groups).max(axis=1, keepdims=True) / _MAX_CODE)
         scales = scales.clip(1, np.iinfo(np.int16).max // _MAX_CODE)
         groups *= 256 / scales
