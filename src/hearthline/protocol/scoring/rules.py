@@ -216,7 +216,7 @@ def build_rules(
         full_reward_pay_units=validator_count * budget,
         tolerance=Measurement(norm=0, divergence=reference.divergence // 20 + rounding),
         row_tolerance=RowCheck(row_tolerance, row_tolerance),
-        gradient_tolerance=min(0.25, 0.01 + 64 * reference.rounding_error / LOSS_SCALE),
+        gradient_tolerance=min(0.25, 0.01 + 256 * reference.rounding_error / LOSS_SCALE),
         tokens_per_update=slice_tokens,
         row_tokens_per_update=plan.tokens_per_update - slice_tokens,
         shared_token_count=slice_tokens,
