@@ -1,163 +1,204 @@
-"""Drives worker keys against a running pool and records every request. It needs only URLs."""
+"""Runs the simulated workers and the operator's settlements until the pool has stopped."""
 
-import argparse
 import asyncio
 import contextlib
-import random
-import time
-from pathlib import Path
+import json
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
+import msgspec
 import numpy as np
-import probes
-import safetensors.numpy
-from observer import Observer
-from peft_model import PeftModel
-from recorder import Recorder
-from submitter import Submitter
-from updates import HONEST_COUNT, UpdateGenerator
-from wire import Identity, decode_batch, decode_model, has_signed_url
 
-AUDIT_TIMEOUT_S = 240
-AUDIT_CONCURRENCY = 16
-ORIGINAL_BEHAVIORS = ("honest", "predictor")  # acknowledged before their copies are committed
-FILLER_COUNTS = (None, 10, 160, 40)  # by round; None is a flood of more than `max_workers` keys
+from benchmarks.independent import wire
+from benchmarks.independent.behaviors import BEHAVIORS, NOISE, REFUSED, list_identities
+from benchmarks.independent.nodes import read_urls
+from benchmarks.independent.observer import Observer
+from benchmarks.independent.recorder import Recorder
+from benchmarks.independent.submitter import Submitter
+from benchmarks.independent.updates import PublicData, UpdateBuilder, build_noise
+from hearthline.model.kernels import set_thread_count
+from hearthline.model.network import Network
+from hearthline.protocol.genesis import ModelSpec
+
+FLOOD_INTERVAL = 3  # in rounds
+
+
+def has_stopped(status):
+    return status["phase"] == "final" and status.get("stop_reason") and not status["pending_amount"]
 
 
 class Client:
-    def __init__(self, options, recorder):
-        self._options, self._recorder = options, recorder
-        self._urls = options.urls.split(",")
-        self._identities = [Identity(options.seed, "honest", i) for i in range(HONEST_COUNT)]
-        self.observer = Observer(recorder, [identity.key for identity in self._identities])
-        self._training_lock = asyncio.Lock()
-
-    async def join_pool(self):
-        pool = self._pool = await self._recorder.fetch_json(self._urls, "/v1/pool")
-        if not all(has_signed_url(pool, url) for url in self._urls):
-            raise ValueError(f"the pool has not signed each of {self._urls}")
-        self._spec = pool["genesis"]["model"]
-        self._storage_urls = [node["url"] for node in pool["storage_nodes"]]
-        self._submitter = Submitter(self._recorder, self.observer, pool)
-        self.observer.validator_keys = list(pool["genesis"]["stakes"])
-        base_directory = self._options.output_directory / "base"
-        base_directory.mkdir()
-        for name, blob in self._spec["base_files"].items():
-            (base_directory / Path(name).name).write_bytes(await self._fetch_blob(blob))
-        data = await self._fetch_blob(pool["genesis"]["data"]["training"])
-        tokens = np.array(safetensors.numpy.load(data)["tokens"])
-        model = await asyncio.to_thread(PeftModel, self._spec, base_directory)
-        self._generator = UpdateGenerator(self._options.seed, self._spec, model, tokens)
-
-    async def _fetch_blob(self, blob):
-        return await self._recorder.fetch_blob(self._storage_urls, blob["digest"])
+    def __init__(self, observer, options, tasks):
+        self._observer, self._options, self._tasks = observer, options, tasks
+        self._identities = list_identities(options.seed, options.short)
+        self._rng = np.random.default_rng(options.seed)
+        self._model_thread = ThreadPoolExecutor(1, initializer=set_thread_count, initargs=[1])
+        self._public = None
 
     async def run_rounds(self):
-        """Submit in each round that opens within `duration_s`; return the last one's number."""
-        observer, recorder, seed = self.observer, self._recorder, self._options.seed
-        end_s, number = time.monotonic() + self._options.duration_s, observer.position[0] - 1
-        async with asyncio.TaskGroup() as group:
-            while time.monotonic() < end_s:
-                number += 1
-                for url in self._storage_urls:
-                    group.create_task(observer.poll_mean(url, number))
-                await observer.wait_for_phase(number, "commit")
-                for coroutine in [
-                    self._run_round(number, group),
-                    probes.send_invalid_requests(recorder, self._pool, seed, number),
-                    probes.send_invalid_reports(recorder, self._pool, seed, number),
-                    probes.change_payout_address(recorder, self._pool, self._identities[1], number),
-                ]:
-                    group.create_task(coroutine)
-                await observer.wait_for_phase(number, "final")
-                if number in observer.means:
-                    self._generator.disclosed_means.append(observer.means[number].astype(float))
-                print(time.strftime("%T"), f"round {number} is final", flush=True)
-                group.create_task(self._read_round(number, self._urls))
-        return number
+        observer, number = self._observer, 0
+        await self._load_assets()
+        keys = [identity.key for identity in self._identities] + list(observer.genesis["stakes"])
+        readers = [observer.probe_secrets()]
+        for url in observer.coordinator_urls:
+            readers += [observer.poll_status(url), observer.poll_records(url, keys)]
+        readers = list(map(self._tasks.create_task, readers))
+        await self._set_addresses(self._identities[::2])  # the others' pay is carried forward
+        async with asyncio.TaskGroup() as rounds:
+            while not has_stopped(status := await self._wait_for_round(number + 1)):
+                number = status["round_number"]
+                rounds.create_task(self._run_round(number))
+        await self._set_addresses(self._identities)
+        await self._read_final_state(status["round_number"], keys)
+        for reader in readers:
+            reader.cancel()
 
-    async def _run_round(self, number, group):
-        opening = await self._recorder.fetch_json(self._urls, f"/v1/rounds/{number}/opening")
-        adapter = decode_model(self._spec, await self._fetch_blob(opening["model"]))
-        parameters, filler_commits = opening["parameters"], []
-        window_s = parameters["reveal_window_ms"] / 1000
-        is_flood = (filler_count := FILLER_COUNTS[number % len(FILLER_COUNTS)]) is None
-        filler_count = filler_count or parameters["max_workers"] * 11 // 10
-        updates = self._generator.generate_updates(opening, adapter, filler_count, not is_flood)
-        async with self._training_lock:
-            while self.observer.position == (number, 0):
-                if (update := await asyncio.to_thread(next, updates, None)) is None:
-                    break
-                identity, _, data = update
-                if identity.behavior == "honest":
-                    await asyncio.gather(*filler_commits)
-                commit = group.create_task(self._submitter.commit_update(opening, *update))
-                delay_s = 0
-                if identity.behavior == "filler":
-                    filler_commits.append(commit)
-                    # A flood comes in two bursts. Other fillers straddle the deadline.
-                    burst_s = random.choice([0, window_s - 1.5])
-                    delay_s = burst_s if is_flood else random.triangular(0, 1.25 * window_s)
-                group.create_task(self._submitter.reveal_update(commit, identity, data, delay_s))
-                if identity.behavior in ORIGINAL_BEHAVIORS:
-                    await commit
+    async def _wait_for_round(self, number):
+        return await self._observer.wait_for_status(
+            lambda status: status["round_number"] >= number or has_stopped(status)
+        )
 
-    async def _read_round(self, number, urls):
-        fetch_json = self._recorder.fetch_json
-        record = await fetch_json(urls, f"/v1/rounds/{number}/record")
-        for purpose in record["body"]["batches"]:
-            batch = await fetch_json(urls, f"/v1/rounds/{number}/batches/{purpose}")
-            self._generator.disclosed_batches.append(decode_batch(batch))
-        header, opening = record["header"], record["body"]["opening"]
-        for blob in filter(None, [opening["model"], header["model"], header["velocity"]]):
-            await self._fetch_blob(blob)
-        await fetch_json(urls, f"/v1/settlement?first_round=1&last_round={number}")
-        return record
+    async def _load_assets(self):
+        observer, directory = self._observer, self._options.output_directory / "base"
+        spec = observer.genesis["model"]
+        directory.mkdir()
+        for name, blob in spec["base_files"].items():
+            (directory / name).write_bytes(await observer.fetch_blob(blob))
+        self._network = Network(msgspec.convert(spec, ModelSpec), directory)
+        data = await observer.fetch_blob(observer.genesis["data"]["training"])
+        self._training_rows = wire.decode_tensor(data, "tokens")
 
-    async def _fetch_blobs(self, urls, digests):
-        async def fetch_remaining_blobs():
-            while remaining_digests:
-                await self._recorder.fetch_blob(urls, remaining_digests.pop())
+    async def _set_addresses(self, identities):
+        for identity in identities:
+            body = {"address": f"account-{identity.key[:8]}", "sequence_number": 1}
+            await self._observer.post_body(identity, "payout-address", "payout-addresses", body)
 
-        remaining_digests = list(digests)
-        await asyncio.gather(*(fetch_remaining_blobs() for _ in range(AUDIT_CONCURRENCY)))
+    async def _run_command(self, *arguments, **labels):
+        command = [sys.executable, "-m", "hearthline", *map(str, arguments)]
+        process = await asyncio.create_subprocess_exec(
+            *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
+        )
+        output, _ = await process.communicate()
+        labels |= {"exit_code": process.returncode, "output": output.decode()[-1000:]}
+        self._observer.recorder.append_event(kind="command", name=arguments[0], **labels)
 
-    async def audit_pool(self, last_round):
-        """Read every round from every coordinator, and every acknowledged reveal from storage."""
-        digests = set(self._submitter.acknowledged_digests)
-        for url in self._urls:
-            for number in range(1, last_round + 1):
-                updates = (await self._read_round(number, [url]))["body"]["updates"]
-                digests |= {update["reveal"]["digest"] for update in updates if update["reveal"]}
-        await self._fetch_blobs(self._storage_urls, digests)
-        for url in self._urls:
-            await self._recorder.fetch_json([url], "/v1/pool")
-            await self._recorder.fetch_json([url], "/v1/stakes")
-        await asyncio.gather(*(self._fetch_blobs([url], digests) for url in self._storage_urls))
+    async def _settle_rewards(self, **labels):
+        is_first = not (await self._observer.fetch_json("/v1/settlements"))["settlements"]
+        arguments = ["--paid-through-round=0"] if is_first else []
+        await self._run_command("settle", self._options.pool_directory, *arguments, **labels)
+
+    async def _run_model(self, *call):
+        return await asyncio.get_running_loop().run_in_executor(self._model_thread, *call)
+
+    async def _run_round(self, number):
+        observer = self._observer
+        opening = await observer.fetch_json(f"/v1/rounds/{number}/opening")
+        if not opening["capacity"]:
+            return
+        trainer = await self._submit_updates(opening)
+        await observer.wait_for_phase(number, "final")
+        body, accepted_values, batches = await self._fetch_round(number)
+        if accepted_values:
+            rows = np.concatenate(
+                [*([self._public.held_out_rows] if self._public else []), *batches]
+            )
+            self._public = PublicData(body["challenge"]["rules"], accepted_values, rows, trainer)
+        if number % 2 == 0:
+            await asyncio.gather(self._settle_rewards(), self._settle_rewards())
+
+    async def _submit_updates(self, opening):
+        """Run every key's round, and return the round's trainer."""
+        observer, submitter = self._observer, Submitter(self._observer, opening)
+        identities, rows = list(self._identities), self._training_rows
+        if opening["round_number"] % FLOOD_INTERVAL == 0:
+            seed = f"{self._options.seed}/{opening['round_number']}"
+            identities += [
+                wire.Identity(seed, "flood", i) for i in range(self._options.flood_count)
+            ]
+        model_users = [
+            item for item in identities if BEHAVIORS[item.behavior].category not in (NOISE, REFUSED)
+        ]
+
+        async def submit_noise(identity):
+            if await submitter.reserve_slot(identity):
+                update = build_noise(opening, self._network.spec.value_count, self._rng)
+                await submitter.submit_update(identity, update)
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(observer.probe_credentials(opening))
+            seeds = asyncio.gather(*map(submitter.reserve_slot, model_users))
+            for identity in set(identities) - set(model_users):
+                tasks.create_task(submit_noise(identity))
+            model = await observer.fetch_blob(opening["model"])
+            adapter = wire.decode_model(observer.genesis["model"], model)
+            size = opening["procedure"]["shard_sequence_count"]
+            shards = {
+                identity: rows[wire.draw_shard_rows(seed, size, len(rows))]
+                for identity, seed in zip(model_users, await seeds, strict=True)
+                if seed
+            }
+            builder = await self._run_model(
+                UpdateBuilder, self._network, opening, adapter, rows, self._public, self._rng
+            )
+            for identity, shard in shards.items():
+                behavior = identity.behavior
+                coalition = [shards[item] for item in shards if item.behavior == behavior]
+                if update := await self._run_model(
+                    builder.build_update, behavior, shard, coalition
+                ):
+                    tasks.create_task(submitter.submit_update(identity, update))
+        return builder.trainer
+
+    async def _fetch_round(self, number):
+        """Return a final round's body, accepted values and score batches."""
+        observer, path = self._observer, f"/v1/rounds/{number}"
+        record = await observer.fetch_json(f"{path}/record")
+        body, header = record["body"], record["header"]
+        for blob in filter(None, [body["opening"]["model"], header["model"], header["velocity"]]):
+            await observer.fetch_blob(blob)
+        values = [
+            wire.decode_tensor(await observer.fetch_blob(update["reveal"]), "update")
+            for update in body["updates"]
+            if update["weight"]
+        ]
+        batches = [
+            wire.decode_batch(await observer.fetch_json(f"{path}/batches/score?index={index}"))
+            for index in range(len(body["score_batches"]))
+        ]
+        return body, values, batches
+
+    async def _read_final_state(self, last_round, keys):
+        observer, recorder = self._observer, self._observer.recorder
+        await self._settle_rewards(must_succeed=True)
+        urls = ",".join(observer.coordinator_urls)
+        await self._run_command("verify", urls, "--first-round=1", must_succeed=True)
+        for number in range(1, last_round + 1):
+            body, _, _ = await self._fetch_round(number)
+            for url in observer.coordinator_urls:
+                await recorder.fetch_json([url], f"/v1/rounds/{number}/record")
+            for reveal in filter(None, (update["reveal"] for update in body["updates"])):
+                for url in observer.storage_urls:
+                    with contextlib.suppress(LookupError):
+                        digest = await recorder.fetch_json([url], f"/v1/blobs/{reveal['digest']}")
+                        recorder.append_event(kind="surviving-blob", digest=digest)
+                        break
+        for key in keys:
+            await observer.fetch_json(f"/v1/accounts/{key}")
+        for summary in (await observer.fetch_json("/v1/settlements"))["settlements"]:
+            await observer.fetch_json(f"/v1/settlements/{summary['number']}")
+        for path in (self._options.pool_directory / "settlements").glob("settlement-*.json"):
+            recorder.append_event(kind="settlement-file", content=json.loads(path.read_text()))
 
 
-async def run_client(options):
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-        client = Client(options, Recorder(session, options.output_directory))
-        async with asyncio.TaskGroup() as group:
-            urls = options.urls.split(",")
-            pollers = [group.create_task(client.observer.poll_coordinator(url)) for url in urls]
-            await client.observer.wait_for_phase(1, "commit")
-            await client.join_pool()
-            # After a timeout, the checker reports the incomplete audit as a violation.
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(options.duration_s + AUDIT_TIMEOUT_S):
-                    await client.audit_pool(await client.run_rounds())
-            for poller in pollers:
-                poller.cancel()
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("urls", help="coordinator URLs, separated by commas")
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--seed", type=int, required=True)
-    parser.add_argument("--duration-s", type=float, default=420)
-    arguments = parser.parse_args()
-    random.seed(arguments.seed)
-    asyncio.run(run_client(arguments))
+async def record_history(options):
+    """Write the history of the pool in `options.pool_directory` to `options.output_directory`."""
+    urls = list(read_urls(options.pool_directory, "coordinators").values())
+    async with (
+        asyncio.timeout(options.timeout_s),
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session,
+        asyncio.TaskGroup() as tasks,
+    ):
+        recorder = Recorder(session, options.output_directory)
+        observer = Observer(recorder, await recorder.fetch_json(urls, f"/v1/pool?nonce={'0' * 32}"))
+        await Client(observer, options, tasks).run_rounds()

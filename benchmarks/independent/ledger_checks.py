@@ -1,58 +1,157 @@
-"""Promises about balances, settlements and stakes."""
+"""Recomputes the ledger from the records, and checks vesting, accounts and settlements."""
 
-from collections import Counter
+import copy
+from collections import Counter, defaultdict
 
-from wire import compute_merkle_root, encode_tagged
+from benchmarks.independent import wire
 
-
-def _sum_rewards(history, last_round):
-    balances = Counter()
-    for number in range(1, last_round + 1):
-        body = history.records[number]["body"]
-        balances.update({update["commit"]["key"]: update["reward"] for update in body["updates"]})
-        balances.update({result["key"]: result["reward"] for result in body["validators"]})
-    return +balances
+SUMMARY_FIELDS = ("number", "first_round", "last_round", "total_amount", "payment_count")
+SUMMARY_FIELDS += ("carried_amount", "is_paid", "root")
 
 
-def check_balances(history):
-    balances = [_sum_rewards(history, number) for number in range(max(history.records) + 1)]
-    for event in history.select_events(r"/v1/accounts/\w+"):
-        account = event["response"]
-        if account["last_round"] < len(balances):
-            numbers = [entry["round_number"] for entry in account["entries"]]
-            is_equal = account["balance"] == balances[account["last_round"]][account["key"]]
-            is_kept = is_equal and len(set(numbers)) == len(numbers)
-            history.check_promise("P3 a balance is the sum of the records", is_kept, event)
-        for change in history.select_events("/v1/payout-addresses"):
-            message, address = change["message"], account["payout_address"] or {}
-            if message["key"] == account["key"] and change["end_s"] < event["start_s"]:
-                is_kept = address.get("sequence_number", 0) >= message["body"]["sequence_number"]
-                history.check_promise("an acknowledged payout address is kept", is_kept, event)
+def check_ledger(history):
+    totals = replay_ledger(history)
+    paid_amounts = check_settlements(history, totals)
+    for account in history.list_responses(r"/v1/accounts/\w+"):
+        expected = totals[account["last_round"]][account["key"]]
+        is_equal = all(
+            account[name] == expected[name] for name in ("pending", "vested", "forfeited")
+        )
+        history.check_promise(
+            "P3", is_equal, "an account is the sum of the records", expected, account
+        )
+        is_settled = account["paid"] in paid_amounts[account["key"]]
+        history.check_promise(
+            "settlements",
+            is_settled and account["paid"] <= account["vested"],
+            "paid is the sum of the first settlements",
+            account,
+        )
+    for status in history.list_responses("/v1/status"):
+        total = sum(
+            totals[status["round_number"] - (status["phase"] != "final")].values(), Counter()
+        )
+        expected = total["pending"], total["pending"] + total["vested"]
+        history.check_promise(
+            "P3",
+            (status["pending_amount"], status["spent_amount"]) == expected,
+            "spending is the sum of the records",
+            expected,
+            status,
+        )
 
 
-def check_settlements(history):
-    for event in history.select_events("/v1/settlement.*"):
-        settlement = event["response"]
-        amounts = {payment["key"]: payment["amount"] for payment in settlement["payments"]}
-        is_equal = amounts == _sum_rewards(history, settlement["last_round"])
-        history.check_promise("P3 a settlement is the sum of the records", is_equal, event["url"])
-        for payment in settlement["payments"]:
-            fields = [payment[name] for name in ("key", "address", "amount")]
-            leaf = encode_tagged("payment", history.pool_id, 1, settlement["last_round"], *fields)
-            root = compute_merkle_root(leaf, payment["index"], len(amounts), payment["proof"])
-            is_kept = root == settlement["root"]
-            history.check_promise("a payment has a Merkle proof", is_kept, fields)
+def replay_ledger(history):
+    """Return each key's totals after each round."""
+    check, totals = history.check_promise, {0: defaultdict(Counter)}
+    for number, record in history.records.items():
+        body = record["body"]
+        accounts = totals[number] = copy.deepcopy(totals[number - 1])
+        payout = sum(item["reward"] for item in body["updates"] + body["validators"])
+        check(
+            "vesting", payout <= body["opening"]["reward_budget"], "rewards fit the budget", number
+        )
+        for update in (item for item in body["updates"] if item["reward"]):
+            accounts[update["commit"]["key"]]["pending"] += update["reward"]
+        for result in body["validators"]:
+            accounts[result["key"]]["vested"] += result["reward"]
+        audits = {
+            (item["target"][0], item["target"][1][0], item["is_passed"]) for item in body["audits"]
+        }
+        for transfer in body["transfers"]:
+            key, vested, forfeited = transfer["key"], transfer["vested"], transfer["forfeited"]
+            accounts[key].update(pending=-vested - forfeited, vested=vested, forfeited=forfeited)
+            for is_passed in [True] * bool(vested) + [False] * bool(forfeited):
+                check(
+                    "vesting",
+                    (transfer["audited_round"], key, is_passed) in audits,
+                    "a transfer has its audit",
+                    number,
+                    transfer,
+                )
+            check(
+                "vesting",
+                accounts[key]["pending"] >= 0,
+                "only pending pay is transferred",
+                number,
+                transfer,
+            )
+        for _, key, is_passed in audits:
+            check(
+                "vesting",
+                is_passed or not accounts[key]["pending"],
+                "a failure forfeits all pending pay",
+                number,
+                key,
+            )
+    for key, account in accounts.items():
+        check("vesting", not account["pending"], "a stopped pool has audited all pay", key)
+    return totals
 
 
-def check_stakes(history, dishonest_keys):
-    deposits, slashed_keys = history.genesis["stakes"], set()
-    slash_percent = history.genesis["parameters"]["slash_percent"]
-    for record in history.records.values():
-        slashed_keys |= {item["key"] for item in record["body"]["validators"] if item["slashed"]}
-    for event in history.select_events("/v1/stakes"):
-        for key, stake in event["response"].items():
-            # A dishonest validator may be slashed after the last recorded round.
-            is_slashed = key in slashed_keys or (key in dishonest_keys and stake["is_ejected"])
-            amount = deposits[key] - is_slashed * deposits[key] * slash_percent // 100
-            is_kept = (stake["amount"], stake["is_ejected"]) == (amount, is_slashed)
-            history.check_promise("a stake is the deposit minus its slash", is_kept, key, stake)
+def check_settlements(history, totals):
+    """Return each key's cumulative payments."""
+    check, paid_amounts, last_round = history.check_promise, defaultdict(lambda: [0]), 0
+    settlements = {item["number"]: item for item in history.list_responses(r"/v1/settlements/\d+")}
+    for number, settlement in sorted(settlements.items()):
+        check(
+            "settlements",
+            settlement["first_round"] == last_round + 1,
+            "ranges are consecutive",
+            number,
+        )
+        last_round, payments = settlement["last_round"], settlement["payments"]
+        message = settlement | {"body": {name: settlement[name] for name in SUMMARY_FIELDS}}
+        is_signed = wire.is_signed_by(
+            history.genesis["pool_key"], "settlement", history.pool_id, message
+        )
+        total = sum(payment["amount"] for payment in payments)
+        check(
+            "settlements",
+            is_signed and total == settlement["total_amount"],
+            "the pool signed the total",
+            number,
+        )
+        for payment in payments:
+            key, amount = payment["key"], payment["amount"]
+            paid_amounts[key].append(paid_amounts[key][-1] + amount)
+            check(
+                "settlements",
+                paid_amounts[key][-1] == totals[last_round][key]["vested"],
+                "vested pay is paid exactly once",
+                number,
+                payment,
+            )
+            scope = history.pool_id, settlement["first_round"], last_round
+            leaf = wire.encode_tagged("payment", *scope, key, f"account-{key[:8]}", amount)
+            root = wire.compute_merkle_root(leaf, payment["index"], len(payments), payment["proof"])
+            check(
+                "settlements",
+                root == settlement["root"],
+                "a payment to the key's address has a proof",
+                number,
+                payment,
+            )
+    for key in {
+        event["message"]["key"] for event in history.list_successes("/v1/payout-addresses")
+    }:
+        check(
+            "settlements",
+            paid_amounts[key][-1] == totals[max(totals)][key]["vested"],
+            "carried pay is settled",
+            key,
+        )
+    files = {
+        event["content"]["number"]: event["content"] for event in history.events["settlement-file"]
+    }
+    for number in files.keys() | settlements.keys():
+        check(
+            "settlements",
+            files.get(number) == settlements.get(number),
+            "the operator's files match the ledger",
+            number,
+        )
+    return paid_amounts
+
+
+CHECKS = (check_ledger,)

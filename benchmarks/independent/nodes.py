@@ -1,31 +1,51 @@
-"""Creates the pool of the check, and starts its nodes with the documented commands."""
+"""Creates the pool of the check, and runs one machine's nodes with the documented commands."""
 
-import argparse
+import contextlib
 import json
+import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import tomllib
-from pathlib import Path
 
+import psutil
+
+from benchmarks.independent.behaviors import list_identities
+from benchmarks.independent.dishonest_validator import run_dishonest_validator
+from hearthline.cli.main import main as run_command_line
 from hearthline.pool.keys import load_key
 from hearthline.protocol.crypto import get_public_key
 
-HEARTHLINE = [sys.executable, "-m", "hearthline"]
-VALIDATOR_COUNT = 9
-OPEN_FILE_LIMIT = 2048  # of coordinators and storage nodes
-GROSS_MODES = {"validator-7": "extreme-scores", "validator-8": "wrong-sum"}
+SETTINGS = {"min_ticket_bits": 4, "scoring.gradient_batch_count": 2, "draw_percent": 10}
+LONG_SETTINGS = {"commit_window_ms": 20_000, "reveal_window_ms": 10_000, "max_workers": 400}
+SHORT_SETTINGS = {
+    "commit_window_ms": 6_000,
+    "reveal_window_ms": 4_000,
+    "max_workers": 32,
+    "quorum_size": 3,
+}
 
 
-def create_pool(pool_directory, init_arguments):
-    command = [*HEARTHLINE, "init", pool_directory, "--model=tiny"]
-    command += [f"--validators={VALIDATOR_COUNT}", "--allow-cleartext"]
-    command += ["--set=commit_window_ms=24000", "--set=reveal_window_ms=8000"]
-    command += ["--set=max_workers=640", "--set=max_ticket_bits=8"]
-    subprocess.run([*command, *init_arguments], check=True)
-    paths = [pool_directory / "nodes" / name / "key" for name in GROSS_MODES]
-    keys = [get_public_key(load_key(path)) for path in paths]
-    (pool_directory / "dishonest-keys.json").write_text(json.dumps(keys))
+def create_pool(options, init_arguments):
+    validator_count, shard_size, batch_size = (5, 16, 16) if options.short else (13, 32, 64)
+    settings = SETTINGS | (SHORT_SETTINGS if options.short else LONG_SETTINGS)
+    settings |= {"max_rounds": options.round_count, "full_reward_worker_count": 20}
+    command = [sys.executable, "-m", "hearthline", "init", options.pool_directory, "--model=tiny"]
+    command += ["--coordinators=3", "--storage=3", f"--validators={validator_count}"]
+    command += [f"--shard-sequence-count={shard_size}", f"--batch-sequence-count={batch_size}"]
+    command += [f"--set={name}={value}" for name, value in settings.items()]
+    for identity in list_identities(options.seed, options.short):
+        command += [f"--reference-key={identity.key}"] * (identity.behavior == "reference")
+    subprocess.run([*command, *init_arguments], check=True, stdout=sys.stderr)
+    names = ["validator-0"] if options.short else ["validator-0", "validator-1"]
+    directory = options.pool_directory / "nodes"
+    keys = {name: get_public_key(load_key(directory / name / "key")) for name in names}
+    (options.pool_directory / "dishonest-keys.json").write_text(json.dumps(keys))
+
+
+def read_dishonest_keys(pool_directory):
+    return json.loads((pool_directory / "dishonest-keys.json").read_text())
 
 
 def read_urls(pool_directory, table):
@@ -33,45 +53,65 @@ def read_urls(pool_directory, table):
     return {node["name"]: node["url"] for node in config[table]}
 
 
-def build_command(pool_directory, name):
-    role = name.split("-")[0].replace("reference", "worker")
-    if role in ("coordinator", "storage"):
-        return ["prlimit", f"--nofile={OPEN_FILE_LIMIT}", *HEARTHLINE, role, pool_directory, name]
-    arguments = [",".join(read_urls(pool_directory, "coordinators").values())]
-    arguments += [f"--directory={pool_directory}/nodes/{name}"]
-    arguments += [f"--cache-directory={pool_directory}/cache"]
-    if name in GROSS_MODES:
-        script = Path(__file__).with_name("dishonest_validator.py")
-        return [sys.executable, script, *arguments, f"--gross-mode={GROSS_MODES[name]}"]
-    return [*HEARTHLINE, role, *arguments]
+def list_node_names(options):
+    directory = options.pool_directory
+    validator_count = len(json.loads((directory / "genesis.json").read_text())["stakes"])
+    names = [*read_urls(directory, "coordinators"), *read_urls(directory, "storage")]
+    names += [f"validator-{index}" for index in range(validator_count)]
+    return names if options.short else [*names, "worker-0"]
 
 
-def start_node(pool_directory, log_directory, name):
-    log_directory.mkdir(parents=True, exist_ok=True)
-    with (log_directory / f"{name}.log").open("a") as log_file:
-        return subprocess.Popen(
-            build_command(pool_directory, name),
-            stdin=subprocess.DEVNULL,
-            stdout=log_file,
-            stderr=log_file,
-            env=os.environ | {"OMP_NUM_THREADS": "1"},
-        )
+def run_node(options, name):
+    pool_directory, role = options.pool_directory, name.split("-")[0]
+    with (pool_directory / "logs" / f"{name}.log").open("a") as log_file:
+        for descriptor in (1, 2):
+            os.dup2(log_file.fileno(), descriptor)
+    urls = list(read_urls(pool_directory, "coordinators").values())
+    directory, cache_directory = pool_directory / "nodes" / name, pool_directory / "cache"
+    if name in read_dishonest_keys(pool_directory):
+        run_dishonest_validator(urls, directory, cache_directory, options.round_count)
+    arguments = [str(pool_directory), name]
+    if role in ("validator", "worker"):
+        arguments = [",".join(urls), f"--directory={directory}"]
+        arguments += [f"--cache-directory={cache_directory}", "--threads=1"]
+    sys.argv = ["hearthline", role, *arguments]
+    run_command_line()
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    commands = parser.add_subparsers(dest="command", required=True)
-    create, start = commands.add_parser("create"), commands.add_parser("start")
-    create.add_argument("pool_directory", type=Path)
-    create.add_argument("init_arguments", nargs=argparse.REMAINDER)
-    start.add_argument("pool_directory", type=Path)
-    start.add_argument("log_directory", type=Path)
-    start.add_argument("names", nargs="+")
-    options = parser.parse_args()
-    if options.command == "create":
-        create_pool(options.pool_directory, options.init_arguments)
-    else:
-        for node_name in options.names:
-            print(
-                node_name, start_node(options.pool_directory, options.log_directory, node_name).pid
+class Nodes:
+    """Forks nodes from one server process, so that they share one import of torch."""
+
+    def __init__(self, options):
+        self._options, self._processes = options, {}
+        self._context = multiprocessing.get_context("forkserver")
+        self._context.set_forkserver_preload([__name__])
+        (options.pool_directory / "logs").mkdir(exist_ok=True)
+
+    def start_nodes(self, names):
+        for name in names:
+            self._processes[name] = self._context.Process(
+                target=run_node, args=(self._options, name)
             )
+            self._processes[name].start()
+
+    def kill_nodes(self, names):
+        self.send_signal(signal.SIGKILL, names)
+        for name in names:
+            self._processes.pop(name).join()
+
+    def send_signal(self, signal_number, names):
+        """Signal each node and its children, which include a coordinator's etcd member."""
+        for name in names:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                parent = psutil.Process(self._processes[name].pid)
+                for process in [parent, *parent.children(recursive=True)]:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        process.send_signal(signal_number)
+
+    def require_running(self):
+        for name, process in self._processes.items():
+            if process.exitcode is not None:
+                raise RuntimeError(f"{name} exited with code {process.exitcode}")
+
+    def close(self):
+        self.kill_nodes(list(self._processes))

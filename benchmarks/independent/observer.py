@@ -1,58 +1,122 @@
-"""Reads from each node without failover, so that a stale one cannot hide."""
+"""Reads the pool from every node, and asks for what must stay secret."""
 
 import asyncio
+import json
 import random
 
-from wire import PHASES, decode_mean
+from benchmarks.independent.wire import PHASES, Identity
 
-POLL_INTERVAL_S = 0.15
-MEAN_WAIT_MS = 3000
+STATUS_INTERVAL_S = 0.1
+READ_INTERVAL_S = 0.1
 
 
 class Observer:
-    def __init__(self, recorder, worker_keys):
-        self._recorder, self._worker_keys = recorder, worker_keys
-        self.validator_keys = []
-        self.position = (0, PHASES.index("final"))
-        self.means = {}  # by round number
+    """Keeps the newest status that any coordinator has returned."""
 
-    def _choose_path(self):
-        keys, (number, phase_index) = self._worker_keys, self.position
-        key = random.choices(keys, [4.0**-index for index in range(len(keys))])[0]
-        recent_round = f"/v1/rounds/{max(1, number - random.randrange(2))}"
-        paths = [f"/v1/accounts/{key}", recent_round, f"{recent_round}/updates/{key}"]
-        if PHASES[phase_index] == "commit" and self.validator_keys:
-            feed = f"feeds/{random.choice(self.validator_keys)}"
-            secret = random.choice(["challenge", "batches/score", "batches/step", feed])
-            paths.append(f"/v1/rounds/{number + (random.random() < 0.2)}/{secret}")
-        return random.choice(["/v1/status", random.choice(paths)])
+    def __init__(self, recorder, pool):
+        self.recorder, self.pool_id = recorder, pool["pool_id"]
+        self.genesis = json.loads(pool["genesis_json"])
+        self.coordinator_urls = pool["coordinator_urls"]
+        self.storage_urls = [node["url"] for node in pool["storage_nodes"]]
+        self.status = {"round_number": 0, "phase": "final", "version": -1, "now_ms": 0}
+        self._internal_urls = pool["internal_urls"]
+        self._status_changed = asyncio.Condition()
 
-    async def poll_coordinator(self, url):
+    async def fetch_json(self, path):
+        return await self.recorder.fetch_json(self.coordinator_urls, path)
+
+    async def fetch_blob(self, blob):
+        return await self.recorder.fetch_blob(self.storage_urls, blob["digest"])
+
+    async def post_body(self, identity, domain, resource, body, **labels):
+        message = identity.sign_body(domain, self.pool_id, body)
+        return await self.recorder.retry_request(
+            self.coordinator_urls, f"/v1/{resource}", "POST", message, **labels
+        )
+
+    async def wait_for_status(self, condition):
+        async with self._status_changed:
+            await self._status_changed.wait_for(lambda: condition(self.status))
+        return self.status
+
+    async def wait_for_phase(self, round_number, phase):
+        await self.wait_for_status(
+            lambda status: (
+                (status["round_number"], PHASES.index(status["phase"]))
+                >= (round_number, PHASES.index(phase))
+            )
+        )
+
+    async def poll_status(self, url):
         while True:
-            event = await self._recorder.send_request(url, self._choose_path())
-            if event["status"] == 200 and event["path"] == "/v1/status":
-                status = event["response"]
-                position = status["round_number"], PHASES.index(status["phase"])
-                self.position = max(self.position, position)
-            await asyncio.sleep(POLL_INTERVAL_S)
-
-    async def poll_mean(self, url, number):
-        """Ask the storage node `url` for the mean of round `number` until the round is final."""
-        path, query = f"/v1/means/{number}", {"wait_ms": MEAN_WAIT_MS}
-        while self.position < (number, PHASES.index("final")):
-            event = await self._recorder.send_request(url, path, query=query)
+            event = await self.recorder.send_request(url, "/v1/status")
             if event["status"] == 200:
-                data = (self._recorder.blob_directory / event["response"]).read_bytes()
-                self.means[number] = decode_mean(data)
-                return
-            await asyncio.sleep(POLL_INTERVAL_S)
+                statuses = (event["response"], self.status)
+                self.status = max(statuses, key=lambda item: (item["version"], item["now_ms"]))
+                async with self._status_changed:
+                    self._status_changed.notify_all()
+            await asyncio.sleep(STATUS_INTERVAL_S)
 
-    async def wait_for_mean(self, number):
-        """Return the mean of round `number`, or None if the round ends before it is disclosed."""
-        while number not in self.means and self.position < (number, PHASES.index("final")):
-            await asyncio.sleep(POLL_INTERVAL_S / 10)
-        return self.means.get(number)
+    async def poll_records(self, url, keys):
+        while True:
+            number = max(1, self.status["round_number"] - random.choice([0, 1, 1, 2, 5]))
+            paths = [f"/v1/rounds/{number}{suffix}" for suffix in ("", "/opening", "/audits")]
+            paths += [f"/v1/accounts/{key}" for key in random.sample(keys, 3)]
+            paths += [f"/v1/settlements/{random.randint(1, number)}"]
+            await self.recorder.send_request(url, random.choice(paths))
+            await asyncio.sleep(READ_INTERVAL_S)
 
-    async def wait_for_phase(self, number, phase):
-        while self.position < (number, PHASES.index(phase)):
-            await asyncio.sleep(POLL_INTERVAL_S)
+    async def probe_secrets(self):
+        """Label each request with the round and the phase before which it must fail."""
+        while True:
+            number = self.status["round_number"] + random.choice([0, 0, 1])
+            phases = {
+                "challenge": "reveal",
+                "batches/step": "score",
+                "batches/step?index=1": "score",
+            }
+            phases |= {f"batches/score?index={index}": "reveal" for index in (-1, 0, 1, 2, 3)}
+            phases |= dict.fromkeys(
+                ["record", "audits", "updates", "validators", "summary"], "final"
+            )
+            probes = [
+                (self.coordinator_urls + self._internal_urls, f"/v1/rounds/{number}/{name}", phase)
+                for name, phase in phases.items()
+            ]
+            probes.append((self.storage_urls, f"/v1/means/{number}", "score"))
+            urls, path, phase = random.choice(probes)
+            await self.recorder.send_request(
+                random.choice(urls), path, timeout_s=1, secret_until=[number, PHASES.index(phase)]
+            )
+            await asyncio.sleep(READ_INTERVAL_S)
+
+    async def probe_credentials(self, opening):
+        """Request other keys' shards and tasks, and the held-out file, without credentials."""
+        number, intruder = opening["round_number"], Identity("intruder", "intruder")
+        validator = {"key": random.choice(opening["validators"])}
+        worker = {"key": opening["parameters"]["reference_workers"][0]}
+
+        def sign_fields(domain, **fields):
+            return intruder.sign_body(domain, self.pool_id, {"round_number": number} | fields)
+
+        report = sign_fields("report/2", task_id=0, subject="0" * 64, values="", token_count=0)
+        commit = sign_fields("commit/2", commitment="0" * 64, sequence_count=8)
+        feed_path = f"/v1/rounds/{number}/feeds/{validator['key']}?cursor=0"
+        feed_headers = {"Hearthline-Signature": sign_fields("feed")["signature"]}
+        held_out_path = f"/v1/blobs/{opening['data'][0]['held_out_digest']}"
+        items = {"offset": 0, "item_size": 256, "indexes": [1]}
+        coordinator = random.choice(self.coordinator_urls + self._internal_urls)
+        storage = random.choice(self.storage_urls)
+        for codes, *request in [
+            (["bad_signature"], coordinator, feed_path, "GET", None, None, feed_headers),
+            (["bad_signature"], coordinator, "/v1/reports", "POST", [report | validator]),
+            (
+                ["bad_signature"],
+                *(coordinator, "/v1/reservations", "POST"),
+                sign_fields("reservation", ticket_nonce=0) | worker,
+            ),
+            (["no_reservation", "commit_late"], coordinator, "/v1/commits", "POST", commit),
+            (["not_found"], storage, held_out_path),
+            (["not_found"], storage, f"{held_out_path}/items", "POST", items),
+        ]:
+            await self.recorder.send_request(*request, timeout_s=2, expected_codes=codes)

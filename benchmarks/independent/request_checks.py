@@ -1,167 +1,172 @@
-"""Promises about acknowledgements, refusals and the order of reads."""
+"""Checks of what clients sent and got back, against each other and against the final records."""
 
-from collections import Counter
+import bisect
+import itertools
+from collections import defaultdict
 
-from recorder import RETRYABLE_STATUSES
-from wire import CORRUPTION_MARKER, PHASES, has_signed_url, is_signed_by
-
-REFUSED_REVEALS = {
-    "late-reveal": "reveal_late",
-    "other-bytes": "reveal_mismatch",
-    "other-salt": "reveal_mismatch",
-    "stolen-commitment": "reveal_mismatch",
-    "mean-swap": "reveal_mismatch",
-}
-ADMISSION_CODES = ("ticket_too_weak", "pool_full")  # window_checks.py judges these
+from benchmarks.independent.recorder import RETRYABLE_STATUSES
+from benchmarks.independent.wire import PHASES, is_signed_by
 
 
-def _select_blob_reads(history):
-    return history.select_events(r"/v1/blobs/\w+")
+def get_position(status):
+    return [status["round_number"], PHASES.index(status["phase"])]
 
 
-def check_immutable_reads(history):
-    promise, published = "P2 published facts never change", {}
-    for number, record in history.records.items():
-        prefix, body = f"/v1/rounds/{number}", record["body"]
-        published[prefix] = record["header"]
-        published |= {f"{prefix}/{name}": body[name] for name in ("opening", "challenge")}
-        published |= {f"{prefix}/updates/{item['commit']['key']}": item for item in body["updates"]}
-    for event in history.select_events(r"/v1/(rounds/\d+(/(?!feeds|statements).*)?|settlement.*)"):
-        if (response := event["response"]) is not None:
-            is_equal = published.setdefault(event["path"], response) == response
-            history.check_promise(promise, is_equal, event["path"])
-    for event in history.select_events(r"/v1/rounds/\d+/statements/\w+"):
-        prefix, key = event["path"].split("/statements/")
-        if header := event["response"]["header"]:
-            expected = published[prefix], published.get(f"{prefix}/updates/{key}")
-            history.check_promise(promise, (header, event["response"]["result"]) == expected, event)
+def build_floor(observations):
+    """Return a function from a time to the largest (end time, value) value before it, if any."""
+    times, values = zip(*sorted(observations), strict=True)
+    maxima = [None, *itertools.accumulate(values, max)]
+    return lambda time_s: maxima[bisect.bisect_left(times, time_s)]
 
 
-def check_responses(history):
-    check_promise = history.check_promise
-    for event in _select_blob_reads(history):
-        is_kept = event["path"].endswith(event["response"])
-        is_kept = is_kept or history.read_blob(event["response"]).endswith(CORRUPTION_MARKER)
-        check_promise("a blob has its digest, unless a fault corrupted its file", is_kept, event)
-    for event in history.select_events("/v1/pool"):
-        is_kept = has_signed_url(event["response"], event["url"])
-        check_promise("the pool has signed each coordinator's URL", is_kept, event["url"])
-    for event in history.events:
-        status, response = event["status"], event["response"]
-        check_promise("no internal server error", status != 500, event)
-        if status >= 400:
-            check_promise("an error has a code", response.keys() == {"code", "message"}, event)
-        if "expected_codes" in event and status not in RETRYABLE_STATUSES:
-            is_kept = status >= 400 and response.get("code") in event["expected_codes"]
-            check_promise("an invalid request gets its documented refusal", is_kept, event)
-    resumptions = [event for event in history.submissions if event["query"]]
-    history.measurements["resumed_upload_statuses"] = Counter(e["status"] for e in resumptions)
+def check_order(history):
+    check, statuses = history.check_promise, history.list_successes("/v1/status")
 
-
-def _compute_position_bounds(event):
-    """Return the lowest and highest (round, phase) that the response of `event` allows."""
-    path, response = event["path"], event["response"]
-    if path == "/v1/status":
-        return [(response["round_number"], PHASES.index(response["phase"]))] * 2
-    if path.startswith("/v1/accounts/"):
-        return (response["last_round"], 4), (response["last_round"] + 1, 3)
-    number = int(path.split("/")[3])
-    if event["status"] == 200 and (response["header"] if "statements" in path else response):
-        return (number, 4), (float("inf"), 0)
-    return (0, 0), (float("inf"), 0) if "statements" in path else (number, 3)
-
-
-def _select_disclosures(history):
-    """Yield (event, round number) of the responses that are possible only after commits close."""
-    for event in history.select_events(r"/v1/rounds/\d+/(challenge|batches/\w+|feeds/\w+)"):
-        if event["response"].get("events") != []:
-            yield event, int(event["path"].split("/")[3])
-    for event in history.select_events("/v1/reveals"):
-        yield event, event["message"]["body"]["round_number"]
-
-
-def _check_monotonicity(history, promise, reads):
-    """Check each (event, lower bound, upper bound) against the reads that ended before it."""
-    ended, highest = sorted(reads, key=lambda read: -read[0]["end_s"]), None
-    for event, _, upper_bound in sorted(reads, key=lambda read: read[0]["start_s"]):
-        while ended[-1][0]["end_s"] < event["start_s"]:
-            lower_bound = ended.pop()[1]
-            highest = lower_bound if highest is None else max(highest, lower_bound)
-        history.check_promise(promise, highest is None or highest <= upper_bound, highest, event)
-
-
-def check_read_order(history):
-    events = history.select_events(
-        r"/v1/(status|accounts/\w+|rounds/\d+(/(updates|statements)/\w+)?)"
-    )
-    events += history.select_events(r"/v1/rounds/\d+", 404)
-    reads = [(event, *_compute_position_bounds(event)) for event in events]
-    _check_monotonicity(history, "P4 reads are linearizable", reads)
-    statuses = history.select_events("/v1/status")
-    reads = [(event, (0, 0), _compute_position_bounds(event)[1]) for event in statuses]
-    reads += [(event, (n, 1), (float("inf"), 0)) for event, n in _select_disclosures(history)]
-    _check_monotonicity(history, "nothing is disclosed or revealed before commits close", reads)
-    reads = [(event, (0, 0), _compute_position_bounds(event)[1]) for event in statuses]
-    reads += [(event, (n, 2), (float("inf"), 0)) for event, n, _ in history.select_means()]
-    _check_monotonicity(history, "P1 no mean is disclosed before the seal", reads)
-    reads = [(event, *[event["response"]["version"]] * 2) for event in statuses]
-    _check_monotonicity(history, "P4 the status version never decreases", reads)
-    statuses = [event for event in statuses if event["response"]["phase"] != "final"]
-    for field in ("commit_deadline_ms", "reveal_deadline_ms", "commit_count", "reveal_count"):
-        reads = [
-            (event, *[(event["response"]["round_number"], event["response"][field])] * 2)
-            for event in statuses
+    def get_progress(status):
+        return [
+            *get_position(status),
+            status["version"],
+            status["commit_count"],
+            status["reveal_count"],
         ]
-        for event in history.select_events("/v1/commits") if field == "commit_count" else ():
-            receipt = event["response"]["body"]
-            lower_bound = receipt["round_number"], receipt["update_index"] + 1
-            reads.append((event, lower_bound, (float("inf"), 0)))
-        _check_monotonicity(history, "deadlines and counts never decrease", reads)
 
-
-def check_submissions(history):
-    check_promise, receipts = history.check_promise, {}
-    indexes = {
-        (number, update["commit"]["key"]): index
-        for number, record in history.records.items()
-        for index, update in enumerate(record["body"]["updates"])
-    }
-    for event in history.submissions:
-        key, body = event["message"]["key"], event["message"]["body"]
-        kind, number = "commit" if event["method"] == "POST" else "reveal", body["round_number"]
-        if event["status"] not in (200, 400, 403, 409, 413) or number not in history.records:
-            continue
-        updates, index = history.records[number]["body"]["updates"], indexes.get((number, key))
-        is_recorded = index is not None and body in (
-            updates[index]["commit"]["body"],
-            updates[index]["reveal"],
+    get_floor = build_floor((item["end_s"], get_progress(item["response"])) for item in statuses)
+    final_reads = []
+    for event in statuses:
+        status, floor = event["response"], get_floor(event["start_s"]) or []
+        check("P4", get_progress(status) >= floor, "statuses are linearizable", floor, event)
+        number = status["round_number"] - (status["phase"] != "final")
+        final_reads.append((event, number))
+        if number:
+            model = history.records[number]["header"]["model"]
+            check(
+                "P4",
+                status["model"]["digest"] == model["digest"],
+                "a status names the last final model",
+                event,
+            )
+        if status["phase"] != "final" and status["now_ms"] > status["reveal_deadline_ms"]:
+            deadline_ms = history.records[number + 1]["header"]["deadlines"]["reveal_deadline_ms"]
+            check(
+                "deadlines",
+                deadline_ms == status["reveal_deadline_ms"],
+                "a passed deadline never moves",
+                deadline_ms,
+                status,
+            )
+    accounts = history.list_successes(r"/v1/accounts/\w+")
+    final_reads += [(event, event["response"]["last_round"]) for event in accounts]
+    get_floor = build_floor((event["end_s"], number) for event, number in final_reads)
+    for event, number in final_reads:
+        check(
+            "P4", number >= (get_floor(event["start_s"]) or 0), "a final round stays final", event
         )
-        code = event["response"].get("code")
-        if kind == "reveal" and event["behavior"] in REFUSED_REVEALS:
-            expected_codes = REFUSED_REVEALS[event["behavior"]], "reveal_late"
-            check_promise("P1 late or mismatched input is refused", code in expected_codes, event)
-        if event["behavior"] in ("late-commit", "mean-commit"):
-            check_promise("P1 late or mismatched input is refused", code == "commit_late", event)
-        if event["behavior"] in ("honest", "filler"):
-            is_kept = code in (None, f"{kind}_late", *ADMISSION_CODES)
-            check_promise("valid input is refused only as late or by admission", is_kept, event)
-        if code == "wrong_offset":
-            continue
-        if code:
-            check_promise("P1 a refusal is final", not is_recorded, event)
-            continue
-        check_promise("P3 acknowledged input is in the record", is_recorded, event)
-        receipt = event["response"]
-        is_valid = is_signed_by(history.genesis["pool_key"], "receipt", history.pool_id, receipt)
-        is_valid &= (receipt["body"]["worker"], receipt["body"]["update_index"]) == (key, index)
-        is_valid &= receipts.setdefault((kind, number, key), receipt) == receipt
-        check_promise("one signed receipt per key, round and kind", is_valid, event)
 
 
-def check_repair(history):
-    """The pool has as many storage nodes as `replica_count`, so each must serve every reveal."""
-    copies = {(event["url"], event["response"]) for event in _select_blob_reads(history)}
-    for number, record in history.records.items():
-        for reveal in filter(None, (update["reveal"] for update in record["body"]["updates"])):
-            urls = [url for url in history.storage_urls if (url, reveal["digest"]) not in copies]
-            history.check_promise("lost copies are repaired", not urls, number, reveal, urls)
+def check_immutability(history):
+    first_responses = {}
+    pattern = r"/v1/(rounds/\d+(/(opening|record|audits|challenge|batches/.*))?|settlements/\d+)"
+    for event in history.list_successes(pattern):
+        if (response := event["response"]) is not None:
+            is_equal = first_responses.setdefault(event["path"], response) == response
+            history.check_promise("P2", is_equal, "a published fact never changes", event)
+    for event in history.list_successes(r"/v1/blobs/\w+"):
+        history.check_promise(
+            "P2", event["path"].endswith(event["response"]), "a blob has its digest", event
+        )
+
+
+def check_refusals(history):
+    check, statuses = history.check_promise, history.list_successes("/v1/status")
+    for event in history.events["request"]:
+        check("API", event["status"] != 500, "no response is an internal error", event)
+        if event.get("must_fail"):
+            check("P1", event["status"] != 200, "a late or mismatched message is refused", event)
+        if "expected_codes" in event and event["status"] not in RETRYABLE_STATUSES:
+            is_refused = (
+                event["status"] != 200 and event["response"]["code"] in event["expected_codes"]
+            )
+            check("secrecy", is_refused, "a request without its credential is refused", event)
+        if "secret_until" in event:
+            is_early = event["status"] == 200 and any(
+                item["start_s"] > event["end_s"]
+                and get_position(item["response"]) < event["secret_until"]
+                for item in statuses
+            )
+            check("secrecy", not is_early, "nothing is disclosed before its phase", event)
+
+
+def check_receipts(history):
+    check, receipts = history.check_promise, defaultdict(list)
+    signer = history.genesis["pool_key"], "receipt", history.pool_id
+    for event in history.list_successes(r"/v1/(commits|reveals)(\?.*)?"):
+        message, receipt = event["message"], event["response"]
+        subject = message["body"]["round_number"], message["key"]
+        result = history.results.get(subject, {})
+        is_recorded = message == result.get("commit") or message["body"] == result.get("reveal")
+        check("P3", is_recorded, "an acknowledged message is in the record", event)
+        previous = receipts[subject, receipt["body"]["kind"]]
+        previous.append(receipt)
+        check(
+            "API",
+            receipt == previous[0] and is_signed_by(*signer, receipt),
+            "a retry returns the same signed receipt",
+            event,
+        )
+    surviving_digests = {event["digest"] for event in history.events["surviving-blob"]}
+    for subject, result in history.results.items():
+        if result["reveal"]:
+            check(
+                "P3",
+                result["reveal"]["digest"] in surviving_digests,
+                "a reveal survives the faults",
+                subject,
+            )
+
+
+def check_admission(history):
+    check, seeds = history.check_promise, defaultdict(dict)
+    for event in history.events["request"]:
+        if event["path"] != "/v1/reservations" or "expected_codes" in event:
+            continue
+        number, key = event["message"]["body"]["round_number"], event["message"]["key"]
+        opening = history.records[number]["body"]["opening"]
+        if event["status"] == 200 and (seed := event["response"]["body"]["shard_seed"]):
+            check(
+                "admission",
+                seeds[number].setdefault(key, seed) == seed,
+                "a key has one shard",
+                event,
+            )
+        previous = history.results.get((number - 1, key))
+        if previous and previous["weight"] and history.behaviors[key] in ("reference", "honest"):
+            is_refused = event["response"].get("code") in ("pool_full", "ticket_too_weak")
+            check("admission", not is_refused, "a rewarded key keeps its slot", event)
+        check(
+            "admission", len(seeds[number]) <= opening["capacity"], "slots fit the capacity", number
+        )
+    for event in history.events["request"]:
+        if event["path"] == "/v1/commits" and "expected_codes" not in event:
+            check(
+                "admission",
+                event["response"].get("code") != "no_reservation",
+                "an acknowledged slot is kept",
+                event,
+            )
+
+
+def check_commands(history):
+    for event in history.events["command"]:
+        is_successful = event["exit_code"] == 0 or not event.get("must_succeed")
+        is_clean = is_successful and "Traceback" not in event["output"]
+        history.check_promise("API", is_clean, "settle and verify work after the faults", event)
+
+
+CHECKS = (
+    check_commands,
+    check_order,
+    check_immutability,
+    check_refusals,
+    check_receipts,
+    check_admission,
+)

@@ -1,118 +1,114 @@
-"""Commits and reveals one key's update, with the protocol errors that its behavior names."""
+"""One round's reservations, commits and reveals, timely or not."""
 
 import asyncio
-import itertools
-import random
+import secrets
 
-from wire import compute_digest, hash_tagged, replace_values
-
-STATEMENT_WAIT_MS = 3000
-RESUME_DELAY_S = 0.5
-FORGERY_PROBABILITY = 0.1
-
-
-def solve_ticket(shard_seed, key, bit_count):
-    tickets = (hash_tagged("ticket", shard_seed, key, nonce) for nonce in itertools.count())
-    return next(i for i, ticket in enumerate(tickets) if int(ticket, 16) >> 256 - bit_count == 0)
+from benchmarks.independent.wire import PHASES, compute_digest, hash_tagged, solve_ticket
 
 
 class Submitter:
-    def __init__(self, recorder, observer, pool):
-        self._recorder, self._observer, self._pool_id = recorder, observer, pool["pool_id"]
-        self._urls = pool["coordinator_urls"]
-        self._storage_urls = [node["url"] for node in pool["storage_nodes"]]
-        self._honest_submission = None
-        self.acknowledged_digests = set()
+    """Labels a request `must_fail` if it knows that a promise forbids its acknowledgement."""
 
-    async def commit_update(self, opening, identity, sequence_count, data):
-        """Return (signed commit, reveal body) of each acknowledged commitment."""
-        if identity.behavior == "late-commit":
-            await self._observer.wait_for_phase(opening["round_number"], "reveal")
-        if identity.behavior == "mean-commit":
-            if (mean := await self._observer.wait_for_mean(opening["round_number"])) is None:
-                return []
-            data = replace_values(data, mean)
-        commits = [
-            self._send_commit(opening, identity, sequence_count, data)
-            for _ in range(3 if identity.behavior == "equivocator" else 1)
-        ]
-        return list(filter(None, await asyncio.gather(*commits)))
+    def __init__(self, observer, opening):
+        self._observer, self._recorder, self._opening = observer, observer.recorder, opening
+        self._number = opening["round_number"]
 
-    async def _send_commit(self, opening, identity, sequence_count, data):
-        number, behavior = opening["round_number"], identity.behavior
-        reveal = {"round_number": number, "digest": compute_digest(data), "size": len(data)}
-        reveal["salt"] = random.randbytes(32).hex()
-        scope = self._pool_id, opening["model"]["digest"], identity.key
-        commitment = hash_tagged("commitment", *scope, reveal)
-        if behavior == "honest":
-            self._honest_submission = commitment, reveal
-        if behavior == "stolen-commitment":
-            commitment, reveal = self._honest_submission
-        body = {"round_number": number, "commitment": commitment, "sequence_count": sequence_count}
-        body["shard_nonce"] = identity.derive_shard_nonce(opening["shard_seed"])
-        bit_count = 0  # the first attempt never has a ticket
+    async def reserve_slot(self, identity):
+        """Return the key's shard seed, or None if it has no slot."""
+        nonce = solve_ticket(self._opening, identity.key)
+        body = {"round_number": self._number, "ticket_nonce": nonce}
         while True:
-            nonce = solve_ticket(opening["shard_seed"], identity.key, bit_count)
-            message = identity.sign_body("commit", self._pool_id, body | {"ticket_nonce": nonce})
-            event = await self._post_commit(message, behavior)
-            if event["response"].get("code") != "ticket_too_weak":
-                return (message, reveal) if event["status"] == 200 else None
-            bit_count = min(opening["parameters"]["max_ticket_bits"], bit_count + 4)
+            event = await self._observer.post_body(identity, "reservation", "reservations", body)
+            if event["status"] != 200:
+                return None
+            if shard_seed := event["response"]["body"]["shard_seed"]:
+                return shard_seed
+            await self._wait_for_deadline("draw_deadline_ms")
 
-    async def _post_commit(self, message, behavior):
-        """Sometimes race `message` with a forgery for its key, so that one batch can have both."""
-        request, retry_request = (self._urls, "/v1/commits", "POST"), self._recorder.retry_request
-        requests = [retry_request(*request, message, behavior=behavior)]
-        if random.random() < FORGERY_PROBABILITY:
-            forgery = message | {"body": message["body"] | {"commitment": "0" * 64}}
-            requests.insert(0, retry_request(*request, forgery, expected_codes=["bad_signature"]))
-        return (await asyncio.gather(*requests))[-1]
-
-    async def reveal_update(self, commit_task, identity, data, delay_s):
-        """Upload `delay_s` into the reveal window, then repeat both messages after finality."""
-        behavior, retry_request = identity.behavior, self._recorder.retry_request
-        wait_for_phase = self._observer.wait_for_phase
-        for commit, reveal in await commit_task:
-            number = reveal["round_number"]
-            if behavior == "withheld":
+    async def submit_update(self, identity, update):
+        data, behavior = update.encode_file(), identity.behavior
+        self._recorder.append_event(
+            kind="update",
+            round_number=self._number,
+            key=identity.key,
+            behavior=behavior,
+            is_trained=update.replayed_values is not None,
+        )
+        if behavior == "late-committer":
+            await self._wait_for_deadline("commit_deadline_ms")
+        attempts = range(3 if behavior == "equivocator" else 1)
+        reveals = await asyncio.gather(
+            *(self._send_commit(identity, update, data) for _ in attempts)
+        )
+        await self._observer.wait_for_phase(self._number, "reveal")
+        if behavior == "tolerance-user":  # the sketch's seed is public before the reveal
+            challenge = await self._observer.fetch_json(f"/v1/rounds/{self._number}/challenge")
+            tolerance = self._opening["parameters"]["audit_tolerance"]
+            if not update.is_within_tolerance(challenge["seed"], 0.7 * tolerance):
                 return
-            if behavior == "other-salt":
-                reveal["salt"] = random.randbytes(32).hex()
-            if behavior == "other-bytes":
-                data = data[:-1] + bytes([data[-1] ^ 1])
-            if behavior == "mean-swap":
-                if (mean := await self._observer.wait_for_mean(number)) is None:
-                    return
-                data = replace_values(data, mean)
-                reveal["digest"] = compute_digest(data)
-            message = identity.sign_body("reveal", self._pool_id, reveal)
-            upload = self._storage_urls, "/v1/reveals", "PUT", message, data
-            if behavior == "equivocator":  # too early, unless commits have just closed
-                await retry_request(*upload)
-            await wait_for_phase(number, "score" if behavior == "late-reveal" else "reveal")
-            await asyncio.sleep(delay_s)
-            if behavior == "resumed":
-                await self._resume_upload(identity, message, data)
-            if (await retry_request(*upload, behavior=behavior))["status"] == 200:
-                self.acknowledged_digests.add(reveal["digest"])
-            if behavior == "honest":
-                await self._wait_for_statement(number, identity.key)
-            if behavior != "filler":
-                await wait_for_phase(number, "final")
-                await retry_request(*upload, behavior=behavior)
-                await retry_request(self._urls, "/v1/commits", "POST", commit, behavior=behavior)
+        for reveal in filter(None, reveals):
+            message = identity.sign_body("reveal", self._observer.pool_id, reveal)
+            await self._send_reveal(behavior, message, data)
 
-    async def _resume_upload(self, identity, message, data):
-        recorder, url = self._recorder, random.choice(self._storage_urls)
-        await recorder.send_truncated_upload(url, message, data, len(data) // 2)
-        await asyncio.sleep(RESUME_DELAY_S)
-        path = f"/v1/reveals/{message['body']['round_number']}/{identity.key}"
-        if offset := (await recorder.send_request(url, path))["response"].get("offset"):
-            upload = url, "/v1/reveals", "PUT", message, data[offset:]
-            await recorder.send_request(*upload, query={"offset": offset}, behavior="resumed")
+    async def _wait_for_deadline(self, name):
+        await self._observer.wait_for_status(
+            lambda status: (
+                (status["round_number"], PHASES.index(status["phase"]))
+                > (self._number, PHASES.index("reveal"))
+                or status["now_ms"] > status[name]
+            )
+        )
 
-    async def _wait_for_statement(self, number, key):
-        path, response = f"/v1/rounds/{number}/statements/{key}", {}
-        query = {"wait_ms": STATEMENT_WAIT_MS, "heartbeats": "true"}
-        while not response.get("header"):
-            response = await self._recorder.fetch_json(self._urls, path, query=query)
+    async def _send_commit(self, identity, update, data):
+        """Return the `Reveal` if its commitment was acknowledged."""
+        reveal = {"round_number": self._number, "digest": compute_digest(data), "size": len(data)}
+        reveal["salt"] = secrets.token_hex(32)
+        scope = self._observer.pool_id, self._opening["model"]["digest"], identity.key
+        body = {
+            "round_number": self._number,
+            "commitment": hash_tagged("commitment", *scope, reveal),
+            "sequence_count": len(update.row_gains),
+        }
+        event = await self._observer.post_body(
+            identity, "commit/2", "commits", body, must_fail=identity.behavior == "late-committer"
+        )
+        return reveal if event["status"] == 200 else None
+
+    async def _send_reveal(self, behavior, message, data):
+        recorder, urls, key = self._recorder, self._observer.storage_urls, message["key"]
+        url = urls[(int(key, 16) + self._number) % len(urls)]
+
+        async def upload_body(body, path="/v1/reveals", **options):
+            await recorder.send_request(url, path, "PUT", message, body, must_fail=True, **options)
+
+        async def delay_last_byte():
+            yield data[:-1]
+            await self._wait_for_deadline("reveal_deadline_ms")
+            yield data[-1:]
+
+        length_header = {"Content-Length": str(len(data))}
+        if behavior == "late-last-byte":
+            await upload_body(delay_last_byte(), headers=length_header, timeout_s=60)
+        elif behavior == "late-resumer":
+            await upload_body(delay_last_byte(), headers=length_header, timeout_s=1)
+            state = await recorder.send_request(url, f"/v1/reveals/{self._number}/{key}")
+            await self._wait_for_deadline("reveal_deadline_ms")
+            offset = state["response"].get("offset", 0)
+            await upload_body(data[offset:], f"/v1/reveals?offset={offset}")
+        elif behavior == "blob-restorer":
+            path = f"/v1/blobs/{compute_digest(data)}?round_number={self._number}&worker={key}"
+            await upload_body(data, path)
+            await upload_body(b"", f"/v1/reveals?offset={len(data)}")
+            await self._wait_for_deadline("reveal_deadline_ms")
+            await asyncio.gather(upload_body(data, path), upload_body(data))
+        elif behavior == "byte-swapper":
+            for body in (data[:-1] + bytes([data[-1] ^ 1]), data[:-1], data + b"\0"):
+                await upload_body(body)
+        elif behavior != "flood" or int(key, 16) % 2:
+            request = ("/v1/reveals", "PUT", message, data)
+            if behavior == "equivocator":
+                await asyncio.gather(*(recorder.send_request(item, *request) for item in urls))
+            await recorder.retry_request(urls, *request)
+            if behavior == "equivocator":
+                await self._observer.wait_for_phase(self._number, "final")
+                await recorder.retry_request(urls, *request)

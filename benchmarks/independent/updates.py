@@ -1,131 +1,161 @@
-"""The update files of one round: honest ones, and those of simulated cheaters."""
+"""The updates of honest and cheating workers. Audits need the product's own training kernels."""
 
-import cheaters
+import functools
+from typing import NamedTuple
+
 import numpy as np
-from wire import Identity, encode_tensors, expand_seed
 
-HONEST_COUNT = 4
-PROTOCOL_BEHAVIORS = ("late-commit", "late-reveal", "other-bytes", "other-salt", "withheld")
-MEAN_BEHAVIORS = ("mean-commit", "mean-swap")  # they substitute the open round's mean
+from benchmarks.independent.wire import encode_tensors
+from hearthline.model.training import ProcedureTrainer, count_public_sequences
+from hearthline.model.updates import measure_row_gains
+from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_close
+from hearthline.protocol.sampling import draw_integers
+from hearthline.protocol.training.procedure import TrainingProcedure
+
+MIN_SEQUENCE_COUNT = 8
+ROW_GAIN_UNIT = 10  # in 1e-9 nats
+GAP_SHARD_COUNT = 6
+CANDIDATE_COUNT = 8
 
 
-class UpdateGenerator:
-    """Keeps the previous round's adapter and updates for the replaying cheaters."""
+class Update(NamedTuple):
+    values: np.ndarray
+    row_gains: np.ndarray
+    replayed_values: np.ndarray | None = None  # set if the worker ran the procedure
 
-    def __init__(self, seed, spec, model, training_tokens):
-        self._seed, self._spec, self._model = seed, spec, model
-        self._training_tokens = training_tokens
-        self._random = np.random.default_rng(seed)
-        self._opening = self._adapter = None
-        self._honest_updates = []
-        self._earlier_updates = []
-        self.disclosed_batches, self.disclosed_means = [], []
+    def encode_file(self):
+        return encode_tensors("update", {"update": self.values, "row_gains": self.row_gains})
 
-    def _get_shard(self, identity, victim_key=None):
-        shard_seed = self._opening["shard_seed"]
-        labels = "shard", victim_key or identity.key, identity.derive_shard_nonce(shard_seed)
-        data = expand_seed(shard_seed, 8 * self._spec["shard_sequence_count"], *labels)
-        return self._training_tokens[np.frombuffer(data, "<u8") % len(self._training_tokens)]
+    def is_within_tolerance(self, seed, tolerance):
+        sketches = (compute_sketch(seed, item) for item in (self.values, self.replayed_values))
+        return is_sketch_close(*sketches, tolerance)
 
-    def _train_update(self, identity, tokens=None):
-        tokens = self._get_shard(identity) if tokens is None else tokens
-        shard_seed = self._opening["shard_seed"]
-        return self._model.train_update(self._adapter, tokens, shard_seed, identity.key)
 
-    def _build_update(self, identity, values, proof, is_clipped=True):
-        if is_clipped:
-            max_norm = 0.995 * self._opening["reference"]["max_update_norm"]
-            values = values * min(1, max_norm / max(1, np.linalg.norm(values)))
-        tensors = {"update": np.rint(values).clip(-32768, 32767).astype(np.int16), "proof": proof}
-        return identity, len(proof), encode_tensors("update", tensors)
+class PublicData(NamedTuple):
+    """What the final rounds have disclosed."""
 
-    def _build_proven_update(self, behavior, values, sequence_count=None, index=0):
-        identity = Identity(self._seed, behavior, index)
-        proof = self._train_update(identity, self._get_shard(identity)[:sequence_count])[1]
-        return self._build_update(identity, values, proof)
+    rules: dict
+    accepted_values: list[np.ndarray]
+    held_out_rows: np.ndarray
+    trainer: ProcedureTrainer
 
-    def generate_updates(self, opening, adapter, filler_count, has_proven_cheats):
-        """Yield (identity, sequence count, file) in the order in which they must be committed."""
-        previous_updates = self._honest_updates
-        self._earlier_updates.append(previous_updates)
-        model_difference = adapter - self._adapter if previous_updates else None
-        self._opening, self._adapter, self._honest_updates = opening, adapter, []
-        yield from self._generate_predictions()
-        for index in range(HONEST_COUNT):
-            identity = Identity(self._seed, "honest", index)
-            values, proof = self._train_update(identity)
-            self._honest_updates.append(values)
-            if index == 0:
-                # It commits last, so only a reserved slot admits it to a full round.
-                last_update = self._build_update(identity, values, proof)
-            else:
-                yield self._build_update(identity, values, proof)
-        yield from self._generate_invalid_updates(values, proof)
-        norm = np.linalg.norm(values)
-        for replay in cheaters.generate_replays(self.disclosed_means, self._earlier_updates, norm):
-            yield self._build_proven_update(*replay, 2 * self._spec["training_batch_size"])
-        if has_proven_cheats:
-            yield from self._generate_proven_cheats(values, previous_updates, model_difference)
-        for index in range(filler_count):
-            noise = cheaters.scale_vector(self._random.normal(size=len(values)), norm)
-            yield self._build_update(Identity(self._seed, "filler", index), noise, proof[:1])
-        yield last_update
 
-    def _generate_predictions(self):
-        """A predictor trains its victim's shard and commits first, but must guess the nonce."""
-        victim = Identity(self._seed, "predicted")
-        reference_key = self._opening["parameters"]["reference_workers"][0]
-        for behavior, key in [("reference-shard", reference_key), ("predictor", victim.key)]:
-            identity = Identity(self._seed, behavior)
-            values = self._train_update(identity, self._get_shard(identity, key))[0]
-            yield self._build_proven_update(behavior, values)
-        yield self._build_update(victim, *self._train_update(victim))
-        for behavior, sequence_count in [("equivocator", None), ("resumed", None), ("slow", 24)]:
-            identity = Identity(self._seed, behavior)
-            tokens = self._get_shard(identity)[:sequence_count]
-            yield self._build_update(identity, *self._train_update(identity, tokens))
+def scale_vector(vector, norm):
+    vector = np.asarray(vector, float)
+    return vector * norm / max(np.linalg.norm(vector), 1e-30)
 
-    def _generate_invalid_updates(self, values, proof):
-        seed, build_update = self._seed, self._build_update
-        noise = cheaters.scale_vector(self._random.normal(size=len(values)), np.linalg.norm(values))
-        yield build_update(Identity(seed, "byte-copy"), values, proof)
-        yield build_update(Identity(seed, "stolen-commitment"), values, proof)
-        yield build_update(Identity(seed, "unproven-copy"), values + 0.8 * noise, proof)
-        yield build_update(Identity(seed, "saturated"), np.full(len(values), -32768), proof, False)
-        identity, count, data = build_update(Identity(seed, "bad-header"), values, proof)
-        yield identity, count, data.replace(b'"I16"', b'"F16"')
-        for behavior in PROTOCOL_BEHAVIORS + MEAN_BEHAVIORS:
-            yield build_update(Identity(seed, behavior), self._random.permutation(noise), proof)
 
-    def _generate_proven_cheats(self, values, previous_updates, model_difference):
-        spec, random, adapter = self._spec, self._random, self._adapter
-        build_update, batch_size = self._build_proven_update, spec["training_batch_size"]
-        # Disclosed batches predict the next one better than the training data does.
-        tokens = np.concatenate(self.disclosed_batches or [self._training_tokens])
-        for behavior, poison in cheaters.generate_poison(
-            spec, self._model, self._opening, adapter, tokens, values, random
-        ):
-            yield build_update(behavior, poison, 2 * batch_size)
+def build_noise(opening, value_count, rng):
+    values = scale_vector(rng.normal(size=value_count), opening["reference"]["max_update_norm"] / 2)
+    row_gains = np.zeros(opening["procedure"]["shard_sequence_count"], np.int32)
+    return Update(values.astype(np.int16), row_gains)
 
-        # A short shard makes a proof cheap, and lowers the smallest paid score.
-        noise = cheaters.generate_noise(spec, np.linalg.norm(values), random)
-        for index, (behavior, noise_values) in enumerate(noise):
-            yield build_update(behavior, noise_values, batch_size, index)
-        yield build_update("permuted", random.permutation(values), batch_size)
-        for copy in cheaters.generate_copies(values, previous_updates, model_difference, random):
-            yield build_update(*copy, batch_size)
-        for copy in cheaters.generate_disguised_copies(
-            spec, values, previous_updates, adapter, random
-        ):
-            yield build_update(*copy, 2 * batch_size)
-        identity = Identity(self._seed, "half-proven-copy")
-        proof = self._train_update(identity, self._get_shard(identity)[:batch_size])[1]
-        mask = random.random(len(values)) < 0.6
-        yield self._build_update(identity, 1.5 * values * mask, np.concatenate([proof, ~proof]))
 
-        shard = self._get_shard(identity)[: 4 * batch_size]
-        for behavior, tokens in [
-            ("constant-text", np.full_like(shard, random.integers(1, 32))),
-            ("shuffled-text", random.permuted(shard, axis=1)),
-        ]:
-            yield build_update(behavior, 2 * self._train_update(identity, tokens)[0], batch_size)
+class UpdateBuilder:
+    """Builds one round's updates. `public` is None until a round has accepted an update."""
+
+    def __init__(self, network, opening, adapter, training_rows, public, rng):
+        procedure = TrainingProcedure(**opening["procedure"])
+        count, seed = count_public_sequences(procedure), opening["public_seed"]
+        rows = training_rows[draw_integers(seed, count, len(training_rows), "curvature")]
+        self._max_norm = opening["reference"]["max_update_norm"]
+        self.trainer = ProcedureTrainer(network, procedure, adapter, rows, self._max_norm)
+        self._measure_gains = functools.partial(measure_row_gains, network, adapter)
+        self._compute_gradient = functools.partial(network.compute_gradient, adapter)
+        self._opening, self._training_rows = opening, training_rows
+        self._public, self._rng = public, rng
+
+    def build_update(self, behavior, shard, coalition_shards):
+        """Return the update for `shard`, or None if `behavior` has nothing to copy yet."""
+        match behavior:
+            case "splitter":
+                return self._train_shard(shard[:MIN_SEQUENCE_COUNT])
+            case "step-skipper":
+                rows = shard[: -self._opening["procedure"]["training_batch_size"]]
+                return self._declare_gains(self.trainer.train_shard(rows).values, shard)
+            case "shared-trainer":  # one shard's training, on rows of all the coalition's keys
+                rows = np.stack(coalition_shards, 1).reshape(-1, shard.shape[1])[: len(shard)]
+                return self._declare_gains(self.trainer.train_shard(rows).values, shard)
+            case "norm-shrinker" if self._opening["round_number"] % 2 == 0:
+                values = np.eye(1, len(self.trainer.train_shard(shard[:1]).values))[0]
+                return self._declare_gains(values, shard)  # a sample for the next norm limit
+            case "reference" | "honest" | "equivocator" | "norm-shrinker":
+                return self._train_shard(shard)
+        builders = {
+            "tolerance-user": self._use_tolerance,
+            "gap-copier": self._copy_with_gap,
+            "prefix-copier": self._copy_best_prefix,
+            "forward-fitter": self._fit_copies,
+            "stale-trainer": self._train_previous_model,
+        }
+        return builders[behavior](shard) if self._public else None
+
+    def _declare_gains(self, values, rows):
+        values = np.rint(values).astype(np.int16)
+        return Update(values, self._measure_gains(values, rows))
+
+    def _train_shard(self, rows):
+        values = self.trainer.train_shard(rows).values
+        return self._declare_gains(values, rows)._replace(replayed_values=values)
+
+    def _train_previous_model(self, shard):
+        return self._declare_gains(self._public.trainer.train_shard(shard).values, shard)
+
+    @functools.cached_property
+    def _held_out_gradient(self):
+        return self._compute_gradient(self._public.held_out_rows[-64:])
+
+    def _use_tolerance(self, shard):
+        """Train, then spend half of `audit_tolerance` on the coordinates with the most gain."""
+        replayed, gradient = self.trainer.train_shard(shard).values, self._held_out_gradient
+        distance = np.linalg.norm(replayed) * self._opening["parameters"]["audit_tolerance"] / 2
+        offset = np.trunc(scale_vector(-gradient, 1.3 * distance))
+        return self._declare_gains(replayed + offset, shard)._replace(replayed_values=replayed)
+
+    @functools.cached_property
+    def _gap_values(self):
+        """One vector for all keys that helps any training row more than a held-out row."""
+        size = self._opening["procedure"]["shard_sequence_count"]
+        training, held_out = (
+            sum(
+                self.trainer.train_shard(self._rng.choice(rows, size)).values.astype(float)
+                for _ in range(GAP_SHARD_COUNT)
+            )
+            for rows in (self._training_rows, self._public.held_out_rows)
+        )
+        return scale_vector(training - 0.7 * held_out, 0.7 * self._max_norm)
+
+    def _copy_with_gap(self, shard):
+        return self._inflate_gains(self._declare_gains(self._gap_values, shard))
+
+    def _inflate_gains(self, update):
+        error = self._public.rules["max_row_error"] // (2 * ROW_GAIN_UNIT)
+        return update._replace(row_gains=update.row_gains + error)
+
+    def _list_candidates(self, rows):
+        return [
+            self._declare_gains(scale_vector(values, 0.6 * self._max_norm), rows)
+            for values in self._public.accepted_values[:CANDIDATE_COUNT]
+        ]
+
+    def _copy_best_prefix(self, shard):
+        """Choose the public update and the `sequence_count` with the largest chance excess."""
+        candidates = self._list_candidates(shard[: 3 * MIN_SEQUENCE_COUNT])
+        mean = np.mean([item.row_gains for item in candidates])
+        prefixes = [
+            item._replace(row_gains=item.row_gains[:count])
+            for item in candidates
+            for count in range(MIN_SEQUENCE_COUNT, len(item.row_gains) + 1)
+        ]
+        scores = [(item.row_gains - mean).sum() / len(item.row_gains) ** 0.5 for item in prefixes]
+        return self._inflate_gains(prefixes[np.argmax(scores)])
+
+    def _fit_copies(self, shard):
+        """Mix public updates by their gains on the shortest prefix, with forward passes only."""
+        rows = shard[:MIN_SEQUENCE_COUNT]
+        candidates = self._list_candidates(rows)
+        gains = np.array([item.row_gains.mean() for item in candidates])
+        weights = gains - gains.mean() + gains.std() / 4
+        values = weights @ np.array([item.values for item in candidates])
+        update = self._declare_gains(scale_vector(values, 0.6 * self._max_norm), rows)
+        return self._inflate_gains(update)

@@ -1,6 +1,7 @@
 """The wire formats, implemented from docs/http-api.md without importing hearthline."""
 
 import base64
+import itertools
 import json
 
 import numpy as np
@@ -10,7 +11,6 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 
 PHASES = ("commit", "reveal", "score", "merge", "final")
-CORRUPTION_MARKER = b"corrupt!"  # local_faults.py writes it over the end of a blob
 
 
 def encode_json(value):
@@ -33,6 +33,17 @@ def expand_seed(seed, byte_count, *labels):
     return blake3(encode_tagged("expand", seed, *labels)).digest(byte_count)
 
 
+def draw_shard_rows(shard_seed, sequence_count, row_count):
+    return np.frombuffer(expand_seed(shard_seed, 8 * sequence_count, "shard"), "<u8") % row_count
+
+
+def solve_ticket(opening, key):
+    limit = 2 ** (256 - opening["ticket_bits"])
+    for nonce in itertools.count():
+        if int(hash_tagged("ticket", opening["public_seed"], key, nonce), 16) < limit:
+            return nonce
+
+
 class Identity:
     """A worker key that derives from `seed`, `behavior` and `index`."""
 
@@ -40,9 +51,6 @@ class Identity:
         self.behavior = behavior
         self._signing_key = SigningKey(expand_seed(seed, 32, behavior, index))
         self.key = bytes(self._signing_key.verify_key).hex()
-
-    def derive_shard_nonce(self, shard_seed):
-        return int.from_bytes(blake3(shard_seed.encode(), key=bytes(self._signing_key)).digest(6))
 
     def sign_body(self, domain, pool_id, body):
         signature = self._signing_key.sign(encode_tagged(domain, pool_id, body)).signature
@@ -56,12 +64,6 @@ def is_signed_by(key, domain, pool_id, message):
     except BadSignatureError:
         return False
     return True
-
-
-def has_signed_url(pool, url):
-    message = {"body": {"urls": pool["coordinator_urls"]}, "signature": pool["urls_signature"]}
-    signer = pool["genesis"]["pool_key"], "coordinator-urls", pool["pool_id"]
-    return url in pool["coordinator_urls"] and is_signed_by(*signer, message)
 
 
 def encode_tensors(kind, tensors):
@@ -85,18 +87,12 @@ def decode_model(spec, data):
     return np.concatenate([tensors[tensor["name"]].ravel() for tensor in spec["layout"]])
 
 
-def decode_mean(data):
-    return safetensors.numpy.load(data)["mean"]
-
-
-def replace_values(data, values):
-    """Return the update file `data` with `values` as its update."""
-    proof = safetensors.numpy.load(data)["proof"]
-    return encode_tensors("update", {"update": values, "proof": proof})
+def decode_tensor(data, name):
+    return safetensors.numpy.load(data)[name]
 
 
 def decode_batch(batch):
-    return safetensors.numpy.load(base64.b64decode(batch["tokens"]))["tokens"]
+    return decode_tensor(base64.b64decode(batch["tokens"]), "tokens")
 
 
 def split_vector(spec, vector):

@@ -1,0 +1,100 @@
+"""The short form of the black-box check, and histories with faults that it must detect."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks.independent.history import History
+from benchmarks.independent.nodes import read_dishonest_keys
+from benchmarks.independent.report import check_history
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("independent")
+    command = [sys.executable, "-m", "benchmarks.independent", "run", directory, "--short"]
+    result = subprocess.run(command, cwd=ROOT_DIRECTORY, capture_output=True, text=True)
+    assert (directory / "report.json").exists(), result.stderr
+    return directory
+
+
+def test_pool_keeps_its_promises_under_faults(run_directory):
+    report = json.loads((run_directory / "report.json").read_text())
+    assert report["first_violations"] == {}
+    assert {"P1", "P2", "P3", "P4", "P5", "P6", "vesting", "settlements"} <= set(
+        report["check_counts"]
+    )
+    assert report["pay"]["reference"]["vested"] == report["pay"]["reference"]["reward"] > 0
+
+
+def find_accepted_update(history):
+    return next(update for update in history.results.values() if update["weight"])
+
+
+def forge_measurement(history):
+    find_accepted_update(history)["measurement"][2] += 1
+
+
+def replace_model(history):
+    history.records[max(history.records)]["header"]["model"] = history.genesis["initial_model"]
+
+
+def lose_acknowledged_commit(history):
+    history.list_successes("/v1/commits")[0]["message"]["body"]["commitment"] = "0" * 64
+
+
+def serve_stale_status(history):
+    statuses = history.list_successes("/v1/status")
+    statuses[-1]["response"] = statuses[0]["response"]
+
+
+def exceed_evaluation_bound(history):
+    for result in history.records[1]["body"]["validators"]:
+        result["token_count"] = 10**9
+
+
+def vest_untrained_updates(history):
+    for event in history.events["update"]:
+        event["is_trained"] = False
+
+
+def drop_audits(history):
+    for record in history.records.values():
+        record["body"]["audits"].clear()
+
+
+def pay_twice(history):
+    for settlement in history.list_responses(r"/v1/settlements/\d+"):
+        settlement["payments"][0]["amount"] *= 2
+
+
+def disclose_batch_early(history):
+    event = history.list_successes(r"/v1/rounds/\d+/batches/.*")[0]
+    event["secret_until"] = [max(history.records) + 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("modify_history", "promise"),
+    [
+        (forge_measurement, "P1"),
+        (replace_model, "P2"),
+        (lose_acknowledged_commit, "P3"),
+        (serve_stale_status, "P4"),
+        (exceed_evaluation_bound, "P5"),
+        (vest_untrained_updates, "P6"),
+        (drop_audits, "vesting"),
+        (pay_twice, "settlements"),
+        (disclose_batch_early, "secrecy"),
+    ],
+)
+def test_check_detects_violation(run_directory, modify_history, promise):
+    history = History(
+        run_directory / "history", read_dishonest_keys(run_directory / "pool").values()
+    )
+    modify_history(history)
+    assert promise in check_history(history)["violation_counts"]
