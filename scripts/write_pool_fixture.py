@@ -11,7 +11,7 @@ from pathlib import Path
 
 from hearthline.local.pool import LocalPool
 from hearthline.model.corpus.options import CorpusOptions
-from tests.support.operations import invoke_command, invoke_json, run_training_round
+from tests.support.operations import invoke_json, run_training_round
 from tests.support.pools import build_test_parameters, create_tiny_pool
 
 ROUND_COUNT = 3
@@ -36,10 +36,6 @@ def write_fixture(output_path: Path) -> None:
                 last_round = run_training_round(pool).header.round_number
             assert invoke_json("settle", pool.path, "--paid-through-round=0")["is_new"]
             assert invoke_json("status", nodes.urls[0])["status"]["pending_amount"]
-            options = ["--first-round=1", f"--last-round={last_round}"]
-            invoke_command(
-                "settlement", nodes.urls[0], *options, "--output", pool.path / "paid.json"
-            )
         shutil.rmtree(pool.public_directory / "models")  # symbolic links, recreated on demand
         with tarfile.open(output_path, "w:xz") as archive:
             archive.add(pool.path, "pool")
