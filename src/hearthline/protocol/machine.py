@@ -118,8 +118,9 @@ class StateMachine:
                 self._final_tree_view, self._round = self._round.build_tree_view(), None
         elif pool.get_opening_blocker() is None:
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
-            pool.status_version = max(pool.status_version, self._round.number * VERSIONS_PER_ROUND)
             pool.advance_round_number()
+        number = self._round.number if self._round else pool.next_round_number
+        pool.status_version = max(pool.status_version, number * VERSIONS_PER_ROUND)
         pool.status_version += self._get_status_key() != previous_key
         return BatchResult(outcomes, record)
 
