@@ -190,9 +190,9 @@ def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, se
 
 @pytest.mark.parametrize("key_count", [2, 4, 8])
 def test_splitting_a_shard_among_keys_earns_no_more(key_count):
-    part = TYPICAL._replace(norm=TYPICAL.norm // key_count)
-    total = key_count * judge_update(part, 64 // key_count).credit
-    assert total == TYPICAL.gain
+    whole = TYPICAL._replace(gain=TYPICAL.gain // 2)  # the reference lags a falling gain
+    part = whole._replace(norm=TYPICAL.norm // key_count)
+    assert key_count * judge_update(part, 64 // key_count).credit == judge_update(whole).credit
 
 
 @pytest.mark.parametrize("fields", [{"excess": TYPICAL.spread // 2}, {"stale_round_count": 3}])

@@ -62,12 +62,11 @@ def smooth_gain(gain: int, margin: int) -> int:
 def _limit_gain(rules: ScoringRules, gain: int, sequence_count: int) -> int:
     """Return the credit for a positive `gain`.
 
-    The first steps on a shard gain the most. A part of a shard therefore earns its share of a
-    typical credit at most, or of its own gain if that is larger, so splitting work does not pay.
+    The first steps on a shard gain the most, so splitting work among keys would pay. A part of a
+    shard therefore earns only that share of its gain.
     """
     count = min(sequence_count, rules.reference_sequence_count)
-    full_credit = max(rules.reference_credit, min(gain, rules.max_credit))
-    return max(1, min(gain, full_credit * count // rules.reference_sequence_count))
+    return max(1, min(gain, rules.max_credit) * count // rules.reference_sequence_count)
 
 
 def compute_min_excess(
