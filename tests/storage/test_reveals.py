@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
+from hearthline.storage import node, reveals
 from tests.support.storage_cluster import read_raw_response, wait_until
 
 NODE = "storage-0"
@@ -149,3 +150,24 @@ async def test_busy_node_redirects_only_a_sender_that_allows_it(single_node_clus
     await wait_until(is_redirected)
     await cluster.upload_reveals([redirected])
     active_writer.close()
+
+
+def run_storage_with_small_table(pool, name):
+    reveals.MAX_INTERRUPTED_UPLOADS = 4
+    return node.run_storage(pool, name)
+
+
+async def test_abandoned_uploads_displace_only_each_other(single_node_cluster):
+    cluster, target = single_node_cluster, f"{__name__}:run_storage_with_small_table"
+    cluster.processes.stop_node(NODE)
+    cluster.processes.start_node(NODE, target, {"pool": cluster.pool, "name": NODE})
+    await cluster.wait_until_healthy(NODE)
+    oldest, newest, *abandoned = await cluster.open_reveal_window(12)
+    reader, writer = await cluster.send_prefix(oldest, 1)
+    for submission in abandoned:
+        (await cluster.send_prefix(submission, 1000))[1].close()
+    await cluster.put_message(NODE, "/v1/reveals", newest.reveal, newest.data)
+    writer.write(oldest.data[1:])
+    assert "signature" in await read_raw_response(reader)
+    assert await cluster.read_metric(NODE, "hearthline_storage_uploads") == 4
+    writer.close()

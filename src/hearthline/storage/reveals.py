@@ -7,7 +7,6 @@ for a peer or for another upload.
 import asyncio
 import contextlib
 import itertools
-import time
 
 from aiohttp import web
 
@@ -27,10 +26,9 @@ from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.upload import Upload
 
-MAX_PRECHECKS = 4096
+MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
-MAX_INCOMPLETE_UPLOADS = 4096
-MIN_EVICTION_AGE_S = 30.0
+MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
 MAX_CONCURRENT_COPIES = 64  # an unbounded number shares the link until all time out
 
 _COPY_PAUSE_TRANSFER_COUNT = 4  # no copy starts within this many transfer times of the deadline
@@ -53,10 +51,11 @@ class RevealReceiver:
         self._replicator = replicator
         self._heartbeats = heartbeats
         self._ingress = ingress
-        self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "reveal checks")
+        self._awaited_prechecks: set[_Precheck] = set()  # of complete uploads
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
-        self._incomplete: dict[_UploadKey, Upload] = {}  # oldest first
+        self._incomplete: dict[_UploadKey, Upload] = {}
+        self._interrupted: dict[_UploadKey, Upload] = {}  # those without a request, oldest first
         self._complete: dict[_UploadKey, tuple[Upload, asyncio.Task[Signed[Receipt]]]] = {}
 
     @property
@@ -96,6 +95,7 @@ class RevealReceiver:
                         receipt := await precheck
                     ):
                         return receipt
+                    precheck.cancel()
                     raise
             upload, task = self._complete[key]
             if upload.message.body != message.body:
@@ -125,8 +125,7 @@ class RevealReceiver:
 
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
         """Return the receipt of a logged reveal and None for an acceptable one, or refuse it."""
-        with self._precheck_limit.acquire_slot():
-            outcome = await self._context.coordinator.check_reveal(message)
+        outcome = await self._context.coordinator.check_reveal(message)
         outcome.raise_refusal()
         return outcome.receipt
 
@@ -134,7 +133,7 @@ class RevealReceiver:
         self, request: web.Request, message: Signed[Reveal], offset: int, precheck: _Precheck
     ) -> None:
         def drop_if_decided(_: object) -> None:
-            if precheck.cancelled() or precheck.exception() or precheck.result():
+            if not precheck.cancelled() and (precheck.exception() or precheck.result()):
                 self._drop_upload(upload, "the coordinators need no upload; retry for the result")
 
         upload = self._open_upload(message, offset)
@@ -146,7 +145,14 @@ class RevealReceiver:
         except RefusedError as error:
             if upload.file.has_failed or not error.code.is_retryable:
                 self._drop_upload(upload, error.refusal.message)
+            self._keep_for_resumption(upload)
             raise
+        if len(self._awaited_prechecks) >= MAX_UNCHECKED_UPLOADS and not precheck.done():
+            text = f"{MAX_UNCHECKED_UPLOADS} uploads are waiting for a coordinator"
+            self._drop_upload(upload, text)
+            raise RefusedError(ErrorCode.OVERLOADED, text)
+        self._awaited_prechecks.add(precheck)
+        precheck.add_done_callback(self._awaited_prechecks.discard)
         self._heartbeats.unlogged_arrivals_ms[upload.key] = self._heartbeats.read_clock_ms()
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (self._incomplete.pop(upload.key), task)
@@ -158,22 +164,24 @@ class RevealReceiver:
             text = f"offset is {offset}, but the node has {received_size} bytes of this update"
             raise RefusedError(ErrorCode.WRONG_OFFSET, text)
         if upload and offset:
+            self._interrupted.pop(upload.key, None)
             return upload
         if upload:
             self._drop_upload(upload, "a newer request restarted this upload")
-        if len(self._incomplete) >= MAX_INCOMPLETE_UPLOADS:
-            oldest = next(iter(self._incomplete.values()))
-            text = f"the node has {MAX_INCOMPLETE_UPLOADS} incomplete uploads"
-            if time.monotonic() - oldest.created_s < MIN_EVICTION_AGE_S:
-                raise RefusedError(ErrorCode.OVERLOADED, text)
-            self._drop_upload(oldest, f"{text}, and this was the oldest")
         upload = Upload(self._context, message)
         self._incomplete[upload.key] = upload
         return upload
 
+    def _keep_for_resumption(self, upload: Upload) -> None:
+        if self._incomplete.get(upload.key) is upload and not upload.has_request:
+            self._interrupted[upload.key] = upload
+            if len(self._interrupted) > MAX_INTERRUPTED_UPLOADS:
+                self._drop_upload(next(iter(self._interrupted.values())), "it was abandoned")
+
     def _drop_upload(self, upload: Upload, reason: str) -> None:
         if self._incomplete.get(upload.key) is upload:
             del self._incomplete[upload.key]
+            self._interrupted.pop(upload.key, None)
             upload.interrupt_request(reason)
             upload.file.discard()
 

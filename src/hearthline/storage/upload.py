@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import time
 from collections.abc import AsyncIterator, Iterator
 from typing import BinaryIO
 
@@ -47,11 +46,15 @@ class Upload:
         self.message = message
         self.key = (message.body.round_number, message.key)
         self.file = context.store.disk.create_partial_file(size)
-        self.created_s = time.monotonic()
         self._header = header
         self._value_count = spec.value_count
         self._request_scope: asyncio.Timeout | None = None
         self._interruption_reason = ""
+
+    @property
+    def has_request(self) -> bool:
+        """Whether a request is sending this upload."""
+        return self._request_scope is not None
 
     def interrupt_request(self, reason: str) -> None:
         """Fail the request that is sending this upload, if any, with a retryable refusal."""
