@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from devtools.study.parallel import map_forked
 from devtools.study.rounds import StudyRound
 from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts
-from hearthline.bench.workers.behavior import DEFAULT_ATTACKER_MIX, assign_behaviors
+from hearthline.bench.workers.behavior import DEFAULT_ATTACKER_MIX, HONEST, assign_behaviors
 from hearthline.model.preconditioner import Preconditioner
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
@@ -96,7 +96,9 @@ def run_pool(
                 "zero_reasons": Counter(
                     update.zero_reason for update in honest if not update.weight
                 ),
-                "honest_weight": sum(update.weight for update in honest),
+                "honest_weight": sum(
+                    item.weight for item in outcome.updates if item.label == HONEST
+                ),
                 "weight": sum(update.weight for update in outcome.updates),
                 "learning_rate": outcome.procedure.learning_rate,
                 "step_index": (0, *outcome.procedure.step_candidates).index(outcome.step),
