@@ -22,5 +22,10 @@ probability about 1 - exp(-S/10).
 rounds would then have held a slot, so a flooder could have kept the whole pool. A shard now buys four
 rounds, in proportion to its trained part.
 
+The independent check then found two more holes. Vested keys could hold every slot, and idle rounds expired
+none, so 8 keys kept all honest workers out of a pool of 8 for 40 rounds; 5% now stay open, and every training
+round counts. And 60 new keys per round grew the audit backlog from 62 to 1,483 accounts in 30 rounds;
+admission now slows down to the audit rate.
+
 An established key's reservation changes no state: its shard seed is a hash of the round seed and the
 key. That saves 20,000 log entries per round.

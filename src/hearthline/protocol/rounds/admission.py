@@ -4,11 +4,13 @@ import heapq
 import itertools
 from collections.abc import Collection
 
+from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.records import RoundOpening
 
 _TICKET_BIT_COUNT = 256
+MAX_AUDIT_BACKLOG_ROUNDS = 10
 
 
 def compute_ticket(public_seed: Seed, worker: PublicKey, nonce: int) -> int:
@@ -27,6 +29,20 @@ def solve_ticket(public_seed: Seed, worker: PublicKey, bits: int, start_nonce: i
     return next(nonce for nonce in nonces if count_ticket_bits(public_seed, worker, nonce) >= bits)
 
 
+def count_open_slots(opening: RoundOpening, established_count: int, departed_key_count: int) -> int:
+    """Return the slots for keys that are not established.
+
+    Every key that earns once needs a first audit. While departed keys alone are a long backlog,
+    new ones are admitted at half the rate of such audits, which bounds the wait and the state.
+    """
+    parameters, count = opening.parameters, opening.capacity - established_count
+    rate = compute_audits_per_round(
+        parameters, len(opening.validators), parameters.first_audit_size
+    )
+    has_backlog = departed_key_count > MAX_AUDIT_BACKLOG_ROUNDS * rate
+    return min(count, -(-rate // 2)) if has_backlog else count
+
+
 class Admission:
     """One round's slots.
 
@@ -34,11 +50,18 @@ class Admission:
     slots, only about S * ln(N / S) ever hold one, and the others need no log entry.
     """
 
-    def __init__(self, opening: RoundOpening, established_workers: Collection[PublicKey]) -> None:
+    def __init__(
+        self,
+        opening: RoundOpening,
+        established_workers: Collection[PublicKey],
+        departed_key_count: int,
+    ) -> None:
         self.is_draw_closed = False
         self._opening = opening
         self._slot_holders = set(established_workers)
-        self._open_slot_count = opening.capacity - len(self._slot_holders)
+        self._open_slot_count = count_open_slots(
+            opening, len(self._slot_holders), departed_key_count
+        )
         self._tickets: dict[PublicKey, int] = {}  # of the keys that would win the draw now
         self._heap: list[tuple[int, PublicKey]] = []  # negated, so the worst ticket is first
         self._cutoff_bits = 0  # of the last ticket that a better one displaced
@@ -69,7 +92,7 @@ class Admission:
         if not opening.capacity:
             return Refusal(ErrorCode.POOL_STOPPED, f"round {opening.round_number} only audits")
         if self._open_slot_count <= 0:
-            return Refusal(ErrorCode.POOL_FULL, f"all {opening.capacity} slots are reserved")
+            return Refusal(ErrorCode.POOL_FULL, f"round {opening.round_number} has no open slot")
         if _TICKET_BIT_COUNT - ticket.bit_length() < opening.ticket_bits:
             return Refusal(
                 ErrorCode.TICKET_TOO_WEAK,

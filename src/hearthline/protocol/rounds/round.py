@@ -24,6 +24,7 @@ from hearthline.protocol.records import (
     build_recipe,
     derive_challenge_seed,
 )
+from hearthline.protocol.rounds.admission import Admission
 from hearthline.protocol.rounds.submissions import Submissions
 from hearthline.protocol.rounds.windows import Windows, compute_deadlines
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
@@ -76,7 +77,8 @@ class Round:
         self._established_workers = pool.established.select_slot_holders(
             opening.parameters, opening.capacity
         )
-        self.submissions = Submissions(pool_id, spec, opening, self.seed, self._established_workers)
+        admission = Admission(opening, self._established_workers, pool.departed_key_count)
+        self.submissions = Submissions(pool_id, spec, opening, self.seed, admission)
         self.committees = Committees(spec, opening, self.seed)
         self.challenge: RoundChallenge | None = None
         self.disclosed_batches = DisclosedBatches()

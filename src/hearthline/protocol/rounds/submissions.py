@@ -1,7 +1,6 @@
 """One round's reservations, commitments and reveals, and the rules that accept or refuse them."""
 
 import functools
-from collections.abc import Collection
 from typing import Literal
 
 from hearthline.protocol.arithmetic.tensors import build_update_header
@@ -31,9 +30,9 @@ class Submissions:
         spec: ModelSpec,
         opening: RoundOpening,
         round_seed: Seed,
-        established_workers: Collection[PublicKey],
+        admission: Admission,
     ) -> None:
-        self.admission = Admission(opening, established_workers)
+        self.admission = admission
         self.commits: list[Signed[Commit]] = []
         self.shards: list[Shard] = []
         self.indexes: dict[PublicKey, int] = {}
