@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 
@@ -28,10 +29,16 @@ class StubbedRound(ValidatorRound):
     """
 
     def __init__(self, directory, events):
-        network = SimpleNamespace(compute_loss=lambda adapter, tokens: tokens.tolist())
+        network = Mock(compute_loss=lambda adapter, tokens: tokens.tolist())
         context = SimpleNamespace(
             pool=SimpleNamespace(genesis=SimpleNamespace(model=world.SPEC)),
-            threads=SimpleNamespace(token_count=0, run_task=asyncio.to_thread, network=network),
+            threads=SimpleNamespace(
+                token_count=0,
+                run_task=asyncio.to_thread,
+                network=network,
+                update_thread_count=1,
+                run_measurement=lambda function: asyncio.to_thread(function, network),
+            ),
             signing_key=None,
             directory=directory,
             coordinator=self,
@@ -69,7 +76,7 @@ class StubbedRound(ValidatorRound):
             select_rows=lambda *_: [],
             check_rows=lambda *_: (event.gradient.size,),
         )
-        self._measurer.set_scorer(scorer, file)
+        await self._measurer.set_scorer(lambda network: scorer, file)
 
     async def _fetch_model(self):
         return None, None

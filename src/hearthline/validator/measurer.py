@@ -1,11 +1,13 @@
 """Measures and checks updates as they are revealed, at most once across restarts."""
 
 import asyncio
-from collections.abc import Iterable
+import functools
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
 
+from hearthline.model.network import Network
 from hearthline.model.scorer import RoundScorer
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
@@ -17,7 +19,8 @@ from hearthline.validator.downloads import Downloads
 from hearthline.validator.usage import append_line
 
 MAX_PREPARED_COUNT = 16  # updates whose training rows are being fetched, or wait for the model
-MAX_QUEUED_COUNT = 2  # on the model thread: it never idles, and other tasks wait for at most these
+
+ScorerFactory = Callable[[Network], RoundScorer]
 
 
 class _SavedRow(msgspec.Struct, frozen=True):
@@ -76,15 +79,18 @@ class Measurer:
         self._opening = opening
         self._downloads = downloads
         self._group = group
-        self._scorer: asyncio.Future[tuple[RoundScorer, MeasurementFile]] = asyncio.Future()
+        self._scorer: asyncio.Future[tuple[ScorerFactory, MeasurementFile]] = asyncio.Future()
         self._saved_rows: dict[Digest, Row] = {}
         self._rows: dict[int, asyncio.Task[Row]] = {}  # by update index
-        self._preparation_slots = asyncio.Semaphore(MAX_PREPARED_COUNT)
-        self._model_slots = asyncio.Semaphore(MAX_QUEUED_COUNT)
+        self._preparation_slots = asyncio.Semaphore(
+            MAX_PREPARED_COUNT + context.threads.update_thread_count
+        )
+        # One update is queued, so no thread idles, and other tasks wait for little.
+        self._model_slots = asyncio.Semaphore(context.threads.update_thread_count + 1)
 
     @property
     def has_scorer(self) -> bool:
-        """Whether `set_scorer` has been called."""
+        """Whether `set_scorer` has returned."""
         return self._scorer.done()
 
     def load_file(self, scoring: ScoringStarted) -> MeasurementFile:
@@ -96,9 +102,11 @@ class Measurer:
         self._saved_rows = file.load_rows()
         return file
 
-    def set_scorer(self, scorer: RoundScorer, file: MeasurementFile) -> None:
-        """Start measuring with `scorer`, and save the rows in `file`."""
-        self._scorer.set_result((scorer, file))
+    async def set_scorer(self, build_scorer: ScorerFactory, file: MeasurementFile) -> None:
+        """Start measuring with one scorer per thread, and save the rows in `file`."""
+        get_scorer, threads = functools.cache(build_scorer), self._context.threads
+        await threads.run_task(get_scorer, threads.network)
+        self._scorer.set_result((get_scorer, file))
 
     def add_update(self, update: UpdateRevealed) -> "asyncio.Task[Row]":
         """Return the task that yields the measurement and the row check of `update`."""
@@ -115,18 +123,23 @@ class Measurer:
     async def measure_update(self, update: UpdateRevealed) -> Row:
         """Return the measurement of `update`, ahead of the backlog."""
         data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
-        scorer, _ = await asyncio.shield(self._scorer)
-        return await self._context.threads.run_task(scorer.measure_update, update.shard, data)
+        get_scorer, _ = await asyncio.shield(self._scorer)
+        return await self._context.threads.run_measurement(
+            lambda network: get_scorer(network).measure_update(update.shard, data)
+        )
 
     async def check_rows(self, update: UpdateRevealed) -> Row:
         """Return the row check of `update`, ahead of the backlog."""
-        scorer, _ = await asyncio.shield(self._scorer)
-        arguments = (update.shard, await self._fetch_inputs(scorer, update), update.check_seed)
-        return await self._context.threads.run_task(scorer.check_rows, *arguments)
+        get_scorer, _ = await asyncio.shield(self._scorer)
+        arguments = (update.shard, await self._fetch_inputs(get_scorer, update), update.check_seed)
+        return await self._context.threads.run_measurement(
+            lambda network: get_scorer(network).check_rows(*arguments)
+        )
 
-    async def _fetch_inputs(self, scorer: RoundScorer, update: UpdateRevealed) -> Buffer:
+    async def _fetch_inputs(self, get_scorer: ScorerFactory, update: UpdateRevealed) -> Buffer:
         """Return the update file. Its rows are cached, so the model thread awaits no request."""
         data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
+        scorer = get_scorer(self._context.threads.network)
         indexes = await asyncio.to_thread(scorer.select_rows, update.shard, data, update.check_seed)
         if indexes:
             await self._context.assets.fetch_rows(self._opening.data, indexes)
@@ -137,16 +150,17 @@ class Measurer:
         key = hash_tagged("saved-update", shard, update.measured_blob.digest, seed)
         if key not in self._saved_rows:
             await self._downloads.fetch_update(update.measured_blob)
-        scorer, file = await asyncio.shield(self._scorer)
+        get_scorer, file = await asyncio.shield(self._scorer)
         if key in self._saved_rows:
             return self._saved_rows[key]
 
-        def compute_row(data: Buffer) -> Row:
+        def compute_row(network: Network) -> Row:
+            scorer = get_scorer(network)
             return (*scorer.measure_update(shard, data), *scorer.check_rows(shard, data, seed))
 
         async with self._preparation_slots:
-            data = await self._fetch_inputs(scorer, update)
+            data = await self._fetch_inputs(get_scorer, update)
             async with self._model_slots:
-                row = await self._context.threads.run_task(compute_row, data)
+                row = await self._context.threads.run_measurement(compute_row)
         file.append_row(key, row)
         return row

@@ -21,6 +21,7 @@ from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
 from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
+from hearthline.validator.memory import keep_freed_memory
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
@@ -49,6 +50,7 @@ async def run_validator(
     The key signs only for `pool_id`, by default the first pool that it joins. `listen`
     ("host:port") serves health and metrics.
     """
+    keep_freed_memory()  # before any thread has its own arena
     signing_key = load_or_create_key(directory / "key")
     key = get_public_key(signing_key)
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))

@@ -251,8 +251,7 @@ class ValidatorRound:
             context.assets.build_row_reader(opening.data),
         )
         arguments = (opening, adapter, challenge, tokens, gradient, read_rows)
-        scorer = await context.threads.run_task(RoundScorer, context.threads.network, *arguments)
-        self._measurer.set_scorer(scorer, file)
+        await self._measurer.set_scorer(lambda network: RoundScorer(network, *arguments), file)
 
     def _cancel_task(self, task_id: int) -> None:
         if task_id not in self._tasks:
