@@ -13,16 +13,13 @@ from transformers import AutoModelForCausalLM
 from transformers.utils.logging import disable_progress_bar
 
 from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
-from hearthline.model.kernels import limit_thread_count as limit_thread_count
-from hearthline.model.kernels import set_thread_count as set_thread_count
 from hearthline.model.layers import FrozenLinear, LoraLinear, TokenLosses
 from hearthline.model.library_errors import explain_library_errors
 from hearthline.model.targets import find_target_layers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, LOSS_SCALE
-from hearthline.protocol.tokens import Tokens as Tokens
-from hearthline.protocol.tokens import split_tokens
+from hearthline.protocol.tokens import Tokens, split_tokens
 
 MAX_LOSS = 100.0  # in nats; also reported for a non-finite loss
 _CPU_PASS_TOKEN_COUNTS = (1024, 512, 256)  # the first within `_CPU_PASS_VALUE_COUNT`, or the last
