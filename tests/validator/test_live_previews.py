@@ -26,7 +26,7 @@ async def run_round(live_pool):
 
 
 def test_previews_alone_separate_honest_work_from_copies(tmp_path):
-    options = {"rank": 128, "shard_sequence_count": 16, "batch_sequence_count": 16}
+    options = {"rank": 320, "shard_sequence_count": 16, "batch_sequence_count": 16}
     parameters = {"min_preview_update_size": 1, "replays_per_validator": 1}
     with start_live_pool(tmp_path / "pool", options, **parameters) as live_pool:
         round_, values = asyncio.run(run_round(live_pool))
