@@ -43,7 +43,7 @@ class ModelThreads:
             ThreadPoolExecutor(1, initializer=initialize_thread, initargs=(thread_count,))
             for _ in range(2)
         )
-        self.update_thread_count = thread_count if thread_count > network.max_thread_count else 1
+        self.update_thread_count = thread_count if thread_count >= network.max_thread_count else 1
         self._update_executor = self._task_executor
         self._update_networks: dict[int, Network] = {}  # by thread ID
         if self.update_thread_count > 1:
