@@ -6,14 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
 from hearthline.client.wire import SIGNATURE_HEADER
 from hearthline.coordinator.node import ENDPOINTS
+from hearthline.local.pool import LocalPool
+from hearthline.pool.config import build_local_config, write_config
+from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol import entries
 from hearthline.protocol.committees.messages import FeedRequest
 from hearthline.protocol.crypto import derive_storage_token, get_public_key, sign_message
 from hearthline.protocol.errors import RefusedError
+from tests.support.fixtures import extract_fixture
 from tests.support.refusals import get_refusal_code
-from tests.support.synthetic_pool import VERSION_HEADERS, build_submission
+from tests.support.synthetic_pool import VERSION_HEADERS, Cluster, build_submission
 
 
 def create_storage_client(cluster, token_version):
@@ -91,3 +96,14 @@ async def test_client_of_another_version_gets_a_final_refusal(cluster, headers, 
     assert "upgrade Hearthline" in refusal["message"]
     async with cluster.session.get(url, headers={"User-Agent": "curl/8"}) as response:
         assert (await response.json())["genesis"]["pool_key"] == cluster.pool.genesis.pool_key
+
+
+async def test_old_client_keeps_retrying_until_the_pool_is_upgraded(tmp_path):
+    extract_fixture("history-0.1.0", tmp_path)
+    write_config(tmp_path / "pool" / "pool.toml", config := build_local_config())
+    with LocalPool(pool := PoolDirectory(tmp_path / "pool")) as processes:
+        processes.start_coordinator("coordinator-0")
+        async with create_session() as session:
+            await Cluster(pool, processes, session, 0).wait_for_health("coordinator-0")
+            async with session.post(f"{config.coordinator_urls[0]}/v1/commits") as response:
+                assert (await response.json())["code"] == "unavailable"

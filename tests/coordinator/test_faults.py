@@ -157,7 +157,7 @@ async def test_restored_database_skips_rounds_and_reaches_an_empty_peer(replicat
     for name in cluster.urls:
         cluster.processes.kill_node(name)
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
-    assert rebase_database(pool, path, 9, keep_addresses=False) == 9
+    assert rebase_database(pool, path, 9, keep_addresses=False).next_round_number == 9
     backup = path.rename(pool.path / "backup")
     for name in cluster.urls:
         shutil.rmtree(pool.get_node_directory(name))

@@ -16,6 +16,7 @@ from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger import is_payment_valid
 from tests.support.refusals import get_refusal_code
+from tests.support.synthetic_pool import derive_key
 
 
 async def settle_rewards(cluster, **options):
@@ -31,6 +32,24 @@ async def set_addresses(cluster, keys):
 async def get_vested_amounts(cluster, keys):
     accounts = [await cluster.client.get_account(get_public_key(key)) for key in keys]
     return Counter({account.key: account.vested for account in accounts})
+
+
+async def back_up_database(cluster, path):
+    await cluster.create_client("coordinator-0").get_headers()  # waits for the database
+    peers = Peers(cluster.urls, cluster.pool.operator_token, cluster.session)
+    await copy_database(cluster.pool, peers, "coordinator-0", path)
+
+
+def restore_database(cluster, path, lost_number, keep_addresses):
+    pool = cluster.pool
+    rebase_database(pool, path, lost_number + 1, keep_addresses)
+    for name in cluster.urls:
+        cluster.processes.kill_node(name)
+        shutil.rmtree(pool.get_node_directory(name))
+    for name in cluster.urls:
+        pool.get_node_directory(name).mkdir()
+        shutil.copy(path, pool.get_node_directory(name) / DATABASE_FILE_NAME)
+        cluster.processes.restart_node(name)
 
 
 def get_amounts(settlement):
@@ -82,20 +101,11 @@ async def test_restore_repeats_no_payment_and_no_export(replicated_cluster, tmp_
     keys, backup_path = cluster.validator_keys, tmp_path / "backup"
     await set_addresses(cluster, keys)
     await cluster.run_round()
-    await cluster.create_client("coordinator-0").get_headers()  # waits for the database
-    peers = Peers(cluster.urls, pool.operator_token, cluster.session)
-    await copy_database(pool, peers, "coordinator-0", backup_path)
+    await back_up_database(cluster, backup_path)
     lost_number = (await cluster.run_round()).round_number
     lost_settlement = (await settle_rewards(cluster, paid_through_round=0)).settlement
 
-    rebase_database(pool, backup_path, lost_number + 1, keep_addresses=True)
-    for name in cluster.urls:
-        cluster.processes.kill_node(name)
-        shutil.rmtree(pool.get_node_directory(name))
-    for name in cluster.urls:
-        pool.get_node_directory(name).mkdir()
-        shutil.copy(backup_path, pool.get_node_directory(name) / DATABASE_FILE_NAME)
-        cluster.processes.restart_node(name)
+    restore_database(cluster, backup_path, lost_number, keep_addresses=True)
     assert await client.get_recorded_settlement(1) == lost_settlement
     with pytest.raises(HearthlineError, match="--last-settlement 1"):
         await settle_rewards(cluster)
@@ -116,3 +126,22 @@ async def test_restore_repeats_no_payment_and_no_export(replicated_cluster, tmp_
     assert settlement.total_amount == header.validator_reward > 0
     assert await cluster.create_client("coordinator-2").get_recorded_settlement(2) == settlement
     assert (await settle_rewards(cluster)).settlement is None
+
+
+async def test_range_that_was_paid_before_a_restore_is_not_paid_again(cluster, tmp_path):
+    keys = [*cluster.validator_keys, *(derive_key("worker", index) for index in range(4))]
+    await set_addresses(cluster, keys)
+    assert (await cluster.run_round(4)).worker_reward  # pending until the next round's audits
+    await back_up_database(cluster, tmp_path / "backup")
+    lost_header = await cluster.run_round(1)
+    assert lost_header.vested_amount
+    restore_database(cluster, tmp_path / "backup", lost_header.round_number, keep_addresses=False)
+    header = await cluster.run_round(1)
+    await set_addresses(cluster, keys)
+
+    request = cluster.client.get_settlement(header.round_number, header.round_number)
+    assert await get_refusal_code(request) == "wrong_round"
+    result = await settle_rewards(
+        cluster, paid_through_round=lost_header.round_number, last_settlement=0
+    )
+    assert result.settlement.total_amount == header.validator_reward

@@ -33,6 +33,7 @@ RoundsOption = Annotated[
 _TRANSFER_REASONS = {
     "audit_passed": "validators reproduced the update of round {}",
     "audit_failed": "the update of round {} differs from its replay",
+    "audit_waived": "the operator waived the audit of round {}",
     "open_training": "round {} allowed any training, so it needs no audit",
 }
 

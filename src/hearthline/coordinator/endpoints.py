@@ -55,7 +55,7 @@ class Endpoint:
         self, coordinator: Coordinator, request: web.Request
     ) -> web.StreamResponse:
         """Authorize and parse `request`, call `function` and encode its result."""
-        self._check_protocol_version(request)
+        self._check_protocol_version(request, coordinator.replica.machine.pool.protocol_version)
         principal, types = await self._authorize_request(coordinator, request), self.argument_types
         context = {"request": request, "principal": principal}
         arguments: dict[str, object] = {name: context[name] for name in context if name in types}
@@ -77,7 +77,7 @@ class Endpoint:
         response.headers.update(headers)
         return response
 
-    def _check_protocol_version(self, request: web.Request) -> None:
+    def _check_protocol_version(self, request: web.Request, pool_version: int) -> None:
         """Refuse a client that would misread the response, and then retry forever.
 
         Release 0.1.0 sends no version, only aiohttp's User-Agent, and knows no `upgrade_required`.
@@ -87,6 +87,8 @@ class Endpoint:
         if version is None and not is_compatible and not self.is_internal:
             version = "1" if " aiohttp/" in request.headers.get("User-Agent", "") else None
             code = ErrorCode.MALFORMED
+        if version == "1" and pool_version == 1:  # the operator may still return to that release
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the operator is upgrading this pool")
         if version not in (None, str(PROTOCOL_VERSION)):
             raise RefusedError(
                 code,

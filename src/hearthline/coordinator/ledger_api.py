@@ -12,10 +12,12 @@ from hearthline.compat.v1.views import get_protocol_version
 from hearthline.coordinator import ledger_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.coordinator.round_api import PageSize
 from hearthline.coordinator.round_tables import (
     CHUNK_SIZE,
     list_document_chunks,
+    read_last_round_number,
     read_next_round_number,
 )
 from hearthline.protocol.crypto import Count, PublicKey
@@ -174,10 +176,15 @@ async def _check_range(coordinator: Coordinator, query: _SettlementQuery) -> Non
     summaries = await run_query(ledger_tables.read_summaries)
     outline = await coordinator.replica.archive.get_outline(last_round)
     was_exported = any(item.is_paid and last_round <= item.last_round for item in summaries)
-    if summaries and not was_exported and get_protocol_version(outline.header) > 1:
+    # A reward that vested in a lost round, and was exported, vests again after the restore.
+    lost_rounds = coordinator.replica.machine.pool.lost_rounds
+    restored_round = max((first - 1 for first, _ in lost_rounds if first < last_round), default=0)
+    last_stored = await run_query(read_last_round_number, restored_round)
+    may_repeat = (await read_signed_header(coordinator, last_stored))[0] is not None
+    if (summaries or may_repeat) and not was_exported and get_protocol_version(outline.header) > 1:
         raise RefusedError(
             ErrorCode.WRONG_ROUND,
-            "this pool's ledger records its settlements, so an export of a range would pay twice; "
+            "after a recorded settlement or a restore, an export of a range could pay twice; "
             "run `hearthline settle POOL`, or export a settlement by its --number",
         )
     revocation_round = await run_query(ledger_tables.read_revocation_round, is_bulk=True)

@@ -89,6 +89,10 @@ FROM accounts AS payee LEFT JOIN (
 ) AS later USING (key)
 WHERE amount > 0 ORDER BY key
 """
+_SELECT_AWARDED = """
+SELECT key, NULL, sum(worker_reward + validator_reward - forfeited) AS amount
+FROM ledger_entries WHERE round_number <= ? GROUP BY key HAVING amount > 0 ORDER BY key
+"""
 _END_OF_ROUNDS = 2**62
 
 
@@ -112,10 +116,10 @@ def close_settlement(
         return
     first_round = summaries[-1].last_round + 1 if summaries else 1
     if is_paid := entry.is_paid and not summaries:
-        rows = read_range_payments(connection, 1, entry.last_round)
+        rows, payable_rows = _read_exported_amounts(connection, entry.last_round)
     else:
         rows = _read_unpaid_amounts(connection, entry.last_round)
-    payable_rows = [row for row in rows if row[1] is not None]
+        payable_rows = [row for row in rows if row[1] is not None]
     settlement = build_settlement(pool_id, first_round, entry.last_round, payable_rows)
     carried_amount = sum(amount for _, _, amount in rows) - settlement.total_amount
     fields = msgspec.structs.asdict(settlement)
@@ -131,6 +135,25 @@ def close_settlement(
         signature=signature,
     )
     insert_settlement(connection, recorded)
+
+
+def _read_exported_amounts(
+    connection: Connection, last_round: int
+) -> tuple[list[PaymentRow], list[PaymentRow]]:
+    """Return the amounts in exports of ranges up to `last_round`, and those that may be paid.
+
+    A restore loses which keys had an address, and which pending rewards vested in lost rounds.
+    """
+    count, last_stored = connection.execute(
+        "SELECT count(*), max(round_number) FROM rounds WHERE round_number <= ?", (last_round,)
+    ).fetchone()
+    if last_stored != last_round:
+        rows = connection.execute(_SELECT_AWARDED, (last_round,)).fetchall()
+    else:
+        rows = read_range_payments(connection, 1, last_round)
+    query = "SELECT 1 FROM address_changes WHERE address IS NULL AND after_round < ?"
+    is_restored = count < last_round or connection.execute(query, (last_round,)).fetchone()
+    return rows, [row for row in rows if is_restored or row[1] is not None]
 
 
 def insert_settlement(connection: Connection, settlement: RecordedSettlement) -> None:

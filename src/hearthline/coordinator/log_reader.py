@@ -134,10 +134,8 @@ class LogReader:
     async def _run_barrier(self) -> str | None:
         """Wait until the replica reaches the current head; return the reason if it does not."""
         replica = self._replica
-        if replica.database.is_backlogged:
-            return "this coordinator's database is behind: its disk is slow or full"
-        if replica.has_open_version_1_round:
-            return describe_open_round(replica.machine.pool)
+        if reason := self._describe_blocked_replica():
+            return reason
         failure = "this coordinator cannot reach a quorum of the log"
         start_time = time.monotonic()
 
@@ -145,7 +143,7 @@ class LogReader:
         async def report_timeouts() -> None:
             await asyncio.sleep(self._barrier_timeout_s)
             while True:
-                self._set_failure(failure)
+                self._set_failure(self._describe_blocked_replica() or failure)
                 self._waiters.notify_topic("finished")
                 await asyncio.sleep(BARRIER_INTERVAL_S)
 
@@ -164,6 +162,13 @@ class LogReader:
             reporter.cancel()
         timeout_s = max(MIN_BARRIER_TIMEOUT_S, 2 * (time.monotonic() - start_time))
         self._barrier_timeout_s = min(timeout_s, MAX_BARRIER_TIMEOUT_S)
+        return None
+
+    def _describe_blocked_replica(self) -> str | None:
+        if self._replica.database.is_backlogged:
+            return "this coordinator's database is behind: its disk is slow or full"
+        if self._replica.has_open_version_1_round:
+            return describe_open_round(self._replica.machine.pool)
         return None
 
     def _is_outage_long(self) -> bool:

@@ -12,7 +12,14 @@ from aiohttp import web
 
 from hearthline.client.sessions import create_session
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
-from hearthline.coordinator import internal_api, ledger_api, pool_api, round_api, submission_api
+from hearthline.coordinator import (
+    alerts,
+    internal_api,
+    ledger_api,
+    pool_api,
+    round_api,
+    submission_api,
+)
 from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.dashboard import add_dashboard_routes
@@ -42,6 +49,7 @@ ENDPOINTS = [
     *pool_api.ENDPOINTS,
     *round_api.ENDPOINTS,
     *ledger_api.ENDPOINTS,
+    *alerts.ENDPOINTS,
     *internal_api.ENDPOINTS,
 ]
 

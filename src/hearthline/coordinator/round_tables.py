@@ -175,9 +175,10 @@ def read_chunk(connection: Connection, chunk: bytes | ChunkQuery) -> bytes:
     return b",".join(value for (value,) in connection.execute(*chunk))
 
 
-def read_last_round_number(connection: Connection) -> int:
-    """Return the number of the latest stored round, or 0."""
-    return connection.execute("SELECT max(round_number) FROM rounds").fetchone()[0] or 0
+def read_last_round_number(connection: Connection, max_number: int = 2**62) -> int:
+    """Return the number of the latest stored round up to `max_number`, or 0."""
+    query = "SELECT max(round_number) FROM rounds WHERE round_number <= ?"
+    return connection.execute(query, (max_number,)).fetchone()[0] or 0
 
 
 def read_next_round_number(connection: Connection, after_round: int) -> int:

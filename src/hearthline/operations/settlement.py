@@ -89,7 +89,9 @@ def _check_history(
     if not count and paid_through_round is None:
         raise HearthlineError(
             "this is the pool's first recorded settlement: pass --paid-through-round with the last "
-            "round that you have paid from an export of a range, or 0 if you have paid nothing"
+            "round that you have paid from an export of a range, even if a restore lost it, or 0 "
+            "if you have paid nothing. Amounts that you carry over from those exports stay yours "
+            "to pay if `hearthline settlement URL --number 1` then lists their key"
         )
     if count and paid_through_round is not None:
         first = history.settlements[0]

@@ -24,7 +24,7 @@ class Payment(msgspec.Struct, frozen=True, gc=False):
 
     index: int
     key: PublicKey
-    address: str | None  # None only in the export of a range
+    address: str | None  # None only in an export of a range, or the record of one
     amount: int
     proof: tuple[Digest, ...]
 
