@@ -60,9 +60,12 @@ async def run_round(nodes):
     async with connect_operator(nodes.pool) as connection:
         stake = nodes.pool.config.parameters.minimum_stake
         await connection.append_entry(RegisterValidator(key, stake, key))
-        await connection.append_entry(SetPaused(True))
-        await connection.coordinator.get_header(1, wait=True)
-        return await connection.coordinator.get_record(1), await verify_rounds(nodes.urls)
+        for is_paused in (False, True):
+            await connection.append_entry(SetPaused(is_paused))
+        number = (await connection.coordinator.get_status()).round_number
+        await connection.coordinator.get_header(number, wait=True)
+        record = await connection.coordinator.get_record(number)
+        return record, await verify_rounds(nodes.urls, number)
 
 
 def measure_node(nodes, name):
@@ -76,7 +79,7 @@ def measure_node(nodes, name):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="a new directory with 20 GB of space")
+    parser.add_argument("directory", type=Path, help="needs 20 GB; a second run adds a round")
     parser.add_argument("--threads", type=int, default=4, help="per worker and validator")
     options = parser.parse_args()
     if not (options.directory / "pool").exists():
@@ -93,6 +96,7 @@ def main():
                 (
                     item.commit.body.sequence_count,
                     item.reveal and item.reveal.size,
+                    item.measurement,
                     item.zero_reason,
                     item.reward,
                 )

@@ -22,8 +22,8 @@ requires_virtual_hosts = pytest.mark.skipif(
 )
 
 
-def check_fault_groups(directory, coordinator_count, *episodes):
-    faults = [fault for episode in episodes for fault in schedule_fault_group(*episode)]
+def check_fault_groups(directory, coordinator_count, *fault_groups):
+    faults = [fault for fault_group in fault_groups for fault in schedule_fault_group(*fault_group)]
     scenario = build_fault_scenario(faults, coordinator_count)
     report = run_benchmark(scenario, work_directory=directory)
     assert report["violations"] == []

@@ -31,7 +31,7 @@ from hearthline.protocol.records import Phase
 Barrier = Literal["ready", "finished"]
 
 _TRAINING_TIME_FACTOR = 1.4
-_COMMIT_SLACK_MS = 3000
+_COMMIT_MARGIN_MS = 3000
 _POLL_INTERVAL_S = 0.5
 _NOTICE_INTERVAL_S = 15.0
 _COORDINATOR_LINGER_S = 5.0  # in which the other machines read the last barrier
@@ -99,8 +99,8 @@ class RunControl:
         if scenario.in_round_audits:
             parameters = self._fit_in_round_audits(parameters)
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
-            slack_ms = _COMMIT_SLACK_MS + parameters.reveal_window_ms // 12
-            window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + slack_ms
+            margin_ms = _COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
+            window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + margin_ms
             window_ms = window_ms * 100 // (100 - parameters.draw_percent)
             parameters = msgspec.structs.replace(parameters, commit_window_ms=window_ms)
         self._report_message(

@@ -157,7 +157,7 @@ def _compute_backup_limit(progress: Progress, tasks: list[Agreement]) -> int:
         return limit
     if (end_ms := progress.end_ms) is None:  # no majority has reported, and perhaps none will
         end_ms = max(progress.start_ms, *(item.last_answer_ms or 0 for item in registry.statistics))
-    period_ms = max(parameters.hedge_delay_ms, (end_ms - progress.start_ms) // 2)
+    period_ms = max(1, parameters.hedge_delay_ms, (end_ms - progress.start_ms) // 2)
     if progress.end_ms is None:
         period_ms += 2 * parameters.task_timeout_ms
     return limit << min(MAX_DOUBLING_COUNT, max(0, clock_ms - end_ms) // period_ms)
