@@ -135,3 +135,25 @@ def test_unrevealed_commits_neither_end_in_round_audits_nor_get_one():
     pool.start_round(flood + workers, unrevealed=flood)
     run_until(pool, lambda: pool.machine.committees.is_complete)
     assert {task.shard.worker for _, task in list_events(pool, tasks.AuditTask)} == set(workers)
+
+
+def test_small_jury_does_not_limit_the_auditors():
+    pool, copiers = create_pool(20, jury_size=3), world.build_keys("worker", 40)[::2]
+    for _ in range(2):
+        header = run_round(pool, 40, contents=dict.fromkeys(copiers, "copy")).header
+    assert header.passed_audit_count and header.failed_audit_count
+
+
+def test_lying_auditor_is_slashed_although_the_quorum_needs_it():
+    pool, workers = create_pool(4, quorum_size=4), world.build_keys("worker", 4)
+    pool.coalition = Coalition(
+        "falsify_audits", frozenset(pool.validator_keys[:1]), frozenset(workers[:1])
+    )
+    record = run_round(pool, 4, contents={workers[0]: "copy"})
+    assert [bool(result.slashed) for result in record.body.validators] == [
+        True,
+        False,
+        False,
+        False,
+    ]
+    assert record.header.vested_amount

@@ -56,7 +56,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     used_batch_count: int = 0  # the index of the next batch, counted through all segments
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
     last_reveal_count: int = 0
-    departed_key_count: int = 0  # with pending pay, and no commit in the last round that had any
+    departed_key_count: int = 0  # with pending pay, and no update in the last trained round
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
     vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
     settled_rounds: list[int] = []  # the last round of each recorded settlement

@@ -141,6 +141,11 @@ class Audit(Vote):
         """Whether the round can draw a further auditor."""
         return self._budget.used_count < self._budget.total_count
 
+    def get_max_draw_count(self) -> int:
+        """Allow for the lead of a failure, however small `jury_size` is."""
+        parameters = self.registry.parameters
+        return max(parameters.jury_size, 4 * compute_failure_lead(parameters))
+
     def get_required_lead(self, cluster: list[int]) -> int:
         """Return the requested lead for an undisputed pass, and a larger one otherwise.
 

@@ -129,7 +129,7 @@ class Vote(OpenTask):
         if voters and not self.count_missing(self.awaited):
             self._set_result(self._find_cluster(), is_conclusive=True)
             return self.result
-        max_draw_count = min(registry.parameters.jury_size, len(registry.keys))
+        max_draw_count = min(self.get_max_draw_count(), len(registry.keys))
         self.draw_missing(max_draw_count)
         is_split = self.draw_count >= max_draw_count and self.count_missing(frozenset()) > 0
         if (is_split or is_expired) and len(voters) > len(self.awaited):
@@ -143,6 +143,10 @@ class Vote(OpenTask):
         lead = 2 * match_count - len(self.assigned_ms.keys() - registry.suspended)
         majority = (len(registry.keys) - len(registry.suspended)) // 2 + 1
         return max(0, min(self.get_required_lead(cluster) - lead, majority - match_count))
+
+    def get_max_draw_count(self) -> int:
+        """Return the draws after which a split vote is inconclusive."""
+        return self.registry.parameters.jury_size
 
     def get_required_lead(self, cluster: list[int]) -> int:
         """Return the lead with which the matching answers of `cluster` decide the vote."""

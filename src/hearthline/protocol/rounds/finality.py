@@ -172,6 +172,7 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.established.add_round(body, is_abandoned=header.abandon_reason is not None)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     pool.last_reveal_count = header.reveal_count
-    departed_count = len(pool.vesting.accounts.keys() - round_.submissions.indexes)
-    if header.commit_count or departed_count < pool.departed_key_count:
+    accepted_keys = {update.commit.key for update in body.updates if update.credit}
+    departed_count = len(pool.vesting.accounts.keys() - accepted_keys)
+    if accepted_keys or departed_count < pool.departed_key_count:
         pool.departed_key_count = departed_count
