@@ -24,6 +24,7 @@ class Coordinator:
         self.pool = pool
         self.name = name
         self.replica = replica
+        self.peers = peers
         self.reader = LogReader(log, replica, peers)
         self.writer = Writer(name, log, replica, self.reader, peers)
         self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer)

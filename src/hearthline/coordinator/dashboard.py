@@ -3,7 +3,11 @@
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
+
+from hearthline.protocol.scoring.credit import explain_zero
+from hearthline.protocol.scoring.measurements import ZeroReason
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
@@ -20,6 +24,11 @@ def add_dashboard_routes(application: web.Application) -> None:
         route = "/" if path.name == "index.html" else f"/static/{path.name}"
         handler = partial(_send_file, path.read_bytes(), _CONTENT_TYPES[path.suffix])
         application.router.add_get(route, handler)
+    explanations = msgspec.json.encode({reason: explain_zero(reason) for reason in ZeroReason})
+    module = b"export const ZERO_EXPLANATIONS = " + explanations + b";"
+    application.router.add_get(
+        "/static/reasons.js", partial(_send_file, module, _CONTENT_TYPES[".js"])
+    )
 
 
 async def _send_file(body: bytes, content_type: str, request: web.Request) -> web.Response:

@@ -4,11 +4,16 @@ const REQUEST_TIMEOUT_MS = 10000;
 
 export const LOSS_SCALE = 1e9;
 
-// Returns null for `not_found`, and throws for every other refusal.
-export async function fetchJson(path) {
-  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+// Returns the body, or null for `not_found`, and the pool ID. Throws for every other refusal.
+export async function fetchWithPoolId(path) {
+  // A cached round could belong to an earlier pool at the same URL.
+  const options = { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+  const response = await fetch(`v1/${path}`, options);
   const body = await response.json();
-  if (response.ok) return body;
-  if (body.code === "not_found") return null;
-  throw new Error(body.message);
+  if (!response.ok && body.code !== "not_found") throw new Error(body.message);
+  return [response.ok ? body : null, response.headers.get("Hearthline-Pool")];
+}
+
+export async function fetchJson(path) {
+  return (await fetchWithPoolId(path))[0];
 }

@@ -2,13 +2,17 @@
 
 import { createSvgElement, formatValue } from "./elements.js";
 
-const WIDTH = 580;
 const HEIGHT = 210;
-const PLOT = { left: 46, right: WIDTH - 14, top: 14, bottom: HEIGHT - 36 };
+const PLOT = { left: 46, top: 14, bottom: HEIGHT - 36 };
 const MAX_MARKED_POINTS = 60;
 
+// Charts are drawn at their displayed width, so that labels keep their size on a narrow screen.
+function getPlotRight() {
+  return Math.max(260, document.getElementById("loss").clientWidth) - 14;
+}
+
 function computeTicks([minimum, maximum], minimumStep) {
-  const roughStep = Math.max((maximum - minimum) / 6, minimumStep);
+  const roughStep = Math.max((maximum - minimum) / 5, minimumStep);
   const magnitude = 10 ** Math.floor(Math.log10(roughStep));
   const step = magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= roughStep);
   const first = Math.max(0, Math.ceil(minimum / step));
@@ -21,15 +25,15 @@ function createLabel(x, y, anchor, text) {
 }
 
 function createHorizontalLine(className, y) {
-  return createSvgElement("line", { class: className, x1: PLOT.left, x2: PLOT.right, y1: y, y2: y });
+  return createSvgElement("line", { class: className, x1: PLOT.left, x2: getPlotRight(), y1: y, y2: y });
 }
 
 function createAxes(xRange, yRange, { title, xLabel }, minimumYStep) {
   const createScale = ([minimum, maximum], start, end) => (value) =>
     start + ((value - minimum) / (maximum - minimum)) * (end - start);
-  const scaleX = createScale(xRange, PLOT.left, PLOT.right);
+  const scaleX = createScale(xRange, PLOT.left, getPlotRight());
   const scaleY = createScale(yRange, PLOT.bottom, PLOT.top);
-  const viewBox = `0 0 ${WIDTH} ${HEIGHT}`;
+  const viewBox = `0 0 ${getPlotRight() + 14} ${HEIGHT}`;
   const svg = createSvgElement("svg", { viewBox, role: "img", "aria-label": title });
   for (const tick of computeTicks(yRange, minimumYStep)) {
     svg.append(createHorizontalLine("grid", scaleY(tick)));
@@ -38,7 +42,7 @@ function createAxes(xRange, yRange, { title, xLabel }, minimumYStep) {
   for (const tick of computeTicks(xRange, 1)) {
     svg.append(createLabel(scaleX(tick), PLOT.bottom + 15, "middle", formatValue(tick)));
   }
-  svg.append(createLabel((PLOT.left + PLOT.right) / 2, HEIGHT - 4, "middle", xLabel));
+  svg.append(createLabel((PLOT.left + getPlotRight()) / 2, HEIGHT - 4, "middle", xLabel));
   return { svg, scaleX, scaleY };
 }
 
@@ -60,11 +64,9 @@ export function createLineChart(points, options) {
   return svg;
 }
 
-// `options.limits` maps the label of each horizontal limit line to its value.
 export function createBarChart(values, options) {
-  const limits = options.limits ?? {};
   const xRange = [0, Math.max(1, values.length, options.barCount ?? 0)];
-  const yRange = [0, 1.08 * Math.max(1, ...values, ...Object.values(limits))];
+  const yRange = [0, 1.08 * Math.max(1, ...values)];
   const { svg, scaleX, scaleY } = createAxes(xRange, yRange, options, 1);
   const slotWidth = scaleX(1) - scaleX(0);
   const width = slotWidth > 4 ? 0.85 * slotWidth : slotWidth + 0.5;
@@ -75,9 +77,5 @@ export function createBarChart(values, options) {
     const tooltip = createSvgElement("title", {}, formatValue(value));
     svg.append(createSvgElement("rect", attributes, tooltip));
   });
-  for (const [label, value] of Object.entries(limits)) {
-    svg.append(createHorizontalLine("limit", scaleY(value)));
-    svg.append(createLabel(PLOT.right, scaleY(value) - 4, "end", `${label} ${formatValue(value)}`));
-  }
   return svg;
 }

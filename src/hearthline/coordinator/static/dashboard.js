@@ -1,30 +1,32 @@
 // Polls the coordinator and renders the pool. No response grows with the number of workers.
 
-import { LOSS_SCALE, fetchJson } from "./api.js";
+import { LOSS_SCALE, fetchJson, fetchWithPoolId } from "./api.js";
 import { createLineChart } from "./charts.js";
 import {
-  createDefinitions, createElement, createPlaceholder, createTable, setContent,
+  createDefinitions, createElement, createPageLinks, createPlaceholder, setContent,
 } from "./elements.js";
-import { lookUpKey } from "./lookup.js";
+import { createRoundTable, subtractRounds } from "./rounds.js";
+import { lookUpText, renderRoute } from "./routes.js";
 import { renderTreePanels } from "./tree.js";
 
 const PHASES = ["commit", "reveal", "score", "merge", "final"];
 const POLL_INTERVAL_MS = 1000;
 const COUNTDOWN_INTERVAL_MS = 200;
 const CHART_ROUND_COUNT = 1000;
-const TABLE_ROUND_COUNT = 50;
-const ROUND_COLUMNS = [
-  "Round", "Commits", "Reveals", "Accepted", "Disputes", "Step", "Paid to workers",
-  "Paid to validators", "Vested", "Forfeited", "Model",
-];
+const TABLE_ROUND_COUNT = 10;
 
-const state = { pool: null, status: null, receivedAt: 0, opening: null, headers: [] };
+const INITIAL_STATE = { pool: null, status: null, receivedAt: 0, opening: null, headers: [] };
+const state = { ...INITIAL_STATE, historyId: null };
 
 async function refreshDashboard() {
-  const status = await fetchJson("status");
+  const [status, poolId] = await fetchWithPoolId("status");
   const receivedAt = performance.now();
+  // Another pool or a restore invalidates everything that the page holds.
+  const historyId = JSON.stringify([poolId, status.lost_rounds]);
+  if (historyId !== state.historyId) Object.assign(state, INITIAL_STATE, { historyId });
   if (status.storage_version !== state.status?.storage_version) state.pool = await fetchJson("pool");
-  if (status.version !== state.status?.version) await fetchNewHeaders(status.round_number);
+  const hasChanged = status.version !== state.status?.version;
+  if (hasChanged) await fetchNewHeaders(status);
   const tree = await fetchJson("tree");
   const openingNumber = tree?.round_number ?? status.round_number;
   if (openingNumber !== (state.opening?.round_number ?? 0)) {
@@ -32,14 +34,21 @@ async function refreshDashboard() {
   }
   Object.assign(state, { status, receivedAt });
   renderStatus(state);
+  await renderRoute(`${historyId} ${state.headers.at(-1)?.round_number}`, status);
   renderHeaders(state.headers);
   renderTreePanels(tree, state.opening, state.pool.genesis.model);
 }
 
-async function fetchNewHeaders(roundNumber) {
+// A coordinator without a quorum still answers this, so it has its own loop.
+async function refreshAlerts() {
+  const alerts = await fetchJson("alerts").catch(() => []);
+  setContent("alerts", ...alerts.map((item) => createElement("p", { class: item.severity }, item.message)));
+}
+
+async function fetchNewHeaders(status) {
   const lastKnown = state.headers.at(-1)?.round_number ?? 0;
-  const first = Math.max(lastKnown, roundNumber - CHART_ROUND_COUNT) + 1;
-  const headers = await fetchJson(`rounds?first=${first}&limit=${CHART_ROUND_COUNT}`);
+  const oldest = subtractRounds(status, status.round_number + 1, CHART_ROUND_COUNT);
+  const headers = await fetchJson(`rounds?first=${Math.max(lastKnown + 1, oldest)}`);
   state.headers = [...state.headers, ...headers].slice(-CHART_ROUND_COUNT);
 }
 
@@ -48,7 +57,8 @@ function renderStatus({ pool, status, opening }) {
   const notices = [
     status.waiting_for && `Waiting for ${status.waiting_for}.`,
     status.is_paused && status.phase !== "final" && "The pool pauses after this round.",
-    status.extension_ms && `Outages extended the round by ${formatSeconds(status.extension_ms)}.`,
+    status.extension_ms && `Outages extended the round by ${status.extension_ms / 1000} s.`,
+    ...status.lost_rounds.map(([first, last]) => `A restore skipped rounds ${first} to ${last}.`),
   ];
   setContent("pool", `${pool.genesis.model.name} · pool ${pool.pool_id.slice(0, 12)}`);
   setContent("round", status.round_number ? `Round ${status.round_number}` : "No round yet");
@@ -62,8 +72,9 @@ function renderStatus({ pool, status, opening }) {
     Reveals: status.phase === "final" ? null : status.reveal_count,
     Validators: opening?.validators.length,
     "Storage nodes up": `${nodeCount - status.down_storage_nodes.length} of ${nodeCount}`,
-    Coordinators: pool.coordinator_urls.length,
-    "Rounds of held-out data left": status.remaining_round_count,
+    Spent: status.spent_amount,
+    "Of that, pending": status.pending_amount,
+    "Rounds of data left": status.remaining_round_count,
   }));
 }
 
@@ -86,55 +97,37 @@ function renderHeaders(headers) {
   const points = headers
     .filter((header) => header.evaluation_loss !== null)
     .map((header) => [header.round_number, header.evaluation_loss / LOSS_SCALE]);
-  const rows = headers.slice(-TABLE_ROUND_COUNT).reverse().map(formatHeader);
   setContent("loss", points.length
     ? createLineChart(points, { title: "Loss by round", xLabel: "round" })
     : createPlaceholder("No final round has measured the loss yet."));
-  setContent("rounds", rows.length
-    ? createTable(ROUND_COLUMNS, rows)
-    : createPlaceholder("No round is final yet."));
+  setContent(
+    "rounds",
+    createRoundTable(headers.slice(-TABLE_ROUND_COUNT)) || createPlaceholder("No round is final yet."),
+    createPageLinks({ "All rounds": headers.length > TABLE_ROUND_COUNT && "rounds" }),
+  );
 }
 
-function formatHeader(header) {
-  return [
-    header.round_number,
-    header.commit_count,
-    header.reveal_count,
-    header.abandon_reason === null ? header.accepted_count : "abandoned",
-    header.jury_count,
-    header.step / 1000,
-    header.worker_reward,
-    header.validator_reward,
-    header.vested_amount ?? header.worker_reward,
-    header.forfeited_amount ?? 0,
-    header.model.digest.slice(0, 12),
-  ];
-}
-
-function formatSeconds(durationMs) {
-  return `${(durationMs / 1000).toFixed(1)} s`;
-}
-
-async function pollCoordinator() {
+async function refreshOrShowError() {
   const banner = document.getElementById("error");
   try {
-    if (!document.hidden) await refreshDashboard();
+    await refreshDashboard();
     banner.hidden = true;
   } catch (error) {
     banner.textContent = `This page may be out of date; retrying. (${error.message})`;
     banner.hidden = false;
   }
-  setTimeout(pollCoordinator, POLL_INTERVAL_MS);
 }
 
-const keyInput = document.getElementById("key");
+async function pollCoordinator(refresh) {
+  if (!document.hidden) await refresh();
+  setTimeout(pollCoordinator, POLL_INTERVAL_MS, refresh);
+}
+
 document.getElementById("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  lookUpKey(keyInput.value);
+  lookUpText(document.getElementById("key").value);
 });
-if (location.hash) {
-  keyInput.value = location.hash.slice(1);
-  lookUpKey(keyInput.value);
-}
+addEventListener("hashchange", () => renderRoute());
 setInterval(renderCountdown, COUNTDOWN_INTERVAL_MS);
-pollCoordinator();
+pollCoordinator(refreshOrShowError);
+pollCoordinator(refreshAlerts);

@@ -26,12 +26,35 @@ export function createPlaceholder(text) {
   return createElement("p", { class: "empty" }, text);
 }
 
+// Each cell repeats its column's name, which narrow screens show in place of the header.
 export function createTable(columns, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, formatValue(cell))));
-  const head = createElement("thead", {}, createRow("th", columns));
-  const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", row)));
-  return createElement("table", {}, head, body);
+  if (rows.length === 0) return "";
+  const headings = columns.map((column) => createElement("th", {}, column));
+  const createRow = (cells) => createElement("tr", {}, ...cells.map((cell, index) =>
+    createElement("td", { "data-label": columns[index] }, formatValue(cell))));
+  const head = createElement("thead", {}, createElement("tr", {}, ...headings));
+  return createElement("table", {}, head, createElement("tbody", {}, ...rows.map(createRow)));
+}
+
+export function createSection(title, ...children) {
+  if (!children.some(Boolean)) return "";
+  return createElement("section", { class: "wide" }, createElement("h2", {}, title), ...children);
+}
+
+export function createKeyLinks(keys) {
+  const createLink = (key) => createElement("a", { href: `#${key}`, class: "key" }, key.slice(0, 8));
+  return createElement("span", {}, ...keys.flatMap((key) => [createLink(key), " "]));
+}
+
+export function createRoundLink(number) {
+  return createElement("a", { href: `#round/${number}` }, String(number));
+}
+
+// `hashesByLabel` has a falsy value for each link that does not apply.
+export function createPageLinks(hashesByLabel) {
+  const entries = Object.entries(hashesByLabel).filter(([, hash]) => hash);
+  const links = entries.map(([label, hash]) => createElement("a", { href: `#${hash}` }, label));
+  return links.length ? createElement("nav", {}, ...links) : "";
 }
 
 export function createDefinitions(valuesByLabel) {
@@ -42,5 +65,6 @@ export function createDefinitions(valuesByLabel) {
 }
 
 export function formatValue(value) {
+  if (value instanceof Node) return value;
   return value?.toLocaleString("en-US", { maximumFractionDigits: 6 }) ?? "–";
 }

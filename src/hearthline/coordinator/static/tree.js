@@ -2,11 +2,11 @@
 
 import { createBarChart } from "./charts.js";
 import {
-  createElement, createPlaceholder, createTable, formatValue, setContent,
+  createElement, createKeyLinks, createPlaceholder, createTable, formatValue, setContent,
 } from "./elements.js";
 
 const CELL_STATES = ["waiting", "reporting", "done", "disputed"];
-const CAP_PER_BUDGET = 1.6; // juries and spare seats come on top of the leaf budget
+const MAX_PER_MEDIAN = 8;
 
 export function renderTreePanels(tree, opening, model) {
   if (tree === null || opening === null) {
@@ -19,8 +19,8 @@ export function renderTreePanels(tree, opening, model) {
   }
   renderReveals(tree, opening.parameters);
   renderTasks(tree);
-  renderDisputes(tree.juries, opening.validators);
-  renderEvaluations(tree, opening.parameters, model);
+  setContent("disputes", createDisputeTable(tree.juries, opening.validators));
+  renderEvaluations(tree, model);
 }
 
 function renderReveals(tree, parameters) {
@@ -73,30 +73,30 @@ function renderTasks({ round_number: number, leaves, sums, juries }) {
   setContent("tree", ...sumLevels.reverse(), createLevel("Scores", leafCells), legend);
 }
 
-function renderDisputes(juries, validators) {
-  const formatKeys = (indexes) => indexes.map((index) => validators[index].slice(0, 8)).join(", ");
-  const rows = juries.map((jury) => [
-    jury.leaf_index,
-    jury.update_index,
-    formatKeys(jury.parties),
-    jury.is_closed ? formatKeys(jury.convicted) || "nobody" : "jury is voting",
+export function createDisputeTable(disputes, validators) {
+  const linkKeys = (indexes) => createKeyLinks(indexes.map((index) => validators[index]));
+  const describeOutcome = (dispute) => {
+    if (!dispute.is_closed) return "still voting";
+    return dispute.convicted.length ? linkKeys(dispute.convicted) : "nobody";
+  };
+  const rows = disputes.map((dispute) => [
+    dispute.update_index,
+    dispute.parties.length ? linkKeys(dispute.parties) : "secret until the round is final",
+    describeOutcome(dispute),
   ]);
-  const columns = ["Leaf", "Update", "Parties", "Convicted"];
-  setContent("disputes", rows.length ? createTable(columns, rows) : "");
+  return createTable(["Disputed update", "Validators that disagreed", "Found wrong"], rows);
 }
 
-function renderEvaluations(tree, parameters, model) {
-  const budget = parameters.scoring.evaluation_budget;
-  const cap = Math.round(budget * CAP_PER_BUDGET);
+function renderEvaluations(tree, model) {
   const counts = tree.token_counts
     .map((tokenCount) => tokenCount / (model.batch_sequence_count * model.sequence_length))
     .sort((first, second) => second - first);
   const highest = counts[0].toFixed(1);
   setContent("evaluations-note", `Round ${tree.round_number} · self-reported · highest ${highest}`);
   // One validator that reports a huge count must not flatten every other bar.
-  setContent("evaluations", createBarChart(counts.map((count) => Math.min(count, 8 * cap)), {
+  const limit = MAX_PER_MEDIAN * Math.max(8, counts[counts.length >> 1]);
+  setContent("evaluations", createBarChart(counts.map((count) => Math.min(count, limit)), {
     title: "Evaluations per validator",
     xLabel: "validators, highest count first",
-    limits: parameters.scoring.mode === "bounded" ? { "leaf budget": budget, cap } : {},
   }));
 }

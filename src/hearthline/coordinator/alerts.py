@@ -1,0 +1,86 @@
+"""What is broken in the pool, each with its remedy."""
+
+import time
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+
+from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.records import Phase, Status
+from hearthline.protocol.scoring.rules import list_scoring_warnings
+
+ENDPOINTS = EndpointTable()
+
+_DELAY_TIMEOUT_COUNT = 5  # task timeouts after the reveal deadline from which a round is delayed
+_MIN_REMAINING_ROUND_COUNT = 10
+_MAX_NAMED_KEY_COUNT = 10
+
+
+class Alert(msgspec.Struct, frozen=True):
+    """An `error` stops rounds or removes redundancy; a `warning` needs attention later."""
+
+    severity: Literal["error", "warning"]
+    message: str
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/alerts", list[Alert])
+async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
+    """List what is broken, with remedies. A coordinator answers this without a quorum too."""
+
+    async def encode_alerts() -> msgspec.Raw:
+        peers, machine = coordinator.peers, coordinator.replica.machine
+        errors = [
+            f"Coordinator {name} does not answer {coordinator.name}. Restart it, or fix its link."
+            for name in sorted(peers.urls.keys() - await peers.fetch_durable_indexes())
+        ]
+        status = machine.get_status()
+        alerts = [Alert("error", text) for text in (*errors, *_list_errors(machine, status))]
+        alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
+        return msgspec.Raw(msgspec.json.encode(alerts))
+
+    # Readers share one probe of the peers per second.
+    return await coordinator.response_cache.get_value(
+        ("alerts", int(time.monotonic())), encode_alerts
+    )
+
+
+def _list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
+    if names := ", ".join(status.down_storage_nodes):
+        yield f"Storage down: {names}. Restart them, or run `hearthline pool remove-storage`."
+    delay_ms = status.now_ms - status.reveal_deadline_ms
+    if machine.committees and delay_ms > _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms:
+        yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
+        registry = machine.committees.registry
+        keys = [
+            key[:8]
+            for key, statistics in zip(registry.keys, registry.statistics, strict=True)
+            if statistics.last_answer_ms is None
+        ]
+        if status.reveal_count and keys:
+            yield (
+                f"{len(keys)} of {len(registry.keys)} validators have not answered in this round, "
+                f"including {', '.join(keys[:_MAX_NAMED_KEY_COUNT])}. Have them restarted."
+            )
+    if status.is_overdue:
+        yield (
+            f"Round {status.round_number} is overdue. Remove the cause, or end it unpaid with "
+            "`hearthline pool abandon-round`."
+        )
+    if (
+        status.phase is Phase.FINAL
+        and status.waiting_for
+        and not (status.is_paused or status.stop_reason)
+    ):
+        yield f"No round can open. The pool is waiting for {status.waiting_for}."
+
+
+def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:
+    if status.stop_reason:
+        yield f"Training has stopped: {status.stop_reason}."
+    elif status.remaining_round_count < _MIN_REMAINING_ROUND_COUNT:
+        yield f"Data for {status.remaining_round_count} rounds is left: `hearthline pool add-data`."
+    if opening := machine.get_opening():
+        yield from (f"Scoring: {text}." for text in list_scoring_warnings(machine.spec, opening))
