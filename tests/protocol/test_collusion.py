@@ -48,6 +48,40 @@ def test_gross_lies_and_skipped_work_are_slashed(strategy):
     assert len(pool.machine.pool.get_active_validators()) == 34
 
 
+def test_absence_costs_pay_but_no_stake():
+    pool = create_pool(40)
+    results = run_hostile_round(pool, "mixed", 200).body.validators
+    absent = [result for result in results if result.key in pool.offline]
+    assert {(item.reward, item.slashed, item.missed_seat_count > 0) for item in absent} == {
+        (0, 0, True)
+    }
+
+
+@pytest.mark.parametrize(
+    "strategy", ["accuse_workers", "copy_reports", "dissent_in_sequence", "starve_honest", "mixed"]
+)
+def test_colluders_add_bounded_work(strategy):
+    def count_evaluations(**shares):
+        pool = create_pool(100)
+        run_hostile_round(pool, strategy, 1200, **shares)
+        return max(
+            map(pool.get_evaluation_count, set(pool.validator_keys) - pool.coalition.validator_keys)
+        )
+
+    assert count_evaluations() <= 1.3 * count_evaluations(colluding_share=0, paused_share=0)
+
+
+def test_round_waits_while_only_colluders_are_online():
+    pool = create_pool(40)
+    start_hostile_round(
+        pool, "censor_honest", worker_count=200, colluding_share=0.15, paused_share=0.85
+    )
+    assert pool.run_until_final(120_000) is None
+    assert "validators" in pool.machine.get_status().waiting_for
+    pool.offline.clear()
+    assert finish_round(pool).header.accepted_count
+
+
 @pytest.mark.parametrize(
     "lie", [Action(GROSS_ERROR), Action(fails_row_checks=True), Action(skips_row_checks=True)]
 )
