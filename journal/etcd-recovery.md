@@ -131,3 +131,13 @@ Since an untested version worked for everything except the rare recovery, coordi
 versions without a test run. Read and left as they are: the request size, quota and election limits
 are within etcd's; compaction follows every trim; a lost watch event is covered by polling. A page of
 64 records has no byte limit on 3.4.23 and later, and must arrive within 5 s.
+
+## Reading the position without log text
+
+The startup line is no interface. The objection to a WAL parser was torn records, but the isolated
+member cuts those when it opens the log. Once it serves metrics, the supervisor now reads the documented
+WAL format, in 75 lines. A test compares the result with the old startup line. The member list still
+comes from the peer port's `/members`, which etcd's own members use to join but which is not in its client API.
+
+`tests/replication` and the coordinator's fault tests pass on 3.4.16 and 3.5.30. conda-forge and Debian
+still have nothing later, so 3.6 stays untested and refused.

@@ -8,6 +8,9 @@ import socket
 import pytest
 
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
+from hearthline.protocol.committees.messages import FeedRequest
+from hearthline.protocol.crypto import sign_message
 from hearthline.service.connections import (
     ACCEPTS_PER_ITERATION,
     Priority,
@@ -15,6 +18,7 @@ from hearthline.service.connections import (
     raise_open_file_limit,
 )
 from tests.support.storage_cluster import read_raw_response
+from tests.support.synthetic_pool import derive_key
 
 NAME = "coordinator-0"
 OPEN_FILE_LIMIT = 256
@@ -79,3 +83,45 @@ def test_burst_of_connections_is_accepted_over_several_iterations():
             accepted = list(map(stack.enter_context, accept_connections(listener, Priority.IDLE)))
             accept_counts.append(len(accepted))
     assert accept_counts == [ACCEPTS_PER_ITERATION, ACCEPTS_PER_ITERATION, 5]
+
+
+@pytest.mark.parametrize("is_staked", [False, True])
+async def test_polls_of_another_feed_do_not_evict_a_validator(cluster, is_staked):
+    def build_poll(key):
+        message = sign_message(key, cluster.pool.pool_id, FeedRequest(1))
+        return (
+            f"GET /v1/rounds/1/feeds/{message.key}?wait_ms=30000 HTTP/1.1\r\nHost: test\r\n"
+            f"Hearthline-Signature: {message.signature}\r\n\r\n"
+        ).encode()
+
+    lower_open_file_limit(cluster)
+    other_key = cluster.validator_keys[1] if is_staked else derive_key("unstaked")
+    with contextlib.ExitStack() as stack:
+        ((reader, _),) = await open_connections(
+            cluster, stack, 1, build_poll(cluster.validator_keys[0])
+        )
+        await cluster.client.get_status()
+        for is_internal in (False, True):
+            await open_connections(cluster, stack, CLIENT_COUNT, build_poll(other_key), is_internal)
+        await cluster.commit_round(1)
+        assert "events" in await read_raw_response(reader)
+
+
+async def test_round_finishes_and_every_client_gets_its_statement(cluster):
+    submissions, _ = await cluster.commit_round(10)
+    number = submissions[0].commit.body.round_number
+    keys = [submissions[index % 10].key for index in range(CLIENT_COUNT)]
+    lower_open_file_limit(cluster)
+    async with create_session() as session, asyncio.timeout(240), asyncio.TaskGroup() as group:
+        clients = [CoordinatorClient(cluster.urls[NAME], session=session) for _ in keys]
+        polls = []
+        for client, key in zip(clients, keys, strict=True):
+            client.choose_wait_ms = lambda polls_per_s: 30_000  # as in a large pool
+            polls.append(group.create_task(client.wait_for_statement(number, key)))
+        await asyncio.sleep(2)
+        await cluster.client.append_entries([item.build_entry() for item in submissions])
+        header = await cluster.finish_round()
+    expected = {key: await cluster.client.get_update_result(number, key) for key in set(keys)}
+    for poll, key in zip(polls, keys, strict=True):
+        assert (poll.result().header, poll.result().result) == (header, expected[key])
+    assert "out of system resource" not in cluster.processes.get_log_path(NAME).read_text()

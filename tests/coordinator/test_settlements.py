@@ -145,3 +145,4 @@ async def test_range_that_was_paid_before_a_restore_is_not_paid_again(cluster, t
         cluster, paid_through_round=lost_header.round_number, last_settlement=0
     )
     assert result.settlement.total_amount == header.validator_reward
+    assert result.unaddressed_amount > 0

@@ -65,21 +65,23 @@ async def logs(config, tmp_path):
 async def append_records(log, count, size=10):
     records = []
     for _ in range(count):
-        records.append(await log.append(await log.read_head(), os.urandom(size)))
+        records.append(await log.append_record(await log.read_head(), os.urandom(size)))
     return records
 
 
 async def test_one_of_several_concurrent_appends_wins_and_its_retry_succeeds(logs):
-    appends = [logs[index % len(logs)].append(LOG_START, b"%d" % index) for index in range(9)]
+    appends = [
+        logs[index % len(logs)].append_record(LOG_START, b"%d" % index) for index in range(9)
+    ]
     (winner,) = filter(None, await asyncio.gather(*appends))
     assert [await log.read_head() for log in logs] == [winner.position] * len(logs)
     await append_records(logs[0], 1)
-    assert await logs[-1].append(LOG_START, winner.data) == winner
+    assert await logs[-1].append_record(LOG_START, winner.data) == winner
 
 
 async def test_append_requires_the_digest_of_the_head(logs):
     await append_records(logs[0], 1)
-    assert await logs[0].append(LogPosition(1, "f" * 64), b"fork") is None
+    assert await logs[0].append_record(LogPosition(1, "f" * 64), b"fork") is None
 
 
 @pytest.mark.parametrize(("count", "size"), [(70, 0), (4, MAX_RECORD_SIZE)])
@@ -100,13 +102,13 @@ async def test_waiting_reader_receives_the_next_record(logs):
 
 async def test_trim_keeps_the_head_and_refuses_earlier_reads(logs):
     first, second, third = await append_records(logs[0], 3)
-    await logs[0].trim(2)
+    await logs[0].trim_records(2)
     assert await logs[0].read_records(second.position) == [third]
     with pytest.raises(LogTrimmedError):
         await logs[0].read_records(first.position)
-    await logs[0].trim(3)
+    await logs[0].trim_records(3)
     assert await logs[0].read_head() == third.position
-    assert await logs[0].append(LOG_START, b"stale writer") is None
+    assert await logs[0].append_record(LOG_START, b"stale writer") is None
     with pytest.raises(LogTrimmedError):
         await logs[0].read_records(second.position)
 
@@ -168,7 +170,7 @@ async def test_appends_resume_after_an_exhausted_quota_is_trimmed(small_quota, l
     error_text = ""
     while "space exceeded" not in error_text:
         try:
-            await logs[0].log.append(await logs[0].read_head(), os.urandom(2**19))
+            await logs[0].log.append_record(await logs[0].read_head(), os.urandom(2**19))
         except LogUnavailableError as error:
             error_text = str(error)
     head = await logs[0].read_head()
@@ -177,8 +179,8 @@ async def test_appends_resume_after_an_exhausted_quota_is_trimmed(small_quota, l
     await request_json(
         client.session, f"{client.url}/v3/maintenance/alarm", removed_member_alarm, object, 120
     )
-    await logs[0].trim(head.index)
-    assert await logs[0].append(head, b"data") is not None
+    await logs[0].trim_records(head.index)
+    assert await logs[0].append_record(head, b"data") is not None
 
 
 async def test_sqlite_log_is_durable_and_exclusive(tmp_path):

@@ -51,7 +51,7 @@ async def run_log_node(config, name, directory):
                         for record in await log.read_records(followed):
                             followed = record.position
                             write_observation("follow", start_s, followed)
-                    if record := await log.append(head, os.urandom(200)):
+                    if record := await log.append_record(head, os.urandom(200)):
                         write_observation("append", start_s, record.position)
 
 

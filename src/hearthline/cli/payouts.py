@@ -62,12 +62,19 @@ def settle_rewards(
     """
     from hearthline.operations.settlement import settle_vested_rewards
 
-    settlement, path, is_new, history = run_as_operator(
+    settlement, path, is_new, history, unaddressed_amount = run_as_operator(
         pool_path,
         lambda connection, pool: settle_vested_rewards(
             connection, pool, paid_through_round, last_settlement
         ),
     )
+    if unaddressed_amount:
+        typer.echo(
+            f"After a restore, the ledger cannot tell whether you paid {unaddressed_amount:,} to "
+            "the keys without an address in settlements/settlement-0001.json. It counts that as "
+            "paid: pay any part that you have carried over yourself.",
+            err=True,
+        )
     if as_json:
         summary = settlement and settlement.summary
         print_json({"settlement": summary, "path": path and str(path), "is_new": is_new})

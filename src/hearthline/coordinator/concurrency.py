@@ -133,7 +133,7 @@ class AdmissionQueue:
     """Admits `requests_per_iteration` requests per event-loop iteration, in arrival order.
 
     One call to the log takes about ten iterations. Without this bound, thousands of clients make
-    each iteration so long that the log times out (journal/coordinator-throughput.md).
+    each iteration so long that the log times out.
     """
 
     def __init__(self, requests_per_iteration: int, max_length: int = 40_000) -> None:
@@ -171,7 +171,7 @@ def map_in_threads(function: Callable[[ItemT], T], items: Sequence[ItemT]) -> li
     """Return `function(item)` for each of `items`, computed by this thread and a few others.
 
     `function` must release the GIL. The event loop is blocked on purpose: beside a running loop,
-    a thread waits longer for the GIL than one signature takes (journal/coordinator-throughput.md).
+    a thread waits longer for the GIL than one signature takes.
     """
     results: dict[int, T] = {}
     pending = enumerate(items)

@@ -102,13 +102,11 @@ async def run_coordinator(
 
 def build_application(coordinator: Coordinator) -> web.Application:
     """Return the application with every route of `coordinator`."""
-    validator_paths = {endpoint.path for endpoint in ENDPOINTS if endpoint.caller == "validator"}
 
     def get_priority(request: web.Request) -> Priority:
         if coordinator.tokens.find_principal(request) is not None:
             return Priority.OPERATOR
-        route = request.match_info.route.resource
-        return Priority.ROUND if route and route.canonical in validator_paths else Priority.PUBLIC
+        return Priority.PUBLIC
 
     async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
         response.headers[PROTOCOL_HEADER] = str(PROTOCOL_VERSION)

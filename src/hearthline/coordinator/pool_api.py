@@ -38,8 +38,10 @@ from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.messages import CoordinatorUrls
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, PoolInfo, RoundHeader, Status, WorkerStatement
+from hearthline.service.connections import Priority, find_connection
 from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
 
+MAX_POLLS_PER_FEED = 8  # one validator must not use up the long polls of all
 REVEAL_FEEDS_PER_S = 1000  # responses to all validators together that only announce reveals
 
 ENDPOINTS = EndpointTable()
@@ -232,7 +234,15 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery, request: we
         return feed.is_finished or bool(feed.events)
 
     # Only a staked key can have events, so polls for other keys never compete with the round.
-    waiters = replica.waiters if key in replica.machine.pool.stakes else replica.public_waiters
+    waiters = replica.public_waiters
+    if key in replica.machine.pool.stakes:
+        waiters = replica.waiters
+        if waiters.count_waiters(key) >= MAX_POLLS_PER_FEED:
+            raise RefusedError(
+                ErrorCode.OVERLOADED, f"{MAX_POLLS_PER_FEED} polls of this feed wait"
+            )
+        if connection := find_connection(request.transport):
+            connection.set_priority(Priority.VALIDATOR)
     timeout_s = parameters.wait_ms / 1000
     if not await coordinator.reader.wait_until(has_changed, waiters, key, timeout_s):
         await coordinator.reader.wait_for_barrier(arrival_time)

@@ -44,7 +44,7 @@ async def run_trimming(name: str, log: Log, replica: Replica, peers: Peers) -> N
         previous_index, trim_index = trim_index, compute_trim_index(indexes, len(peers.urls) + 1)
         if index := min(previous_index, trim_index):
             with suppress(LogUnavailableError):
-                await log.trim(index)
+                await log.trim_records(index)
                 replica.trimmed_index = index
 
 

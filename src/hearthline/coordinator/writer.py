@@ -1,4 +1,4 @@
-"""Group commit. One coordinator appends for all; any other takes over when it is silent.
+"""Group commit. One coordinator appends for all; any other takes over if it is unresponsive.
 
 The writer is whoever appended the last record. That only avoids contention: every append is
 conditional on its predecessor, so two coordinators that both act as the writer lose nothing.
@@ -28,7 +28,7 @@ from hearthline.scheduler import Scheduler
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
-TAKEOVER_DELAY_S = 0.5  # of silence in the log while an append is due
+TAKEOVER_DELAY_S = 0.5  # without a new record while an append is due
 FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's proposals
 FORWARDER_COUNT = 2  # concurrent requests to the writer
 # Every append and forward has a fixed cost, so a busy coordinator collects proposals this long.
@@ -189,7 +189,7 @@ class Writer:
             proposals=proposals,
         )
         try:
-            record = await self._log.append(previous, msgspec.json.encode(batch))
+            record = await self._log.append_record(previous, msgspec.json.encode(batch))
         except LogUnavailableError as error:
             self._fail_proposals(f"cannot append to the log: {error}")
             await asyncio.sleep(RETRY_DELAY_S)

@@ -34,6 +34,7 @@ class SettleResult(NamedTuple):
     csv_path: Path | None
     is_new: bool  # False: an earlier command recorded it, but this directory had no file of it
     history: SettlementHistory
+    unaddressed_amount: int  # newly recorded as paid from ranges, although its keys had no address
 
 
 async def settle_vested_rewards(
@@ -55,16 +56,22 @@ async def settle_vested_rewards(
             await connection.append_entry(RecordSettlement(1, paid_through_round, is_paid=True))
             history = await coordinator.get_settlement_history()
         number, is_new = len(history.settlements), False
+        unaddressed_amount = 0
         if number and history.settlements[-1].is_paid:
-            await _write_settlement(connection, pool, number)
+            exported, _ = await _write_settlement(connection, pool, number)
+            unaddressed_amount = sum(item.amount for item in exported.payments if not item.address)
         if not number or get_settlement_path(pool, number).exists():
             if not history.payable_amount:
-                return SettleResult(None, None, is_new, history)
+                return SettleResult(None, None, is_new, history, unaddressed_amount)
             number, is_new = number + 1, True
             await connection.append_entry(RecordSettlement(number, history.last_round))
         settlement, csv_path = await _write_settlement(connection, pool, number)
         return SettleResult(
-            settlement, csv_path, is_new, await coordinator.get_settlement_history()
+            settlement,
+            csv_path,
+            is_new,
+            await coordinator.get_settlement_history(),
+            unaddressed_amount,
         )
 
 

@@ -36,7 +36,8 @@ class Priority(IntEnum):
     IDLE = 0  # without a request in progress
     PUBLIC = 1
     ROUND = 2  # the round's result or its latency depends on the request
-    OPERATOR = 3  # has shown a token; the only priority that outlasts its request
+    VALIDATOR = 3  # a staked key has signed the request
+    OPERATOR = 4  # has shown a token; the only priority that outlasts its request
 
 
 class Connection(socket.socket):
@@ -57,7 +58,7 @@ class Connection(socket.socket):
         """Note that no request is in progress."""
         self.set_priority(Priority.IDLE)
 
-    def evict(self) -> None:
+    def evict_connection(self) -> None:
         """End both directions. The transport then closes the descriptor, which it owns."""
         self._leave_queue()
         with contextlib.suppress(OSError):
@@ -112,7 +113,7 @@ def _evict_connections(limit: int) -> bool:
     if queue is None:
         return False
     for _ in range(min(ACCEPTS_PER_ITERATION, 1 + limit // _DESCRIPTORS_PER_EVICTION)):
-        next(iter(queue)).evict()
+        next(iter(queue)).evict_connection()
     return True
 
 

@@ -78,7 +78,7 @@ class EtcdLog:
                 self._request_timeouts.pop().reschedule(0)
             self._notify_readers()
 
-    async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
+    async def append_record(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
         if len(data) < _MIN_THREAD_SIZE:
             value = _encode_record(record)
@@ -120,7 +120,7 @@ class EtcdLog:
             if records or loop.time() >= deadline:
                 return records
 
-    async def trim(self, index: int) -> None:
+    async def trim_records(self, index: int) -> None:
         key_range = {"key": _encode_key(0), "range_end": _encode_key(index + 1)}
         response = await self._run_transaction(success=[{"request_delete_range": key_range}])
         # This fails if the revision is already compacted; the next trim covers other failures.

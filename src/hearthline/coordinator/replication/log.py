@@ -42,7 +42,7 @@ class LogDivergedError(HearthlineError):
 class Log(Protocol):
     """An append-only log. Every method raises `LogUnavailableError` instead of hanging."""
 
-    async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
+    async def append_record(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         """Durably append `data` if `previous` is the head; return None if it is not.
 
         Repeating a call that committed returns the same record.
@@ -57,7 +57,7 @@ class Log(Protocol):
         The result may lag behind the head. Raises `LogTrimmedError` or `LogDivergedError`.
         """
 
-    async def trim(self, index: int) -> None:
+    async def trim_records(self, index: int) -> None:
         """Delete the records up to and including `index`."""
 
     def get_leader_name(self) -> str | None:

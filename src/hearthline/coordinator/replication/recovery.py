@@ -1,7 +1,7 @@
 """Agreement on how to start a cluster when no member is running.
 
 All supervisors compare their Raft logs. The one with the most advanced log, the source, restarts
-its member and invites just enough empty voters to elect it. Those voters are not a quorum by
+its member and starts just enough empty voters to elect it. Those voters are not a quorum by
 themselves, so they cannot elect a shorter log if the source fails. The rest join as learners.
 """
 
@@ -94,7 +94,7 @@ def compute_startup_delay_s(
 
 
 def build_bootstrap(peers: PeerGroup, members: list[Member]) -> BootstrapConfig:
-    """Invite a quorum minus one of the voters among the source's `members`."""
+    """Select a quorum minus one of the voters among the source's `members`."""
     voters = [peers.get_member_name(member) for member in members if not member.is_learner]
     candidates = list((peers.coordinators.keys() & voters) - {peers.own.name})
     random.shuffle(candidates)  # an uncommitted entry may remove one; the next attempt differs

@@ -46,7 +46,7 @@ class SqliteLog:
         self._executor.shutdown()
         self._connection.close()
 
-    async def append(self, previous: LogPosition, data: bytes) -> LogRecord | None:
+    async def append_record(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
         try:
             return await self._run_transaction(lambda: self._insert_record(previous, record))
@@ -67,7 +67,7 @@ class SqliteLog:
                 await appended.wait()
         return await self.read_records(after)
 
-    async def trim(self, index: int) -> None:
+    async def trim_records(self, index: int) -> None:
         statement = "DELETE FROM records WHERE log_index <= ?"
         await self._run_transaction(lambda: self._connection.execute(statement, (index,)).close())
 

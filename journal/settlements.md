@@ -1,0 +1,28 @@
+# Paying each reward once
+
+## Problem
+
+A settlement was an anonymous export of a range. Ranges could overlap, amounts without an address
+needed carrying by hand, and after a restore the same range gave other bytes.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What does a settlement pay? | The sum over its rounds: 20 million rows for a week at full size, plus a table of carried amounts. | Each key's vested total minus its paid total. |
+| Which address? | The one when its last round became final. A stopped pool could then never pay a late address. | The one at its log entry. Peers therefore copy settlements as bytes. |
+| A settlement after the backup | Recomputing it. Rewards that vested, and addresses that were set, in lost rounds would be paid twice. Importing it through the log needs several records. | `settle` keeps signed files, and a restore imports them. The operator confirms the last number once, since a file can be lost too. |
+| What it paid for lost rounds | A debt of the key, although the work was done. | A write-off. |
+| Range exports | Removing them, which breaks every payout script at the upgrade. | They stay until the first recorded settlement or restore. Two of them can still overlap, and the command says so. |
+
+My first write-off was a cap inside the insert, `min(paid, balance)`. A peer that copies the settlement
+later has a higher balance, so replicas would have closed different settlements. Write-offs are now rows.
+
+The first `settle` must be told what was exported before. I took the keys with an address at that round
+as paid. A review showed that this pays twice once a restore has revoked addresses. After a restore,
+every key now counts as paid, so amounts that the operator was carrying by hand remain theirs to pay.
+
+## A key's history
+
+An index by key would rewrite one page per worker in each round, 80 MB at 20,000 (calculated). Probing
+every round takes 10,000 lookups for a rare key. Each entry names the key's previous round instead.
