@@ -116,9 +116,6 @@ def check_models(history):
 
 def check_batches(history):
     check, segment = history.check_promise, history.genesis["data"]
-    training_rows = set(
-        map(bytes, wire.decode_tensor(history.read_blob(segment["training"]), "tokens"))
-    )
     rounds = {}
     for number, record in history.records.items():
         for batch_id in filter(
@@ -138,12 +135,22 @@ def check_batches(history):
         leaf = base64.b64decode(batch["tokens"]), batch["batch_index"]
         root = wire.compute_merkle_root(*leaf, segment["held_out_batch_count"], batch["proof"])
         check("P6", root == segment["held_out_root"], "a batch has a Merkle proof", path)
-        check(
-            "secrecy",
-            training_rows.isdisjoint(map(bytes, wire.decode_batch(batch))),
-            "no held-out row is a training row",
-            path,
-        )
+
+
+def check_held_out_overlap(history):
+    """Documents share boilerplate, so the promise is that training text repeats less than half."""
+    tokens = wire.decode_tensor(history.read_blob(history.genesis["data"]["training"]), "tokens")
+    training_text = tokens.astype(np.uint8).tobytes()  # the tiny model's tokens are bytes
+    batches = history.list_responses(r"/v1/rounds/\d+/batches/.*")
+    rows = {bytes(row) for batch in batches for row in wire.decode_batch(batch).astype(np.uint8)}
+    repeated_count = sum(row in training_text for row in rows)
+    history.check_promise(
+        "secrecy",
+        2 * repeated_count < len(rows),
+        "most held-out rows occur at no offset of the training text",
+        repeated_count,
+        len(rows),
+    )
 
 
 def check_validators(history):
@@ -176,4 +183,11 @@ def check_validators(history):
                 ejected_keys.add(key)
 
 
-CHECKS = (check_chain, check_accepted_updates, check_models, check_batches, check_validators)
+CHECKS = (
+    check_chain,
+    check_accepted_updates,
+    check_models,
+    check_batches,
+    check_held_out_overlap,
+    check_validators,
+)
