@@ -67,7 +67,8 @@ def test_replay_of_the_trained_rows_equals_an_update_that_stopped_early(tiny):
     assert all(map(np.array_equal, update, replay))
 
 
-def test_thread_count_changes_no_bit_of_a_model_with_large_weights(tmp_path):
+def test_thread_count_changes_no_bit_of_a_model_with_large_weights(tmp_path, monkeypatch):
+    monkeypatch.setattr(kernels, "_MIN_PARALLEL_SIZE", 0)
     sizes = {"hidden_size": 256, "intermediate_size": 2200, "num_attention_heads": 2}
     config = transformers.LlamaConfig(vocab_size=256, num_hidden_layers=1, **sizes)
     torch.manual_seed(0)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import sys
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -198,16 +199,20 @@ async def test_open_training_pays_other_optimizers_and_explains_each_zero(live_p
         update = training_round.compute_update(model)
         return await worker.submit_update(training_round, update, recorder.get_proof())
 
-    async def submit_zeros(worker, training_round):
+    async def submit_slowly(worker, training_round):
+        count = 0
+        for batch in training_round.iterate_batches(8):
+            count += len(batch)
+            await asyncio.sleep((training_round.stop_time_s - time.monotonic()) / 2)
         update = np.zeros(worker.spec.value_count, np.int16)
-        return await worker.submit_update(training_round, update, 8)
+        return await worker.submit_update(training_round, update, count)
 
     async def submit_late(worker, training_round):
         async with connect_pool(live_pool.urls) as connection:
             await connection.wait_for_commit_close(training_round.number)
-        return await submit_zeros(worker, training_round)
+        return await submit_slowly(worker, training_round)
 
-    submitters = (submit_bfloat16, submit_zeros, submit_late)
+    submitters = (submit_bfloat16, submit_slowly, submit_late)
     async with contextlib.AsyncExitStack() as stack:
         joins = (join_as(live_pool, submit.__name__) for submit in submitters)
         workers = [await stack.enter_async_context(join) for join in joins]
@@ -216,13 +221,14 @@ async def test_open_training_pays_other_optimizers_and_explains_each_zero(live_p
             await live_pool.open_round()
         rounds = await asyncio.gather(*(worker.wait_for_round() for worker in workers))
         calls = zip(submitters, workers, rounds, strict=True)
-        paid, zeros, late = await asyncio.gather(*(submit(*inputs) for submit, *inputs in calls))
+        paid, slow, late = await asyncio.gather(*(submit(*inputs) for submit, *inputs in calls))
     assert_paid(paid)
     assert [(item.vested, item.reason) for item in paid.transfers] == [
         (paid.reward, "open_training")
     ]
     assert (workers[0].earnings.vested, workers[0].earnings.pending) == (paid.reward, 0)
-    assert "training did not change the adapter" in zeros.explanation
+    assert "training did not change the adapter" in slow.explanation
+    assert (slow.sequence_count, len(slow.receipts)) == (8, 2)
     assert (late.zero_reason, late.receipts) == ("commit_late", ())
 
 

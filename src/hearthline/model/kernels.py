@@ -11,6 +11,7 @@ from torch import Tensor
 
 _MIN_ONEDNN_SIZE = 250_000  # multiplications; below this, the call overhead exceeds the gain
 _BLOCK_ROW_COUNT = 512
+_MIN_PARALLEL_SIZE = 2**29  # multiplications; smaller products are faster on one thread
 _MIN_BLOCK_SIZE = 2**18  # weights; with fewer, scheduling a block costs more than it saves
 
 # torch's public route to oneDNN copies both operands, which makes it up to 2.5 times slower.
@@ -69,26 +70,33 @@ def multiply_transposed(left: Tensor, right: Tensor) -> Tensor:
     return torch.nn.functional.linear(left, right)
 
 
+def _select_block_mapper(rows: Tensor, weight: Tensor) -> _BlockMapper | None:
+    mapper = _block_mapper.get()
+    return map if mapper and rows.shape[0] * weight.numel() < _MIN_PARALLEL_SIZE else mapper
+
+
 def _count_block_rows(weight: Tensor) -> int:
     return max(_BLOCK_ROW_COUNT, _MIN_BLOCK_SIZE // weight.shape[1])
 
 
 def apply_weight(rows: Tensor, weight: Tensor) -> Tensor:
     """Return `rows @ weight.T` for a frozen `weight`."""
-    map_blocks, row_count = _block_mapper.get(), _count_block_rows(weight)
+    map_blocks, row_count = _select_block_mapper(rows, weight), _count_block_rows(weight)
     if map_blocks is None or weight.shape[0] <= row_count:
         return multiply_transposed(rows, weight)
-    products = map_blocks(partial(multiply_transposed, rows.detach()), weight.split(row_count))
+    products = map_blocks(
+        partial(multiply_transposed, rows.detach()), torch.split(weight, row_count)
+    )
     outputs = rows.new_empty(rows.shape[0], weight.shape[0])
-    for block, product in zip(outputs.split(row_count, 1), products, strict=True):
+    for block, product in zip(torch.split(outputs, row_count, 1), products, strict=True):
         block.copy_(product)
     return outputs
 
 
 def apply_transposed_weight(rows: Tensor, weight: Tensor) -> Tensor:
     """Return `rows @ weight` for a frozen `weight`."""
-    map_blocks, row_count = _block_mapper.get(), _count_block_rows(weight)
+    map_blocks, row_count = _select_block_mapper(rows, weight), _count_block_rows(weight)
     if map_blocks is None or weight.shape[0] <= row_count:
         return multiply_transposed(rows, weight.T)
-    blocks = (rows.detach().split(row_count, 1), weight.T.split(row_count, 1))
+    blocks = (torch.split(rows.detach(), row_count, 1), torch.split(weight.T, row_count, 1))
     return reduce(Tensor.add_, map_blocks(multiply_transposed, *blocks))

@@ -18,7 +18,7 @@ class TokenLosses(torch.autograd.Function):
     def forward(context: Any, logits: Tensor, targets: Tensor) -> Any:
         context.save_for_backward(logits, targets)
         row_count = max(1, _LOGITS_PER_BLOCK // logits.shape[1]) if logits.is_cpu else len(logits)
-        blocks = zip(logits.split(row_count), targets.split(row_count), strict=True)  # type: ignore[no-untyped-call]
+        blocks = zip(torch.split(logits, row_count), torch.split(targets, row_count), strict=True)
         return -torch.cat([rows.log_softmax(1).gather(1, ids) for rows, ids in blocks])
 
     @staticmethod

@@ -92,6 +92,11 @@ def compute_token_losses(logits: Tensor, tokens: Tokens) -> Tensor:
     return losses.view(tokens.shape)[:, :-1].where(mask, 0.0)
 
 
+def quantize_loss(loss: float) -> int:
+    """Return `loss` in units of 1e-9 nats, at most MAX_LOSS nats."""
+    return round((loss if loss < MAX_LOSS else MAX_LOSS) * LOSS_SCALE)
+
+
 class Network:
     """The pool's base model, run with any adapter. One thread at a time may use it.
 
@@ -161,8 +166,8 @@ class Network:
         return factors
 
     def split_passes(self, tokens: Tokens) -> list[Tokens]:
-        """Split `tokens` into groups of sequences that one pass can hold."""
-        row_count = max(1, self._pass_token_count // tokens.shape[1])
+        """Split `tokens` into groups of sequences that one pass can hold after `trim_padding`."""
+        row_count = max(1, self._pass_token_count // trim_padding(tokens).shape[1])
         return np.array_split(tokens, max(1, len(tokens) // row_count))
 
     def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
@@ -195,8 +200,8 @@ class Network:
 
     def compute_loss(self, adapter: Adapter, tokens: Tokens) -> int:
         """Return the mean next-token loss in units of 1e-9 nats, at most MAX_LOSS nats."""
-        loss = self.compute_mean_loss(self.split_adapter(self.load_vector(adapter)), tokens)
-        return round((loss if loss < MAX_LOSS else MAX_LOSS) * LOSS_SCALE)
+        factors = self.split_adapter(self.load_vector(adapter))
+        return quantize_loss(self.compute_mean_loss(factors, tokens))
 
     def accumulate_gradient(self, factors: Mapping[str, Tensor], tokens: Tokens) -> float:
         """Backpropagate the mean loss on `tokens` into `factors`, and return that loss."""

@@ -1,4 +1,4 @@
-"""The preconditioner that all workers of a round share (journal/inner-optimizer.md).
+"""The preconditioner that all workers of a round share.
 
 As in K-FAC, the gradient of a layer's A is multiplied by the inverse covariance of the layer's
 inputs, and that of B by the inverse covariance of its output gradients.
@@ -48,7 +48,7 @@ class CovarianceSketch:
         return basis.float().contiguous()
 
     def _fold_columns(self, rows: Tensor) -> Tensor:
-        first, *others = rows.split(len(self._product), 1)
+        first, *others = torch.split(rows, len(self._product), 1)
         total: Tensor = first.clone()
         for block in others:
             total[:, : block.shape[1]] += block

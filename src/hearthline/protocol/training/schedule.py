@@ -109,7 +109,7 @@ def advance_schedule(opening: RoundOpening, header: RoundHeader) -> ScheduleStat
 def choose_step(step_losses: Iterable[tuple[int, int]]) -> int:
     """Return the largest step whose loss is below that of step 0, or 0 if there is none.
 
-    The step with the lowest loss is too small in the long run (journal/step-search.md). But after
+    The step with the lowest loss is too short for the directions of low curvature. But after
     more than `_MAX_OVERSHOOT`, all updates only undo the step, and fail the shard test.
     """
     losses = dict(step_losses)
