@@ -69,6 +69,38 @@ async def test_minority_fault_neither_moves_the_deadline_nor_awaits_the_drain_ti
         assert not cluster.list_holders(late.blob)
 
 
+@pytest.mark.parametrize("recovery", [None, "resume_node", "restart_node"])
+async def test_reveal_at_the_send_by_time_survives_the_failure_of_its_node(cluster, recovery):
+    (submission,) = await cluster.open_reveal_window(reveal_window_ms=6000)
+    name = cluster.rank_nodes(submission.blob)[0]
+    await cluster.wait_for_status(lambda status: status.now_ms >= status.send_by_ms)
+    cluster.processes.pause_node(name)
+    upload = asyncio.ensure_future(cluster.upload_reveals([submission]))
+    await cluster.wait_for_deadline(100)
+    if recovery:
+        getattr(cluster.processes, recovery)(name)
+    await upload
+    header = await cluster.finish_round()
+    assert (header.accepted_count, header.extension_ms) == (1, 0)
+
+
+async def test_copies_wait_while_a_reveal_arrives_shortly_before_the_deadline(single_node_cluster):
+    cluster = single_node_cluster
+    (submission,) = await cluster.open_reveal_window(
+        reveal_window_ms=4000, storage_bytes_per_s=1000
+    )
+    peer, path = (
+        await cluster.create_operator_client(),
+        f"/internal/v1/replicas/{submission.blob.digest}",
+    )
+    _, writer = await cluster.send_prefix(submission, 1000)
+    await cluster.wait_for_deadline(-1500)
+    await peer.send_request(NODE, "PUT", path, type(None), data=submission.data)
+    status = await cluster.coordinator.get_status()
+    assert status.now_ms > status.reveal_deadline_ms - 500  # the node's clock is an upper bound
+    writer.close()
+
+
 async def test_paused_node_does_not_backdate_what_it_reads_afterwards(single_node_cluster):
     cluster = single_node_cluster
     (late,) = await cluster.open_reveal_window(reveal_window_ms=2000, storage_timeout_ms=600_000)

@@ -152,16 +152,50 @@ async def test_busy_node_redirects_only_a_sender_that_allows_it(single_node_clus
     active_writer.close()
 
 
-def run_storage_with_small_table(pool, name):
-    reveals.MAX_INTERRUPTED_UPLOADS = 4
+def run_storage_with_low_limits(pool, name):
+    reveals.MAX_INTERRUPTED_UPLOADS = reveals.MAX_UNCHECKED_UPLOADS = 4
+    reveals.MAX_CONCURRENT_COPIES = 2
     return node.run_storage(pool, name)
 
 
-async def test_abandoned_uploads_displace_only_each_other(single_node_cluster):
-    cluster, target = single_node_cluster, f"{__name__}:run_storage_with_small_table"
+async def restart_with_low_limits(cluster):
+    target = f"{__name__}:run_storage_with_low_limits"
     cluster.processes.stop_node(NODE)
     cluster.processes.start_node(NODE, target, {"pool": cluster.pool, "name": NODE})
     await cluster.wait_until_healthy(NODE)
+
+
+async def test_unchecked_uploads_are_limited_while_no_coordinator_answers(single_node_cluster):
+    await restart_with_low_limits(cluster := single_node_cluster)
+    *accepted, refused = await cluster.open_reveal_window(5)
+    cluster.processes.pause_node("coordinator-0")
+    connections = [await cluster.send_prefix(item, len(item.data)) for item in accepted]
+    with pytest.raises(RefusedError, match="overloaded: 4 uploads"):
+        await cluster.put_message(NODE, "/v1/reveals", refused.reveal, refused.data)
+    cluster.processes.resume_node("coordinator-0")
+    for reader, writer in connections:
+        assert "signature" in await read_raw_response(reader)
+        writer.close()
+
+
+async def test_node_copies_a_bounded_number_of_reveals_at_once(proxied_cluster):
+    await restart_with_low_limits(cluster := proxied_cluster)
+    submissions = await cluster.open_reveal_window(6, storage_timeout_ms=600_000)
+    cluster.proxies["storage-2"].is_forwarding.clear()
+    upload = asyncio.ensure_future(cluster.upload_reveals(submissions, cluster.create_client(NODE)))
+
+    def count_copies(name):
+        return sum(name in cluster.list_holders(item.blob) for item in submissions)
+
+    await wait_until(lambda: count_copies(NODE) == 6 and count_copies("storage-1") >= 2)
+    await asyncio.sleep(0.3)
+    assert count_copies("storage-1") == 2
+    cluster.proxies["storage-2"].is_forwarding.set()
+    await upload
+
+
+async def test_abandoned_uploads_displace_only_each_other(single_node_cluster):
+    await restart_with_low_limits(cluster := single_node_cluster)
     oldest, newest, *abandoned = await cluster.open_reveal_window(12)
     reader, writer = await cluster.send_prefix(oldest, 1)
     for submission in abandoned:

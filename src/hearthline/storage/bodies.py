@@ -1,9 +1,8 @@
 """Bounded streaming of request bodies, and of the vectors in them."""
 
 import asyncio
-import math
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import numpy as np
@@ -16,8 +15,6 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 
 IDLE_TIMEOUT_S = 10.0
 MIN_BYTES_PER_S = 8192
-
-_RATE_TIME_CONSTANT_S = 0.05
 
 
 def check_body_size(request: web.Request, expected_size: int) -> None:
@@ -53,31 +50,6 @@ async def read_chunks(request: web.Request, size: int) -> AsyncIterator[bytes]:
         timeout_s = min(timeout_s, IDLE_TIMEOUT_S)
         size -= len(chunk)
         yield chunk
-
-
-class IngressMeter:
-    """Reads request bodies, and tells how busy they keep the node's link."""
-
-    def __init__(self) -> None:
-        self.body_count = 0
-        self._bytes_per_s = self._updated_s = 0.0
-
-    @property
-    def bytes_per_s(self) -> int:
-        """An exponential moving average over the last few hundredths of a second."""
-        age_s = time.monotonic() - self._updated_s
-        return int(self._bytes_per_s * math.exp(-age_s / _RATE_TIME_CONSTANT_S))
-
-    async def read_chunks(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
-        """Yield the `size` bytes of the body of `request`."""
-        self.body_count += 1
-        try:
-            async for chunk in read_chunks(request, size):
-                self._bytes_per_s = self.bytes_per_s + len(chunk) / _RATE_TIME_CONSTANT_S
-                self._updated_s = time.monotonic()
-                yield chunk
-        finally:
-            self.body_count -= 1
 
 
 def check_header(header: bytes, chunk: bytes) -> None:

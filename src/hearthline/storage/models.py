@@ -33,7 +33,7 @@ from hearthline.storage.store import PERMANENT, BlobKind, Location
 PUBLISHER_COUNT = 3  # nodes that make the model durable and log it at once
 
 _SUBSTITUTE_DELAY_S = 1.0  # between the starts of further publishers
-_VALUES_PER_READ = 4 * BLOCK_LENGTH
+_VALUES_PER_READ = 2 * BLOCK_LENGTH
 
 _logger = logging.getLogger(__name__)
 

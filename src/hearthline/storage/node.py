@@ -27,10 +27,10 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
 from hearthline.service.relay import PublicationRelay
 from hearthline.storage.archive import Archiver
-from hearthline.storage.bodies import IngressMeter
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
@@ -83,7 +83,7 @@ class StorageServer:
     """Connects the parts of one node."""
 
     def __init__(self, context: NodeContext, bucket: Bucket | None) -> None:
-        ingress = IngressMeter()
+        ingress = Ingress(context)
         self._context = context
         self._replicator = replicator = Replicator(context, ingress)
         self._relay = relay = BlobRelay(context)

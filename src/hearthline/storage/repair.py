@@ -154,8 +154,8 @@ class Repairer:
         return now_ms > status.reveal_deadline_ms + _STALLED_ROUND_MS
 
     def _may_copy(self) -> bool:
-        is_urgent = len(self._faulty_names) >= max(1, self._context.write_quorum - 1)
-        return is_urgent or self.is_pool_idle()
+        is_high_priority = len(self._faulty_names) >= max(1, self._context.write_quorum - 1)
+        return is_high_priority or self.is_pool_idle()
 
     def _schedule_repairs(self, predicate: Callable[[Location], bool] = bool) -> None:
         locations = filter(predicate, self._context.store.list_locations())

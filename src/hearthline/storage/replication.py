@@ -1,16 +1,19 @@
 """Durable copies of local blobs on other nodes."""
 
 import contextlib
+from collections.abc import AsyncGenerator
 
 from aiohttp import web
 
 from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
 from hearthline.client.storage_transport import read_file
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.storage.bodies import IngressMeter, check_body_size
+from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.store import Location
 
 _STALL_TIMEOUT_S = 0.6  # a new TLS connection between continents, or an fsync
@@ -21,7 +24,7 @@ _ABANDON_STALL_COUNT = 20
 class Replicator:
     """Both sides of a copy."""
 
-    def __init__(self, context: NodeContext, ingress: IngressMeter) -> None:
+    def __init__(self, context: NodeContext, ingress: Ingress) -> None:
         self._context = context
         self._ingress = ingress
         self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
@@ -120,4 +123,11 @@ class Replicator:
         if is_cached and await peers.send_request(attempt.name, "POST", route, bool):
             return
         path = self._context.store.get_whole_file(blob.digest)
-        await peers.put_chunks(attempt, route, read_file(path, 0, blob.size), blob.size, type(None))
+
+        async def read_chunks() -> AsyncGenerator[Buffer, None]:
+            async with contextlib.aclosing(read_file(path, 0, blob.size)) as chunks:
+                async for chunk in chunks:
+                    attempt.record_progress(self._ingress.get_priority_s())  # the peer may pause
+                    yield chunk
+
+        await peers.put_chunks(attempt, route, read_chunks(), blob.size, type(None))

@@ -18,9 +18,10 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, Status
-from hearthline.storage.bodies import IngressMeter, check_body_size
+from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.heartbeat import HEARTBEAT_INTERVAL_S, HeartbeatLogger
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
@@ -45,7 +46,7 @@ class RevealReceiver:
         context: NodeContext,
         replicator: Replicator,
         heartbeats: HeartbeatLogger,
-        ingress: IngressMeter,
+        ingress: Ingress,
     ) -> None:
         self._context = context
         self._replicator = replicator
@@ -85,7 +86,7 @@ class RevealReceiver:
         with self._request_limit.acquire_slot(key):
             if key not in self._complete:
                 if may_redirect:
-                    self._check_link(message.body.size - offset)
+                    self._ingress.check_capacity(message.body.size - offset)
                 precheck = context.start_task(self._check_reveal(message))
                 try:
                     await self._receive_upload(request, message, offset, precheck)
@@ -112,17 +113,6 @@ class RevealReceiver:
                     self._drop_upload(upload, "the round is sealed; retry for the result")
             await self._context.wait_for_change(status.version)
 
-    def _get_remaining_s(self) -> float:
-        return (self._context.status.reveal_deadline_ms - self._heartbeats.read_clock_ms()) / 1000
-
-    def _check_link(self, size: int) -> None:
-        """Refuse `size` bytes that an idle link would deliver in time, but this one would not."""
-        ingress, transfer_s = self._ingress, self._context.compute_transfer_s(size)
-        is_busy = self._context.compute_transfer_s(ingress.bytes_per_s) > 0.5
-        if is_busy and transfer_s < self._get_remaining_s() < transfer_s * (ingress.body_count + 2):
-            message = f"{ingress.body_count} other uploads would delay this one past the deadline"
-            raise RefusedError(ErrorCode.OVERLOADED, message)
-
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
         """Return the receipt of a logged reveal and None for an acceptable one, or refuse it."""
         outcome = await self._context.coordinator.check_reveal(message)
@@ -139,7 +129,7 @@ class RevealReceiver:
         upload = self._open_upload(message, offset)
         precheck.add_done_callback(drop_if_decided)
         try:
-            body = self._ingress.read_chunks(request, message.body.size - offset)
+            body = self._ingress.read_reveal(request, message.body.size - offset)
             async with contextlib.aclosing(body) as chunks:
                 await upload.receive_body(chunks, offset)
         except RefusedError as error:
@@ -218,11 +208,8 @@ class RevealReceiver:
         location = Location(BlobKind.UPDATE, reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
-        # Copies have no deadline, so they leave all links to the last uploads.
-        pause_s = _COPY_PAUSE_TRANSFER_COUNT * context.compute_transfer_s(blob.size)
-        remaining_s = self._get_remaining_s()
-        if 0 < remaining_s < min(pause_s, context.parameters.failover_ms / 1000):
-            await asyncio.sleep(remaining_s)
+        # Outbound copies would delay the TCP acknowledgements of the last uploads.
+        await asyncio.sleep(self._ingress.get_priority_s(_COPY_PAUSE_TRANSFER_COUNT))
         async with self._copy_slots:
             blob, preview, (checksum, sketch) = await asyncio.gather(
                 self._replicator.store_copies(blob, location),

@@ -20,9 +20,10 @@ from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Seed, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.storage.bodies import IngressMeter, VectorParser, check_body_size
+from hearthline.storage.bodies import VectorParser, check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import PartialFile
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.store import BlobKind, Location
 
@@ -110,7 +111,7 @@ class SumWriter:
 class SumReceiver:
     """Keeps one copy of each sum, without fsync: a lost sum is recomputed."""
 
-    def __init__(self, context: NodeContext, ingress: IngressMeter) -> None:
+    def __init__(self, context: NodeContext, ingress: Ingress) -> None:
         self._context = context
         self._ingress = ingress
         self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "sum checks")

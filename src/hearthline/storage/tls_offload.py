@@ -54,7 +54,7 @@ class TlsOffload:
 async def start_tls_offload(
     certificate_file: str, key_file: str
 ) -> AsyncIterator[TlsOffload | None]:
-    """Run one child per spare core, and yield None on a machine with too few of them."""
+    """Run one child per core beyond the first; yield None on a machine with too few cores."""
     count = min(_count_cores() - 1, MAX_PROCESS_COUNT)
     processes, channels = [], []
     async with contextlib.AsyncExitStack() as stack:

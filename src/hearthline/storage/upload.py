@@ -18,7 +18,7 @@ from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
 
-_VALUES_PER_READ = 4 * BLOCK_LENGTH
+_VALUES_PER_READ = 2 * BLOCK_LENGTH
 
 
 class _FileValues:
