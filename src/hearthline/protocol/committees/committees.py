@@ -76,8 +76,8 @@ class Committees:
         self.registry = TaskRegistry(spec, opening)
         self.attempt: Attempt | None = None  # None before commits close, and during a retry delay
         self.attempt_index = -1
-        # By validator: slashable errors of those that the quorum needed for a new attempt.
-        self._deferred_reasons: dict[int, str | None] = {}
+        # By validator: (is_slashable, reason) of those that the quorum needed for a new attempt.
+        self._deferred_reasons: dict[int, tuple[bool, str]] = {}
         self.is_complete = False  # once set, no answer changes a result
         self._seed = round_seed
         self._audits = Audits(self.registry, round_seed)
@@ -168,7 +168,8 @@ class Committees:
         if self._retry_ms is not None:
             if registry.clock_ms >= self._retry_ms:
                 self._retry_ms = None
-                self._clear_suspensions()
+                self._deferred_reasons = self._collect_suspensions()
+                registry.clear_suspensions()
                 self._start_attempt()
             return
         if self.is_complete and self.attempt:
@@ -184,8 +185,6 @@ class Committees:
             self._close_tasks()
             delay_ms = RETRY_TIMEOUT_COUNT * registry.parameters.task_timeout_ms
             self.attempt, self._retry_ms = None, registry.clock_ms + delay_ms
-            if not all(registry.statistics[item].is_slashable for item in registry.suspended):
-                self._audits.discard_results()
         if self._is_mass_suspension():
             self._audits.discard_results()
         elif self.attempt and self.attempt.is_complete:
@@ -282,11 +281,10 @@ class Committees:
         for answer, units in iterate_paid_answers(spec, opening, rules, evidence):
             answer_counts[answer.key] += 1
             pay_units[answer.key] += units
-        results, deferred = [], {} if self._is_mass_suspension() else self._deferred_reasons
+        results, suspensions = [], self._collect_suspensions()
         for index, key in enumerate(opening.validators):
             statistics = self.registry.statistics[index]
-            reason = None if self._is_mass_suspension() else statistics.suspension_reason
-            reason = deferred.get(index, reason)
+            is_slashable, reason = suspensions.get(index, (False, None))
             results.append(
                 ValidatorResult(
                     key=key,
@@ -296,8 +294,7 @@ class Committees:
                     token_count=statistics.token_count,
                     pay_units=0 if reason else pay_units[key],
                     conviction=reason,
-                    is_slashable=reason is not None
-                    and (statistics.is_slashable or index in deferred),
+                    is_slashable=is_slashable,
                 )
             )
         return results
@@ -332,18 +329,14 @@ class Committees:
         limit = compute_max_suspended_count(len(self.registry.keys))
         return len(self.registry.suspended.union(self._deferred_reasons)) > limit
 
-    def _clear_suspensions(self) -> None:
-        """Let every validator take part in a new attempt. Slashable errors are still recorded."""
-        registry, statistics = self.registry, self.registry.statistics
-        reasons = {
-            item: statistics[item].suspension_reason
-            for item in registry.suspended
-            if statistics[item].is_slashable
-        }
-        self._deferred_reasons = (
-            {} if self._is_mass_suspension() else self._deferred_reasons | reasons
-        )
-        registry.clear_suspensions()
+    def _collect_suspensions(self) -> dict[int, tuple[bool, str]]:
+        """Return each validator's worst suspension in any attempt, unless too many have one."""
+        suspensions = dict(self._deferred_reasons)
+        for validator in self.registry.suspended:
+            statistics = self.registry.statistics[validator]
+            current = (statistics.is_slashable, statistics.suspension_reason or "")
+            suspensions[validator] = max(current, suspensions.get(validator, current))
+        return {} if self._is_mass_suspension() else suspensions
 
     def _close_tasks(self) -> None:
         for task in list(self.registry.open_tasks.values()):
