@@ -2,7 +2,6 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import numpy as np
 
@@ -29,7 +28,7 @@ class StubbedRound(ValidatorRound):
     """
 
     def __init__(self, directory, events):
-        network = Mock(compute_loss=lambda adapter, tokens: tokens.tolist())
+        network = object()
         context = SimpleNamespace(
             pool=SimpleNamespace(genesis=SimpleNamespace(model=world.SPEC)),
             threads=SimpleNamespace(
@@ -37,6 +36,7 @@ class StubbedRound(ValidatorRound):
                 run_task=asyncio.to_thread,
                 network=network,
                 update_thread_count=1,
+                compute_loss=lambda adapter, tokens: asyncio.to_thread(tokens.tolist),
                 run_measurement=lambda function: asyncio.to_thread(function, network),
             ),
             signing_key=None,

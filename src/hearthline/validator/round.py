@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
+from hearthline.model.network import Network
 from hearthline.model.scorer import RoundScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
@@ -23,6 +24,7 @@ from hearthline.protocol.crypto import Digest, compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
+from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
 from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
@@ -104,8 +106,8 @@ class ValidatorRound:
         adapter, _ = await self._call_once(self._fetch_model)
         tokens = await self._call_once(self._fetch_batch, task.batch, task.batch_index)
         rules, threads = (await self.fetch_challenge()).rules, self.context.threads
-        return await threads.run_task(
-            compute_batch_gradient, threads.network, adapter, tokens, rules
+        return await threads.run_measurement(
+            lambda network: compute_batch_gradient(network, adapter, tokens, rules)
         )
 
     async def compute_rows(self, task: tasks.ReportTask) -> Sequence[Row]:
@@ -204,7 +206,7 @@ class ValidatorRound:
                     apply_step, self.spec, adapter, direction, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
-        return await threads.run_task(threads.network.compute_loss, adapter, tokens)
+        return await threads.compute_loss(adapter, tokens)
 
     async def _prepare_burst(self) -> None:
         """Reserve memory and fetch small training files, for the share of the commitments."""
@@ -251,7 +253,14 @@ class ValidatorRound:
             context.assets.build_row_reader(opening.data),
         )
         arguments = (opening, adapter, challenge, tokens, gradient, read_rows)
-        await self._measurer.set_scorer(lambda network: RoundScorer(network, *arguments), file)
+        products: dict[Shard, tuple[int, int]] = {}
+
+        def build_scorer(network: Network) -> RoundScorer:
+            scorer = RoundScorer(network, *arguments)
+            scorer.products = products  # all threads share this cache
+            return scorer
+
+        await self._measurer.set_scorer(build_scorer, file)
 
     def _cancel_task(self, task_id: int) -> None:
         if task_id not in self._tasks:

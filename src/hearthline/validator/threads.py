@@ -6,10 +6,15 @@ import itertools
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import TypeVar, TypeVarTuple
 
+import numpy as np
+
+from hearthline.model.adapter import Adapter
 from hearthline.model.kernels import initialize_thread
-from hearthline.model.network import Network
+from hearthline.model.network import Network, count_targets, quantize_loss
+from hearthline.protocol.tokens import Tokens
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
@@ -85,6 +90,17 @@ class ModelThreads:
             self._update_executor,
             lambda: function(self._update_networks.get(threading.get_ident(), self.network)),
         )
+
+    async def compute_loss(self, adapter: Adapter, tokens: Tokens) -> int:
+        """Return `Network.compute_loss`, with the rows divided among the update threads."""
+
+        def compute_total_loss(rows: Tokens, network: Network) -> float:
+            factors = network.merge_adapter(network.load_vector(adapter))
+            return network.compute_mean_loss(factors, rows) * count_targets(rows)
+
+        parts = np.array_split(tokens, min(len(tokens), self.update_thread_count))
+        jobs = (self.run_measurement(partial(compute_total_loss, rows)) for rows in parts)
+        return quantize_loss(sum(await asyncio.gather(*jobs)) / count_targets(tokens))
 
     async def run_replay(self, function: Callable[[Network], ResultT]) -> ResultT:
         """Run `function` with the replay network. Cancellation stops it at the next layer."""

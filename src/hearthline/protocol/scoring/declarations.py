@@ -2,7 +2,7 @@
 
 An update helps the rows that it was trained on far more than other text. A worker declares that
 gain for each row of its shard. A foreign update either shows no excess over its held-out gain, or
-needs false declarations (journal/shard-binding.md).
+needs false declarations, which the row checks find.
 """
 
 from math import isqrt
@@ -14,13 +14,10 @@ from hearthline.protocol.crypto import Seed
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.measurements import ROW_GAIN_UNIT, ScoringRules
 
-_BLOCK_SIZE = 2**13  # fits the cache, and a block's dot product is exact in float64
-
 
 def compute_dot_product(left: NDArray[np.int16], right: NDArray[np.int16]) -> int:
-    """Return the exact dot product."""
-    blocks = (slice(start, start + _BLOCK_SIZE) for start in range(0, len(left), _BLOCK_SIZE))
-    return sum(int(left[block].astype(float) @ right[block].astype(float)) for block in blocks)
+    """Return the exact dot product. One call releases the GIL once, and allocates no vector."""
+    return int(np.einsum("i,i->", left, right, dtype=np.int64))
 
 
 def summarize_row_gains(row_gains: NDArray[np.int32]) -> tuple[int, int]:
