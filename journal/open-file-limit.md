@@ -4,7 +4,7 @@ With 100,000 worker keys on 5 coordinators and `RLIMIT_NOFILE` 20,000, statement
 keep-alive connections used every descriptor. The coordinators looped on `socket.accept() out of
 system resource`, and the round never finished. The only bound, 40,000 long polls, ignored the limit.
 
-Nodes now [shed load](../docs/coordinator.md#open-file-limit) at fractions of the limit.
+Nodes now shed load at fractions of the limit.
 
 - The accept check is in the listening socket. A check in the protocol or the middleware is too
   late: asyncio accepts up to 8,192 connections before either runs.
@@ -75,7 +75,7 @@ high-water mark. Responses used to close their connection above the mark; that i
 I expected eviction to be enough. On saturated coordinators it was *worse* than closing at accept: that
 had been a cheap refusal after which long polls back off, and now storage nodes' new connections waited
 in the backlog behind thousands of polls. The table has the acknowledgement's p50 and p99 in seconds, for
-the command in [the manual](../docs/coordinator.md#open-file-limit). Every run logged all 600 reveals.
+the command in `docs/coordinator.md` of commit 2b7f596. Every run logged all 600 reveals.
 
 | Version | With `--stall-s 7`, one run | Without, two runs |
 |---|---|---|
