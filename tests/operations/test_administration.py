@@ -19,23 +19,9 @@ from tests.support.operations import (
     run_training_round,
     wait_for_storage,
 )
-from tests.support.pools import build_test_parameters, create_tiny_pool
+from tests.support.pools import create_tiny_pool
 
 FILES = list_pool_files()
-
-
-@pytest.fixture
-def nodes(tmp_path):
-    """The servers of a paused pool whose rounds are short and empty."""
-    parameters = build_test_parameters(commit_window_ms=300, reveal_window_ms=300)
-    pool = create_tiny_pool(
-        tmp_path / "pool", parameters=parameters, validator_count=1, data=FILES[:15]
-    )
-    with LocalPool(pool) as nodes:
-        nodes.start_servers()
-        wait_for_storage(pool, "storage-0")
-        invoke_json("pool", "pause", pool.path, "--wait")
-        yield nodes
 
 
 def test_config_is_adopted_at_the_first_start_only(tmp_path):

@@ -60,10 +60,13 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
         invoke_json("pool", "set", pool.path, "replays_per_validator=8")
         opening = run_training_round(pool).body.opening
         assert opening.parameters.round_reward == 12345
-        assert get_settled_address(url, key, opening.round_number) is None
+        settle_command = ("settle", pool.path, "--paid-through-round=0", "--last-settlement=0")
+        assert invoke_json(*settle_command)["settlement"] is None  # no key has an address
         set_address(pool, "replacement")
-        assert get_settled_address(url, key, opening.round_number) is None
-        assert get_settled_address(url, key, run_round(pool).header.round_number) == "replacement"
+        run_round(pool)
+        assert invoke_json(*settle_command)["is_new"]
+        (payment,) = invoke_json("settlement", url, "--number=1")["payments"]
+        assert (payment["key"], payment["address"]) == (key, "replacement")
         with pytest.raises(HearthlineError, match="lost"):
             get_settled_address(url, key, lost.header.round_number, option)
         assert "Lost in restores" in invoke_command("status", url).stdout
@@ -114,7 +117,7 @@ def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):
     with pytest.raises(HearthlineError, match="not a pool directory"):
         PoolDirectory(backup_path)
     with pytest.raises(HearthlineError, match="clock is earlier"):
-        compute_round_bound(read_manifest(backup_path), pool.config, now_ms=0)
+        compute_round_bound(read_manifest(backup_path), [], now_ms=0)
 
     for _ in range(2):
         shutil.rmtree(node_directory)

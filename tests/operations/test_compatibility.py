@@ -105,7 +105,7 @@ def test_mid_round_backup_restores_with_its_log_tail_and_later_settlements(tmp_p
     path.mkdir()
     shutil.copy(tmp_path / "pool" / "pool.toml", path)
     result = invoke_json("pool", "restore", path, backup_path, *options)
-    assert result == {"final_round_number": 8, "next_round_number": 10}
+    assert (result["final_round_number"], result["next_round_number"]) == (8, 10)
     with LocalPool(pool := PoolDirectory(path)) as nodes:
         start_servers(nodes)
         invoke_json("pool", "upgrade", pool.path, "--set=shard_sequence_count=32")

@@ -1,43 +1,20 @@
 """`pool add-data`, `list-data` and `withdraw-data` on running pools."""
 
 import json
+import shutil
+import time
 
 import numpy as np
 import pytest
 
 from hearthline.client.assets import AssetCache
-from hearthline.local.pool import LocalPool
 from hearthline.model.standard_library import list_pool_files
-from hearthline.operations.administration import fetch_storage_reports
+from hearthline.operations.backup import read_manifest
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from tests.support.liveness import wait_until
-from tests.support.operations import call_pool, invoke_json, run_training_round
-from tests.support.pools import build_test_parameters, create_tiny_pool
+from tests.support.operations import call_pool, invoke_json, run_training_round, wait_for_storage
 
 FILES = list_pool_files()
-
-
-def wait_for_storage(pool):
-    wait_until(
-        lambda: call_pool(
-            pool, lambda connection: fetch_storage_reports(connection.storage, ["storage-0"])
-        )
-    )
-
-
-@pytest.fixture
-def nodes(tmp_path):
-    """The servers of a paused pool whose rounds are short and empty."""
-    parameters = build_test_parameters(commit_window_ms=300, reveal_window_ms=300)
-    pool = create_tiny_pool(
-        tmp_path / "pool", parameters=parameters, validator_count=1, data=FILES[:15]
-    )
-    with LocalPool(pool) as nodes:
-        nodes.start_servers()
-        wait_for_storage(pool)
-        invoke_json("pool", "pause", pool.path, "--wait")
-        yield nodes
 
 
 def test_interrupted_addition_is_completed_and_replaces_withdrawn_data(nodes):
@@ -73,6 +50,35 @@ def test_interrupted_addition_is_completed_and_replaces_withdrawn_data(nodes):
     (pool.path / "corpus" / f"{segment['held_out_digest']}.json").unlink()
     with pytest.raises(HearthlineError, match="no record of data segment 2"):
         invoke_json(*command, *FILES)
+
+
+def test_restore_skips_the_batches_that_later_changes_may_have_disclosed(nodes, tmp_path):
+    pool, backup_path = nodes.pool, tmp_path / "backup"
+    (segment,) = invoke_json("pool", "add-data", pool.path, *FILES[15:150])["segments"]
+    backup_round = invoke_json("pool", "backup", pool.path, backup_path)["final_round_number"]
+    invoke_json("pool", "withdraw-data", pool.path, 0)
+    invoke_json("pool", "set", pool.path, "gradient_batch_count=5", "commit_window_ms=1")
+    invoke_json("pool", "set", pool.path, "gradient_batch_count=1", "commit_window_ms=300")
+
+    def restore_pool(path, *options):
+        shutil.rmtree(path / "nodes" / "coordinator-0", ignore_errors=True)
+        return invoke_json("pool", "restore", path, backup_path, *options)
+
+    nodes.kill_node("coordinator-0")
+    assert restore_pool(pool.path, f"--last-opened-round={backup_round + 2}")["has_change_records"]
+    nodes.restart_node("coordinator-0")
+    status = call_pool(pool, lambda connection: connection.coordinator.get_status())
+    assert status.remaining_round_count == (segment["held_out_batch_count"] - 2 * 6) // 2
+    assert invoke_json("pool", "list-data", pool.path)[0]["is_withdrawn"]
+
+    nodes.kill_node("coordinator-0")
+    age_ms = time.time_ns() // 10**6 - read_manifest(backup_path).unix_time_ms
+    result = restore_pool(pool.path)
+    assert result["next_round_number"] > age_ms
+    assert result["future_skip_count"] == 0  # data that is added from now on is usable
+    result = restore_pool(tmp_path / "new")
+    assert result["future_skip_count"] > 0 and not result["has_change_records"]
+    assert restore_pool(tmp_path / "new", "--no-later-data")["future_skip_count"] == 0
 
 
 def test_known_files_are_split_as_before_and_so_add_nothing(nodes):

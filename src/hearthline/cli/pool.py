@@ -150,7 +150,7 @@ def apply_pool_config(
 
     changes = run_as_operator(
         pool_path,
-        lambda connection, pool: apply_config(connection, pool.config, is_dry_run=dry_run),
+        lambda connection, pool: apply_config(connection, pool, is_dry_run=dry_run),
     )
     print_changes(changes, as_json)
 
@@ -170,7 +170,7 @@ def set_parameters(
     async def apply_assignments(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
         parameters = override_parameters(await connection.coordinator.get_parameters(), assignments)
         write_parameters(pool.config_path, assignments)
-        return await apply_parameters(connection, parameters)
+        return await apply_parameters(connection, pool, parameters)
 
     print_changes(run_as_operator(pool_path, apply_assignments), as_json)
 
@@ -256,6 +256,12 @@ def restore_pool(
             help="Only for a planned move, in which the pool stopped right after the backup.",
         ),
     ] = False,
+    assume_no_changes: Annotated[
+        bool,
+        typer.Option(
+            "--no-later-data", help="POOL is a new directory, and no data was added after BACKUP."
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Restore a stopped pool without reissuing a round."""
@@ -263,11 +269,22 @@ def restore_pool(
 
     from hearthline.operations.restore import restore_backup
 
-    result = asyncio.run(restore_backup(backup_path, pool_path, last_opened_round, keep_addresses))
+    result = asyncio.run(
+        restore_backup(backup_path, pool_path, last_opened_round, keep_addresses, assume_no_changes)
+    )
     text = (
         f"Restored the pool through round {result.final_round_number}. "
         f"The next round is {result.next_round_number}."
     )
+    if not result.has_change_records:
+        text += (
+            f"\n{pool_path} has no record of changes after the backup. If you withdrew data, "
+            "shortened commit_window_ms or raised gradient_batch_count, published batches can "
+            "be reused; restore in the directory from which you made those changes instead."
+        )
+    if result.future_skip_count:
+        text += f"\nThe next {result.future_skip_count:,} held-out batches that you add are skipped"
+        text += "." if result.has_change_records else "; --no-later-data avoids that."
     if not keep_addresses:
         text += "\nAll payout addresses are revoked; ask their owners to set them again."
     print_result(result, text, as_json)

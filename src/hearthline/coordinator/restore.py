@@ -1,8 +1,10 @@
 """Copies a coordinator's database for a backup, and turns that into the start of an empty log."""
 
 import sqlite3
+from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
+from typing import NamedTuple
 
 from hearthline.coordinator.changes import Changes, read_snapshot, write_changes
 from hearthline.coordinator.database import Database
@@ -14,7 +16,8 @@ from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapshot
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.settlement_files import read_settlement_files
-from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds
+from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
+from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.pool_state import PoolState
 
 # A key may have replaced its address after the backup, for example because it was compromised.
@@ -22,6 +25,17 @@ _REVOKE_ADDRESSES = """
 INSERT INTO address_changes
 SELECT key, max(sequence_number) + 1, NULL, ? FROM address_changes GROUP BY key
 """
+
+
+class LaterChanges(NamedTuple):
+    """The operator's changes after a backup that affect which held-out batches were used."""
+
+    gradient_batch_count: int = 0  # the highest value
+    segments: Sequence[DataSegment] = ()  # all that the operator has built, in their last state
+    is_complete: bool = False  # otherwise, further segments may have existed
+
+
+_UNKNOWN_CHANGES = LaterChanges()
 
 
 async def copy_database(pool: PoolDirectory, peers: Peers, name: str, path: Path) -> PoolState:
@@ -37,9 +51,13 @@ async def copy_database(pool: PoolDirectory, peers: Peers, name: str, path: Path
 
 
 def rebase_database(
-    pool: PoolDirectory, path: Path, next_round_number: int, keep_addresses: bool
-) -> int:
-    """Rewrite the database at `path` for an empty log, and return the next round's number.
+    pool: PoolDirectory,
+    path: Path,
+    next_round_number: int,
+    keep_addresses: bool,
+    changes: LaterChanges = _UNKNOWN_CHANGES,
+) -> PoolState:
+    """Rewrite the database at `path` for an empty log, and return its state.
 
     A round that was open is abandoned, and so is every later one below `next_round_number`.
     Payout addresses are revoked unless `keep_addresses`. Settlements that were recorded after the
@@ -59,11 +77,17 @@ def rebase_database(
         was_paused = state.is_paused
         skip = SkipRounds(max(next_round_number, state.next_round_number))
         lost_round_count = skip.next_round_number - state.next_round_number
+        added = {segment.held_out_root: segment for segment in changes.segments}
+        for index, segment in enumerate(state.data):
+            if added.pop(segment.held_out_root, segment).is_withdrawn:
+                state.process_operator_entry(WithdrawData(index))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
-        # The operator may have raised `gradient_batch_count` after the backup.
-        batch_count = pool.config.parameters.scoring.gradient_batch_count
-        extra_count = max(0, batch_count - state.parameters.scoring.gradient_batch_count)
-        state.skip_batches(lost_round_count * extra_count)
+        extra_count = changes.gradient_batch_count - state.parameters.scoring.gradient_batch_count
+        state.skip_batches(lost_round_count * max(0, extra_count))
+        if changes.is_complete:  # no lost round has used data that is built from now on
+            segments = [*state.data, *(item for item in added.values() if not item.is_withdrawn)]
+            batch_count = sum(segment.held_out_batch_count for segment in segments)
+            state.used_batch_count = min(state.used_batch_count, batch_count)
         state.process_operator_entry(SetStorageNodes(pool.config.storage_nodes))
         state.is_paused = was_paused
         machine_state = machine.get_checkpoint()
@@ -79,7 +103,7 @@ def rebase_database(
                 insert_lost_settlement(connection, settlement)
             if not keep_addresses:
                 connection.execute(_REVOKE_ADDRESSES, (state.final_round_number,))
-        return state.next_round_number
+        return state
 
 
 def _replay_snapshot(pool: PoolDirectory, snapshot: Snapshot, database: Database) -> Replica:

@@ -79,8 +79,8 @@ async def withdraw_data(
             raise HearthlineError(
                 f"the pool has data segments 0 to {len(logged) - 1}, but no segment {segment_index}"
             )
-        await connection.append_entry(WithdrawData(segment_index))
         mark_segment_withdrawn(pool.path, logged[segment_index])
+        await connection.append_entry(WithdrawData(segment_index))
     return await fetch_forecast(connection)
 
 

@@ -10,7 +10,8 @@ import msgspec
 
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import Connection
-from hearthline.pool.config import PoolConfig
+from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -92,20 +93,24 @@ async def retire_validator(connection: Connection, key: PublicKey) -> Stake:
 
 
 async def apply_config(
-    connection: Connection, config: PoolConfig, *, is_dry_run: bool = False
+    connection: Connection, pool: PoolDirectory, *, is_dry_run: bool = False
 ) -> list[Change]:
-    """Log the parameters and storage nodes of `config`, and return how they differed."""
+    """Log the parameters and storage nodes of pool.toml, and return how they differed."""
+    config = pool.config
     changes = await apply_storage_nodes(connection, config.storage_nodes, is_dry_run=is_dry_run)
-    return changes + await apply_parameters(connection, config.parameters, is_dry_run=is_dry_run)
+    changes += await apply_parameters(connection, pool, config.parameters, is_dry_run=is_dry_run)
+    return changes
 
 
 async def apply_parameters(
-    connection: Connection, parameters: Parameters, *, is_dry_run: bool = False
+    connection: Connection, pool: PoolDirectory, parameters: Parameters, *, is_dry_run: bool = False
 ) -> list[Change]:
     """Make `parameters` those of the next round, and return how they differed."""
     previous = await connection.coordinator.get_parameters()
     changes = list(list_changes("parameters", *msgspec.to_builtins([previous, parameters])))
     if changes and not is_dry_run:
+        round_number = (await connection.coordinator.get_status()).round_number
+        record_usage_limit(pool.path, build_usage_limit(round_number, parameters))
         await connection.append_entry(entries.SetParameters(parameters))
     return changes
 

@@ -18,6 +18,7 @@ from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
+from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -61,6 +62,7 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
             state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
+        record_usage_limit(pool.path, build_usage_limit(state.final_round_number, state.parameters))
         for blob in await _list_required_models(connection, state):
             blob_path = path / layout.PUBLIC_DIRECTORY / blob.digest
             await connection.storage.download_blob(blob, blob_path)

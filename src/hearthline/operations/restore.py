@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -11,7 +12,7 @@ import msgspec
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.coordinator.database import DATABASE_FILE_NAME
-from hearthline.coordinator.restore import rebase_database
+from hearthline.coordinator.restore import LaterChanges, rebase_database
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.backup import (
     GENESIS_COPY,
@@ -28,17 +29,22 @@ from hearthline.pool.directory import (
     SECRET_FILE,
     PoolDirectory,
 )
+from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
+from hearthline.pool.usage_limits import UsageLimit, build_usage_limit, read_usage_limits
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.pool_state import PoolState
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
 
 
 class RestoreResult(msgspec.Struct, frozen=True):
-    """The rounds between these two numbers are skipped."""
+    """The rounds between the two round numbers are skipped."""
 
     final_round_number: int
     next_round_number: int
+    has_change_records: bool  # False if changes after the backup are unknown
+    future_skip_count: int  # held-out batches of data that is not published yet
 
 
 async def restore_backup(
@@ -46,19 +52,25 @@ async def restore_backup(
     pool_path: Path,
     last_opened_round: int | None = None,
     keep_addresses: bool = False,
+    assume_no_changes: bool = False,
 ) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
     Existing files are kept, pool.toml included. Without `last_opened_round`, rounds are assumed to
     have opened at the highest possible rate since the backup. Payout addresses are revoked unless
-    `keep_addresses`.
+    `keep_addresses`. With `assume_no_changes`, `pool_path` counts as a complete record of changes.
     """
     manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
     config_path = pool_path / CONFIG_FILE
     config = read_config(config_path if config_path.exists() else backup_path / CONFIG_FILE)
     _check_target(manifest, pool_path, config)
+    final_round = manifest.final_round_number
+    limits = read_usage_limits(pool_path, final_round)
+    # Only the directory from which the backup was taken has an entry for its round.
+    has_records = assume_no_changes or any(limit.round_number == final_round for limit in limits)
+    limits.append(build_usage_limit(final_round, config.parameters))
     if last_opened_round is None:
-        last_opened_round = compute_round_bound(manifest, config, now_ms)
+        last_opened_round = compute_round_bound(manifest, limits, now_ms)
     if not config_path.exists():
         copy_file(backup_path / CONFIG_FILE, config_path)
     observed_round = await _probe_nodes(read_config(config_path))
@@ -69,14 +81,20 @@ async def restore_backup(
     # A second restore of this backup must also skip the rounds that follow this one.
     update = {"opened_round_number": last_opened_round + 1, "unix_time_ms": now_ms}
     write_manifest(backup_path, msgspec.structs.replace(manifest, **update))
-    next_round_number = _install_databases(
-        backup_path, pool_path, config, last_opened_round + 1, keep_addresses
+    changes = LaterChanges(
+        gradient_batch_count=max(limit.gradient_batch_count for limit in limits),
+        segments=[record.segment for record in read_segment_records(pool_path, ())],
+        is_complete=has_records,
+    )
+    state = _install_databases(
+        backup_path, pool_path, config, changes, last_opened_round + 1, keep_addresses
     )
     copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
-    return RestoreResult(manifest.final_round_number, next_round_number)
+    skip_count = state.used_batch_count - sum(item.held_out_batch_count for item in state.data)
+    return RestoreResult(final_round, state.next_round_number, has_records, max(0, skip_count))
 
 
-def compute_round_bound(manifest: Manifest, config: PoolConfig, now_ms: int) -> int:
+def compute_round_bound(manifest: Manifest, limits: Sequence[UsageLimit], now_ms: int) -> int:
     """Return the last round that can have opened by `now_ms`: each lasts its commit window."""
     elapsed_ms = now_ms - manifest.unix_time_ms
     if elapsed_ms < 0:
@@ -84,7 +102,7 @@ def compute_round_bound(manifest: Manifest, config: PoolConfig, now_ms: int) -> 
             "this machine's clock is earlier than the backup; correct it, or pass "
             "--last-opened-round"
         )
-    window_ms = min(manifest.commit_window_ms, config.parameters.commit_window_ms)
+    window_ms = min(manifest.commit_window_ms, *(limit.commit_window_ms for limit in limits))
     return manifest.opened_round_number + elapsed_ms // window_ms + 2  # one round for clock skew
 
 
@@ -126,10 +144,11 @@ def _install_databases(
     backup_path: Path,
     pool_path: Path,
     config: PoolConfig,
+    changes: LaterChanges,
     next_round_number: int,
     keep_addresses: bool,
-) -> int:
-    """Give each coordinator the rebased database, and return the number of the next round."""
+) -> PoolState:
+    """Give each coordinator the rebased database, and return its state."""
     with TemporaryDirectory(dir=pool_path) as name:
         directory = Path(name)
         copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
@@ -139,9 +158,9 @@ def _install_databases(
         for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
             copy_file(source, directory / SETTLEMENTS_DIRECTORY / source.name)
         path = directory / DATABASE_FILE_NAME
-        next_round_number = rebase_database(
-            PoolDirectory(directory), path, next_round_number, keep_addresses
+        state = rebase_database(
+            PoolDirectory(directory), path, next_round_number, keep_addresses, changes
         )
         for node in config.coordinators:
             copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
-    return next_round_number
+    return state

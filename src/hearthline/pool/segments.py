@@ -43,7 +43,7 @@ def write_segment_record(pool_path: Path, record: SegmentRecord) -> None:
 
 
 def mark_segment_withdrawn(pool_path: Path, segment: DataSegment) -> None:
-    """Keep `segment` from being published again if a restore removes it from the log."""
+    """Record the withdrawal of `segment`, so that a restore repeats it."""
     if (path := _get_record_path(pool_path, segment)).exists():
         withdrawn = replace(segment, is_withdrawn=True)
         write_segment_record(pool_path, replace(_read_record(path), segment=withdrawn))

@@ -1,0 +1,46 @@
+"""The operator's record of how fast rounds could use seeds and held-out batches.
+
+It outlasts a loss of the ledger, so that a restore can skip everything that may be public.
+"""
+
+from pathlib import Path
+
+import msgspec
+
+from hearthline.pool.files import write_atomically
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
+
+USAGE_LIMITS_FILE = "usage-limits.json"
+
+
+class UsageLimit(msgspec.Struct, frozen=True):
+    """Parameters that were set or backed up during or after round `round_number`."""
+
+    round_number: int
+    commit_window_ms: int
+    gradient_batch_count: int
+
+
+def build_usage_limit(round_number: int, parameters: Parameters) -> UsageLimit:
+    """Return the part of `parameters` that a restore needs."""
+    batch_count = parameters.scoring.gradient_batch_count
+    return UsageLimit(round_number, parameters.commit_window_ms, batch_count)
+
+
+def read_usage_limits(pool_path: Path, first_round: int = 0) -> list[UsageLimit]:
+    """Return the limits that were recorded from `first_round` on."""
+    path = pool_path / USAGE_LIMITS_FILE
+    try:
+        limits = msgspec.json.decode(path.read_bytes(), type=list[UsageLimit])
+    except FileNotFoundError:
+        return []
+    except msgspec.DecodeError as error:
+        raise HearthlineError(f"{path} is corrupt: {error}") from error
+    return [limit for limit in limits if limit.round_number >= first_round]
+
+
+def record_usage_limit(pool_path: Path, limit: UsageLimit) -> None:
+    """Add `limit` to the record. Call this before its parameters are logged."""
+    limits = [*read_usage_limits(pool_path), limit]
+    write_atomically(pool_path / USAGE_LIMITS_FILE, msgspec.json.encode(limits))
