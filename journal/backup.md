@@ -18,6 +18,19 @@ computed from the original time can fall on a round that the first restored pool
 restore therefore writes its round and time into the backup's manifest. A backup also has no
 `genesis.json` under that name, so it cannot be started as a pool by mistake.
 
+**Changes after the backup.** The bound assumed the backup's parameters and segments. A later
+withdrawal moves the lost pool into the next segment, and a value that was raised and lowered again
+leaves no trace in `pool.toml`. The opposite error existed too: a day-old backup of a pool with 297
+batches skipped 3,535, and took the rest from all data added afterwards.
+
+| Option | Outcome |
+|---|---|
+| Skip the lost rounds' batches in every segment, at the highest possible count | Not built. It uses up small pools, and still misses segments that the backup lacks. |
+| Ask the storage nodes | Not built. On one machine they are lost with the coordinator. |
+| Record each change in the operator's directory before it is logged | Chosen, as for settlements. That record also limits the skip to data that existed. |
+
+If that directory is lost too, nothing can know. The restore then says so.
+
 **Taking the backup.** Copying a coordinator's SQLite file needs a shell on that machine, while the
 document fingerprints and keys are in the operator's directory, and the file trails the log by up to a
 second. The command uses the coordinators' snapshot endpoint instead, after waiting until one has

@@ -10,7 +10,7 @@ Another `--field` or `--text-unit` had the same effect.
 | Hash the messages instead of their rendering | Kept. It cannot help a pool of 0.1.0, or another field. |
 | Drop a document with any 8-gram of held-out data | Not built: every conversation shares its template. |
 | Compare 8-grams that are held out and not public, sampled by hash to bound memory | With one in eight, it published 2, 5 and 25 of 347 held-out paragraphs in the three cases below. |
-| The same without sampling, indexing 2^25 n-grams at a time | Chosen. Each part costs one scan of the training files. |
+| The same without sampling, indexing 2^25 n-grams at a time | Chosen. |
 
 The test adds 4,000 known paragraphs of Perl's manual in another form, with 2,000 new ones, using
 SmolLM2's tokenizer:
@@ -30,6 +30,12 @@ The price is new documents that are dropped. Adding the second half of a corpus 
 
 On a pool that 0.1.0 created with the dated template and that was then upgraded, the same file added
 nothing. Together with 2,000 new conversations, it published 0 of 250 held-out ones.
+
+**Scans.** At first each part cost one scan of the training files, six for a 10 GB corpus. Now one
+scan passes through a Bloom filter of all held-out n-grams, and the parts read only what passed.
+With 226 million synthetic public tokens, a tenth of them repeated phrases, and the index and filter
+scaled down by the same factor of 8, 16% passed. Alternating on a busy machine, the comparison took
+136, 69 and 188 s before, and 39, 44 and 38 s after, with equal results. The 10 GB run was not repeated.
 
 **Within one segment,** the same comparison returns near-duplicates of training text to the training
 set. That took 0.3 of 10 percentage points from the held-out share of the manual. For the templated

@@ -225,7 +225,9 @@ class SegmentBuilder:
         The third result orders them for holding out: those that are clearly new come first.
         """
         finder = OverlapFinder(spool, self._tokenizer)
-        exposing = finder.find_exposing_documents(kept, self._read_held_out(), self._read_public)
+        with tempfile.TemporaryFile(dir=self._pool_path) as file:
+            public = self._read_public()
+            exposing = finder.find_exposing_documents(kept, self._read_held_out, public, file)
         shares = finder.measure_public_shares(kept, self._read_public(), max_occurrence_count=1)
         is_public = shares >= _PUBLIC_SHARE
         for record in self._records:

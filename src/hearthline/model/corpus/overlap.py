@@ -8,20 +8,25 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import IO, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.model.corpus.spool import Block, Mask, Spool
+from hearthline.model.corpus.spool import BLOCK_TOKEN_COUNT, Block, Mask, Spool
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.protocol.tokens import UNSCORED_FLAG
 
 Hashes = NDArray[np.uint64]
+BlockReader = Callable[[], Iterator[Block]]
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
 
 _NGRAM_LENGTH = 8  # about six words; a power of two
 _CHARACTER_NGRAM_LENGTH = 32
 _MAX_CHARACTER_VOCABULARY_SIZE = 512
 _MAX_INDEX_SIZE = 2**25  # n-grams, which take under 2 GB while they are indexed
+_MAX_FILTER_BITS = 30  # of an index into a filter, which then takes 1 GiB
 _THREAD_COUNT = 4
 _NGRAMS_PER_SHARE = 64  # on average per document; these estimate a share well enough
 _MAX_SHARE_STRIDE = 4  # unless the index would be too large, since some documents are short
@@ -29,20 +34,37 @@ _EXPOSING_SHARE = 1 / 3
 _MULTIPLIER = 0x9E3779B97F4A7C15
 
 
+class _Filter:
+    """A Bloom filter with two probes, for about `hash_count` hashes."""
+
+    def __init__(self, hash_count: int) -> None:
+        self._flags = np.zeros(1 << min(_MAX_FILTER_BITS, (4 * hash_count).bit_length()), np.bool_)
+
+    def _select_flags(self, hashes: Hashes, probe_index: int) -> NDArray[np.int64]:
+        shift = 64 - _MAX_FILTER_BITS * (probe_index + 1)
+        return (hashes.view(np.int64) >> shift) & (len(self._flags) - 1)
+
+    def add_hashes(self, hashes: Hashes) -> None:
+        for probe_index in range(2):
+            self._flags[self._select_flags(hashes, probe_index)] = True
+
+    def find_candidates(self, hashes: Hashes) -> NDArray[np.int64]:
+        """Return the positions in `hashes` of all added values, and of a few others."""
+        positions = np.flatnonzero(self._flags.take(self._select_flags(hashes, 0)))
+        return positions.compress(self._flags.take(self._select_flags(hashes[positions], 1)))
+
+
 class _Index:
-    """Sorted distinct hashes, with a bit filter that answers most misses in one memory access."""
+    """Sorted distinct hashes, with a filter that answers most misses."""
 
     def __init__(self, hashes: Hashes) -> None:
         self.hashes = hashes
-        self._filter = np.zeros(1 << (4 * len(hashes)).bit_length(), np.bool_)
-        self._filter[self._select_bits(hashes)] = True
-
-    def _select_bits(self, hashes: Hashes) -> NDArray[np.int64]:
-        return (hashes.view(np.int64) >> 20) & (len(self._filter) - 1)
+        self._filter = _Filter(len(hashes))
+        self._filter.add_hashes(hashes)
 
     def find_hashes(self, hashes: Hashes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the positions of the shared values in `hashes`, and those in the index."""
-        candidates = np.flatnonzero(self._filter[self._select_bits(hashes)])
+        candidates = self._filter.find_candidates(hashes)
         candidates = candidates[hashes[candidates].argsort()]  # ordered searches share cache lines
         slots = np.searchsorted(self.hashes, hashes[candidates]).clip(max=len(self.hashes) - 1)
         is_found = self.hashes[slots] == hashes[candidates]
@@ -58,20 +80,23 @@ class OverlapFinder:
         self._ngram_length = _CHARACTER_NGRAM_LENGTH if has_characters else _NGRAM_LENGTH
 
     def find_exposing_documents(
-        self, mask: Mask, held_out: Iterator[Block], read_public: Callable[[], Iterator[Block]]
+        self, mask: Mask, read_held_out: BlockReader, public: Iterator[Block], file: IO[bytes]
     ) -> Mask:
         """Return which documents in `mask` would publish text of `held_out`.
 
         Only n-grams that are not public are secret, which excludes templates and boilerplate.
         A document exposes text if a third of it is secret, or if it has a third of the secret
         n-grams of a passage: the part of a held-out row between two end tokens. Sampling would
-        miss short documents, so large held-out data is indexed part by part.
+        miss short documents, so large held-out data is indexed part by part. The empty temporary
+        `file` keeps the few n-grams of `public` that those parts need, so `public` is read once.
         """
+        self._write_candidates(read_held_out, public, file)
+        held_out = read_held_out()
         is_exposing, secret_counts = np.zeros_like(mask), np.zeros(len(mask), np.int32)
         other_counts = self._spool.lengths - (self._ngram_length - 1)
         for first_block in held_out:
             index, passages = self._index_passages(itertools.chain([first_block], held_out))
-            is_secret = ~self._mark_found(index, read_public())
+            is_secret = ~_mark_found(index, _read_hashes(file), np.asarray)
             # A few n-grams of a short passage match by chance.
             limits = np.maximum(
                 _EXPOSING_SHARE * np.bincount(passages[is_secret]), self._ngram_length / 2
@@ -109,7 +134,12 @@ class OverlapFinder:
         index, documents, starts = _sort_hashes(hash_parts, owner_parts)
         counts = np.diff(starts, append=len(documents))
         is_distinctive = (counts <= max_occurrence_count).repeat(counts)
-        is_public = self._mark_found(index, public, stride).repeat(counts)
+
+        def sample_block(block: Block) -> Hashes:
+            hashes = self._hash_ngrams(block)
+            return hashes[_sample_hashes(hashes, stride)]
+
+        is_public = _mark_found(index, public, sample_block).repeat(counts)
         shares = np.bincount(documents[is_distinctive & is_public], minlength=len(mask)).astype("f")
         with np.errstate(invalid="ignore"):
             shares /= np.bincount(documents[is_distinctive], minlength=len(mask))
@@ -132,17 +162,21 @@ class OverlapFinder:
         index, passages, starts = _sort_hashes(hash_parts, passage_parts)
         return index, passages[starts]
 
-    def _mark_found(self, index: _Index, blocks: Iterator[Block], stride: int = 1) -> Mask:
-        def find_slots(block: Block) -> NDArray[np.int64]:
-            hashes = self._hash_ngrams(block)
-            return index.find_hashes(hashes[_sample_hashes(hashes, stride)])[1]
+    def _write_candidates(
+        self, read_held_out: BlockReader, public: Iterator[Block], file: IO[bytes]
+    ) -> None:
+        """Write to `file` the n-grams of `public` that the held-out data may have."""
+        held_out_filter = _Filter(sum(len(block.tokens) for block in read_held_out()))
+        for block in read_held_out():
+            held_out_filter.add_hashes(self._hash_ngrams(block))
 
-        is_found = np.zeros(len(index.hashes), np.bool_)
-        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            while group := list(itertools.islice(blocks, 16 * _THREAD_COUNT)):
-                for slots in executor.map(find_slots, group):
-                    is_found[slots] = True
-        return is_found
+        def filter_block(block: Block) -> Hashes:
+            hashes = self._hash_ngrams(block)
+            hashes = np.sort(hashes[held_out_filter.find_candidates(hashes)])
+            return hashes[_mark_first(hashes)]
+
+        for hashes in _map_in_threads(filter_block, public):
+            file.write(hashes.data)
 
     def _hash_ngrams(self, block: Block) -> Hashes:
         """Return the hash of the n-gram at each position, by repeatedly doubling its length."""
@@ -165,6 +199,35 @@ class OverlapFinder:
         return hashes[positions[is_inside]], positions[is_inside], block.indexes[owners[is_inside]]
 
 
+def _map_in_threads(
+    function: Callable[[ItemT], ResultT], items: Iterator[ItemT]
+) -> Iterator[ResultT]:
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        while group := list(itertools.islice(items, 16 * _THREAD_COUNT)):
+            yield from executor.map(function, group)
+
+
+def _mark_found(
+    index: _Index, items: Iterator[ItemT], get_hashes: Callable[[ItemT], Hashes]
+) -> Mask:
+    is_found = np.zeros(len(index.hashes), np.bool_)
+    for slots in _map_in_threads(lambda item: index.find_hashes(get_hashes(item))[1], items):
+        is_found[slots] = True
+    return is_found
+
+
+def _read_hashes(file: IO[bytes]) -> Iterator[Hashes]:
+    file.seek(0)
+    while data := file.read(8 * BLOCK_TOKEN_COUNT):
+        yield np.frombuffer(data, np.uint64)
+
+
+def _mark_first(sorted_hashes: Hashes) -> Mask:
+    is_first = np.ones(len(sorted_hashes), np.bool_)
+    is_first[1:] = sorted_hashes[1:] != sorted_hashes[:-1]
+    return is_first
+
+
 def _sample_hashes(hashes: Hashes, stride: int) -> Mask:
     return hashes <= np.uint64((2**64 - 1) // stride)
 
@@ -181,7 +244,6 @@ def _sort_hashes(
     label_parts.clear()
     labels = labels[hashes.argsort()]
     hashes.sort()
-    is_first = np.ones(len(hashes), np.bool_)
-    is_first[1:] = hashes[1:] != hashes[:-1]
+    is_first = _mark_first(hashes)
     hashes = hashes[is_first]
     return _Index(hashes), labels, np.flatnonzero(is_first)
