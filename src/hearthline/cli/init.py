@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from hearthline.model.corpus.options import DataReport
     from hearthline.pool.config import PoolConfig
     from hearthline.pool.directory import PoolDirectory
+    from hearthline.protocol.parameters import Parameters
 
 _NODES_METAVAR = "COUNT|URLS"
 
@@ -197,6 +198,15 @@ def _build_config(
         raise typer.BadParameter(str(error)) from error
 
 
+def _describe_pay(parameters: "Parameters") -> str:
+    count, budget = parameters.full_reward_worker_count, parameters.total_budget
+    return (
+        f"up to {parameters.round_reward:,} per round, reached "
+        f"{f'with {count:,} workers' if count else 'at capacity'}; "
+        f"total_budget is {f'{budget:,}' if budget else 'unlimited'}"
+    )
+
+
 def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -> None:
     from hearthline.compat.v1.state import load_initial_state
     from hearthline.operations.administration import compute_forecast
@@ -226,6 +236,7 @@ def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -
             "Update size": f"{update_size / 1e6:.2f} MB",
             "Training tokens": token_count,
             "Held-out data": data_options.describe_forecast(forecast),
+            "Pay": _describe_pay(state.parameters),
             "Configuration": pool.config_path,
             "URL": ",".join(pool.config.coordinator_urls),
             "Start here": f"hearthline up {shlex.quote(str(pool.path))}",

@@ -55,6 +55,7 @@ ProgressCallback = Callable[[float, float], None]  # the completed share, and th
 
 _SEED = hash_tagged("calibration")
 _TRIAL_COUNT = 2
+_TRIAL_TOKEN_SHARE = 0.85  # for the time estimate; the known answers are the rest
 _MAX_TRIAL_BATCH_COUNT = 4  # held-out batches that are as long as a trial's shard, at most
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
@@ -152,11 +153,14 @@ def _measure_reference(
 ) -> Reference:
     """Train and measure trial updates on disjoint rows of `tokens`."""
     spec, count = network.spec, procedure.shard_sequence_count
-    sizes = [count_public_sequences(procedure), max(count, 2 * spec.batch_sequence_count)]
-    bounds = np.cumsum(sizes + _TRIAL_COUNT * [count])
-    rows = _draw_rows(tokens, int(bounds[-1]), np.random.default_rng(0))
-    public, batch, *shards = np.split(rows, bounds[:-1])
-    trials = [jobs.submit_job(_run_trial, procedure, adapter, public, shard) for shard in shards]
+    sizes = _TRIAL_COUNT * [count_public_sequences(procedure), count]
+    row_count = sum(sizes) + max(count, _TRIAL_COUNT * spec.batch_sequence_count)
+    rows = _draw_rows(tokens, row_count, np.random.default_rng(0))
+    *parts, batch = np.split(rows, np.cumsum(sizes))
+    trials = [
+        jobs.submit_job(_run_trial, procedure, adapter, public, shard)
+        for public, shard in zip(parts[::2], parts[1::2], strict=True)
+    ]
     gradient = jobs.wait_for_result(jobs.submit_job(compute_gain_gradient, adapter, batch))
     files = [jobs.wait_for_result(trial) for trial in trials]
     trained = adapter + dequantize_update(spec, decode_update(spec, count, files[0])[0])
@@ -171,9 +175,14 @@ def _measure_reference(
     )
     challenge = RoundChallenge(_SEED, _build_trial_rules(spec, unlimited, count))
     quantized = quantize_gradient(gradient, unlimited.gradient_exponent)
-    scorer = UpdateScorer(network, adapter, challenge, batch, quantized)
-    shard = Shard(_SEED, _SEED, count)
-    samples = [(scorer.measure_update(shard, data), count) for data in files]
+    scorers = (
+        UpdateScorer(network, adapter, challenge, slice_rows, quantized)
+        for slice_rows in np.array_split(batch, _TRIAL_COUNT)
+    )
+    samples = [
+        (scorer.measure_update(Shard(_SEED, _SEED, count), data), count)
+        for scorer, data in zip(scorers, files, strict=True)
+    ]
     reference = summarize_samples(unlimited, samples)
     if reference.divergence >= _MAX_TRIAL_DIVERGENCE or reference.max_update_norm <= 1:
         raise HearthlineError(
@@ -181,62 +190,66 @@ def _measure_reference(
             f"by {reference.divergence / LOSS_SCALE:.3g} nats, expected more than 0 and less than "
             f"{_MAX_TRIAL_DIVERGENCE / LOSS_SCALE:g}; use another rate, or leave it unset"
         )
-    return reference
+    # Each trial has its own preconditioner and slice, as each round does. A round can exceed the
+    # trials by as much as they differ.
+    lowest = max(reference.divergence // 4 + 1, min(row.divergence for row, _ in samples))
+    return replace(reference, divergence=reference.divergence**2 // lowest)
 
 
-def calibrate_reference(
-    network: Network,
-    procedure: TrainingProcedure,
-    adapter: Adapter,
-    training_tokens: Tokens,
-    report_progress: ProgressCallback = lambda share, elapsed_s: None,
-) -> Reference:
-    """Return the reference for a first round of `procedure` from `adapter`.
+def _shorten_procedure(spec: ModelSpec, procedure: TrainingProcedure) -> TrainingProcedure:
+    """Return a trial with as many steps on fewer rows.
 
-    A long shard is tried with as many steps on fewer rows. That gives updates of about the same
-    size, and a larger excess per row.
+    That gives updates of about the same size, and a larger excess per row.
     """
-    spec, shard_count = network.spec, procedure.shard_sequence_count
-    step_count = -(-shard_count // procedure.training_batch_size)
+    step_count = -(-procedure.shard_sequence_count // procedure.training_batch_size)
     batch_size = max(1, _MAX_TRIAL_BATCH_COUNT * spec.batch_sequence_count // step_count)
     batch_size = min(batch_size, procedure.training_batch_size)
-    count = min(shard_count, step_count * batch_size)
-    trial = replace(procedure, shard_sequence_count=count, training_batch_size=batch_size)
+    count = min(procedure.shard_sequence_count, step_count * batch_size)
+    return replace(procedure, shard_sequence_count=count, training_batch_size=batch_size)
+
+
+def _estimate_trial_tokens(network: Network, trial: TrainingProcedure, tokens: Tokens) -> float:
+    """Return about how many tokens the jobs of `_measure_reference` count."""
+    count, batch_size = trial.shard_sequence_count, network.spec.batch_sequence_count
     gradient_count = _TRIAL_COUNT * (count + count_public_sequences(trial))
-    gradient_count += max(count, 2 * spec.batch_sequence_count)
+    gradient_count += max(count, 2 * batch_size)
     row_count = GRADIENT_PASS_COST * gradient_count + ROW_PASS_COUNT * _TRIAL_COUNT * count
-    passes = network.split_passes(training_tokens[: spec.batch_sequence_count])
-    total_count = row_count * statistics.mean(trim_padding(rows).shape[1] for rows in passes)
-
-    def report_tokens(token_count: int, elapsed_s: float) -> None:
-        report_progress(min(1.0, token_count / total_count), elapsed_s)
-
-    with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
-        reference = _measure_reference(network, jobs, trial, adapter, training_tokens)
-    excess = reference.excess * count // shard_count
-    return replace(
-        reference,
-        excess=excess,
-        sequence_count=shard_count,
-        path_length=compute_path_length(procedure),
-    )
+    passes = network.split_passes(tokens[:batch_size])
+    return row_count * statistics.fmean(trim_padding(rows).shape[1] for rows in passes)
 
 
 def _build_configuration(
     network: Network,
     parameters: Parameters,
-    reference: Reference,
-    initial_adapter: Adapter,
+    adapters: tuple[Adapter, Adapter],
+    training_tokens: Tokens,
     evaluation_tokens: Tokens,
+    report_progress: ProgressCallback,
 ) -> Configuration:
+    """Run the trials from the first of `adapters`, and the known answers from the initial one."""
+    (adapter, initial_adapter), spec = adapters, network.spec
     procedure = compute_procedure(parameters, ScheduleState())
-    rules = _build_trial_rules(network.spec, reference, procedure.shard_sequence_count)
-    with limit_thread_count(network.max_thread_count):
+    trial, shard_count = _shorten_procedure(spec, procedure), procedure.shard_sequence_count
+    total_count = _estimate_trial_tokens(network, trial, training_tokens) / _TRIAL_TOKEN_SHARE
+
+    def report_tokens(token_count: int, elapsed_s: float) -> None:
+        report_progress(min(1.0, token_count / total_count), elapsed_s)
+
+    with start_jobs(network, _TRIAL_COUNT + 2, report_tokens) as jobs:
+        replay = jobs.submit_job(build_replay_test, procedure, initial_adapter, evaluation_tokens)
+        reference = _measure_reference(network, jobs, trial, adapter, training_tokens)
+        reference = replace(
+            reference,
+            excess=reference.excess * trial.shard_sequence_count // shard_count,
+            sequence_count=shard_count,
+            path_length=compute_path_length(procedure),
+        )
+        rules = _build_trial_rules(spec, reference, shard_count)
         return Configuration(
             parameters=parameters,
             reference=reference,
             self_test=build_self_test(network, initial_adapter, evaluation_tokens, rules),
-            replay_test=build_replay_test(network, procedure, initial_adapter, evaluation_tokens),
+            replay_test=jobs.wait_for_result(replay),
         )
 
 
@@ -260,9 +273,8 @@ def calibrate_pool(
         network, adapter, training_tokens, parameters, training_sequence_count, options
     )
     parameters = replace(parameters, training=training)
-    procedure = compute_procedure(parameters, ScheduleState())
-    reference = calibrate_reference(network, procedure, adapter, training_tokens, report_progress)
-    return _build_configuration(network, parameters, reference, initial_adapter, evaluation_tokens)
+    inputs = ((adapter, initial_adapter), training_tokens, evaluation_tokens)
+    return _build_configuration(network, parameters, *inputs, report_progress)
 
 
 def calibrate_model(
@@ -291,14 +303,14 @@ def calibrate_model(
     )
     network.spec = spec = replace(spec, scale_exponent=choose_scale_exponent(training))
     parameters = replace(parameters, training=training)
-    procedure = compute_procedure(parameters, ScheduleState())
-    reference = calibrate_reference(network, procedure, adapter, training_tokens, report_progress)
+    inputs = ((adapter, adapter), training_tokens, evaluation_tokens)
+    configuration = _build_configuration(network, parameters, *inputs, report_progress)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     pass_count = (GRADIENT_PASS_COST + ROW_PASS_COUNT) * training.shard_sequence_count
     return Calibration(
         spec,
         adapter,
-        _build_configuration(network, parameters, reference, adapter, evaluation_tokens),
+        configuration,
         evaluation_time_ms=math.ceil(sequence_time_ms * spec.batch_sequence_count),
         training_time_ms=math.ceil(sequence_time_ms * pass_count),
         network=network,

@@ -1,7 +1,7 @@
 """Runs independent jobs on one base model at the same time, and reports their progress.
 
 Threads inside one pass synchronize after every operation, thousands of times per pass. Separate
-passes need no synchronization (journal/init-speed.md).
+passes need no synchronization.
 """
 
 import copy
@@ -22,6 +22,12 @@ ResultT = TypeVar("ResultT")
 ProgressCallback = Callable[[int, float], None]  # tokens through the model, and elapsed seconds
 
 _POLL_INTERVAL_S = 0.5
+_THREAD_DIVISOR = 8  # trial passes are short, so they keep fewer threads busy than whole ones
+
+
+def count_pass_threads(network: Network) -> int:
+    """Return the most threads that speed up one short pass of `network`."""
+    return max(1, network.max_thread_count // _THREAD_DIVISOR)
 
 
 class JobRunner:
@@ -70,7 +76,7 @@ def start_jobs(
 ) -> Iterator[JobRunner]:
     """Divide torch's threads among concurrent jobs. On exit, jobs stop before their next pass."""
     job_count = min(max_job_count, torch.get_num_threads())
-    thread_count = min(network.max_thread_count, torch.get_num_threads() // job_count)
+    thread_count = min(count_pass_threads(network), torch.get_num_threads() // job_count)
     with limit_thread_count(thread_count), ThreadPoolExecutor(job_count) as executor:
         runner = JobRunner(network, executor, report_progress)
         try:

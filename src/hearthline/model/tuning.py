@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hearthline.model.adapter import Adapter
 from hearthline.model.kernels import limit_thread_count, use_reproducible_kernels
 from hearthline.model.network import Network, count_targets, trim_padding
+from hearthline.model.parallel import count_pass_threads
 from hearthline.model.preconditioner import Preconditioner
 from hearthline.model.presets import ModelOptions
 from hearthline.model.training import UPDATE_RMS_UNITS, run_steps
@@ -31,7 +32,7 @@ _MAX_TRIAL_COUNT = 5
 _MAX_RATE_CHANGE = 8.0  # from one trial to the next
 _FINAL_RATE_CHANGE = 1.5  # a smaller change needs no further trial
 _MAX_RATE_RATIO = 20  # of an operator's rate to the tuned one
-_TARGET_DIVERGENCE = 0.1  # in nats per token (journal/training-schedule.md)
+_TARGET_DIVERGENCE = 0.1  # in nats per token; near the best rate on three models
 
 
 def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) -> float:
@@ -111,7 +112,8 @@ def tune_training(
         shard_size = max(1, size // batch_size) * batch_size
     # More steps carry an update further, so a long shard needs shorter ones.
     rate_share = min(1.0, _FULL_RATE_SHARD_SIZE / shard_size) ** 0.25
-    rate = float(f"{rate_share * search_learning_rate(network, adapter, rows):.2g}")
+    with limit_thread_count(count_pass_threads(network)):
+        rate = float(f"{rate_share * search_learning_rate(network, adapter, rows):.2g}")
     if options.learning_rate and options.learning_rate > _MAX_RATE_RATIO * rate:
         raise HearthlineError(
             f"learning_rate ({options.learning_rate:g}) is over {_MAX_RATE_RATIO} times the rate "

@@ -14,6 +14,7 @@ from hearthline.model.corpus.builder import BuiltSegment, SegmentBuilder, Segmen
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.sources import PUBLIC_CORPUS_NOTE, Source, list_sources
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
+from hearthline.model.memory import keep_freed_memory
 from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
@@ -25,6 +26,7 @@ from hearthline.pool.files import fill_empty_directory, write_atomically, write_
 from hearthline.pool.keys import load_or_create_key
 from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
+from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.parameters import Parameters
@@ -85,6 +87,8 @@ def create_pool(
         validators = [*validator_keys, *_create_keys(path, "validator", validator_count)]
         if "quorum_size" not in fixed_names:
             parameters = fit_quorum_size(parameters, len(set(validators)), report_progress)
+        if "full_reward_worker_count" not in fixed_names:
+            parameters = fit_full_reward_count(parameters, len(set(validators)))
 
         report_progress(f"Loading model {model}")
         name, model_directory = locate_model(model, revision)
@@ -110,7 +114,7 @@ def create_pool(
                 parameters, batch_count // round_count, report_progress
             )
 
-        report_progress("Calibrating with reference training runs")
+        report_progress("Calibrating with reference training runs, which can take minutes")
         options = replace(options, sequence_length=built.sequence_length)
         genesis, parameters = builder.build_genesis(
             built, options, parameters, validators, fixed_names
@@ -137,6 +141,18 @@ def fit_quorum_size(
         f"raise it to {parameters.quorum_size} before others join"
     )
     return replace(parameters, quorum_size=majority)
+
+
+def fit_full_reward_count(parameters: Parameters, validator_count: int) -> Parameters:
+    """Pay the workers in full from the number of updates that the validators can audit.
+
+    The validators reach their full pay at about that number too. With the far larger capacity
+    instead, they would receive most of a small pool's payout.
+    """
+    count = compute_audits_per_round(
+        parameters, max(1, validator_count), parameters.first_audit_size
+    )
+    return replace(parameters, full_reward_worker_count=min(count, parameters.max_workers))
 
 
 def fit_gradient_batch_count(
@@ -231,6 +247,7 @@ class _GenesisBuilder:
         """Calibrate the model on the segment `built` and write the initial model."""
         directory, length = self._public_directory, built.sequence_length
         (evaluation_tokens,) = built.evaluation_batches
+        keep_freed_memory()
         result = calibrate_model(
             self._base_directory,
             options,

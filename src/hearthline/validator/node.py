@@ -12,6 +12,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.retries import wait_for_pool
 from hearthline.client.storage import StorageClient
 from hearthline.model.kernels import set_thread_count
+from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key, pin_pool_id
@@ -21,7 +22,6 @@ from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
 from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
-from hearthline.validator.memory import keep_freed_memory
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from hearthline.client.accounts import warn_about_missing_address
 from hearthline.model.kernels import set_thread_count
+from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
 from hearthline.service import serve_application
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
@@ -34,6 +35,7 @@ async def run_worker(
 
     `listen` ("host:port") serves health and metrics. `thread_count` defaults to torch's choice.
     """
+    keep_freed_memory()
     monitor = WorkerMonitor()
     async with contextlib.AsyncExitStack() as stack:
         if listen is not None:

@@ -10,8 +10,8 @@ _MAX_UNUSED_SIZE = 2**30
 def keep_freed_memory() -> None:
     """Make glibc reuse freed buffers of any size, instead of mapping new pages for each.
 
-    Every update needs several adapter-sized buffers. In a virtual machine, their page faults cost
-    more than the model passes.
+    Logits and adapters need large buffers. In a virtual machine, their page faults can cost as
+    much as the model passes.
     """
     if platform.libc_ver()[0] == "glibc":
         options = {_M_ARENA_MAX: 1, _M_MMAP_MAX: 0, _M_TRIM_THRESHOLD: _MAX_UNUSED_SIZE}
