@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt files. Check its disk."
+      - alert: HearthlineArchiveFails
+        expr: hearthline_storage_archive_failures > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to the object store. Its log names the cause."
       - alert: HearthlineHeldOutDataLow
         expr: min(hearthline_remaining_rounds) < 50
         for: 5m

@@ -32,6 +32,7 @@ tests:
       - {series: 'hearthline_down_storage_nodes', values: 1x60}
       - {series: 'hearthline_storage_free_bytes', values: 9000-100x60}
       - {series: 'hearthline_storage_corrupt_blobs', values: 0x30 1x29}
+      - {series: 'hearthline_storage_archive_failures', values: 1x60}
       - {series: 'hearthline_remaining_rounds', values: 9x60}
       - {series: 'hearthline_spent_amount', values: 95x60}
       - {series: 'hearthline_budget_amount', values: 100x60}
@@ -45,7 +46,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 12}]
   - name: a stopped pool raises only HearthlineTrainingStopped
     interval: 1m
     input_series:

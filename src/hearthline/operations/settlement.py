@@ -23,8 +23,14 @@ from hearthline.protocol.ledger.settlements import (
 )
 
 _SHARED_COLUMNS = ("first_round", "last_round", "pool_id", "payment_count", "root")
+_DATE_WORDS = (
+    "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|"
+    "nov(ember)?|dec(ember)?|[ap]m|(?<=[0-9])[tz]"
+)
 # Text that a spreadsheet would evaluate, or convert to a number, a date or a truth value.
-_CONVERTIBLE_PATTERN = re.compile(r"(?is)[^a-z0-9].*|\d[\d\s.,:/%e+-]*|true|false")
+_CONVERTIBLE_PATTERN = re.compile(
+    rf"(?is)[^a-z0-9].*|\d[\d\s.,:/%e+-]*|true|false|(?=.*\d)([\d\s.,:/+-]|{_DATE_WORDS})+"
+)
 
 
 class SettleResult(NamedTuple):
