@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from hearthline.operations.record_checks import find_record_problems
+from hearthline.operations.record_checks import StoredRecord, find_stored_problems
 from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.protocol.records import RoundRecord
 from tests.support.operations import sign_record
@@ -39,9 +39,10 @@ def modify_record(pool, record, path, value):
 
 def list_problems(pool, first, last):
     pending = PendingAmounts()
+    stored = [StoredRecord(msgspec.json.encode(record)) for record in (first, last)]
     return [
-        *find_record_problems(pool.genesis_json, first, None),
-        *find_record_problems(pool.genesis_json, last, first),
+        *find_stored_problems(pool.genesis_json, stored[0], None),
+        *find_stored_problems(pool.genesis_json, stored[1], stored[0]),
         *pending.add_round(first.body),
         *pending.add_round(last.body),
     ]
@@ -99,7 +100,7 @@ def test_header_needs_the_signature_of_the_pool(history):
         ("updates.1.weight", increment_value, "weight is"),
         ("updates.1.reward", 1, "reward is 1"),
         ("validators.0.reward", increment_value, "reward is"),
-        ("validators.0.slashed", 1, "without a gross error"),
+        ("validators.0.slashed", 1, "without a slashable error"),
         ("audit_passed.key", OTHER_DIGEST, "has no audit_passed"),
         ("audit_passed.reason", "audit_waived", "last_waived_round"),
         ("audit_passed.vested", 10**12, "is pending"),

@@ -60,7 +60,7 @@ def plan_deployment(
             storage_count=storage_nodes,
             update_size=round(update_mb * 1e6),
             hostile_share=hostile,
-            silent_share=silent,
+            unresponsive_share=silent,
             sequence_length=sequence_length,
             batch_sequence_count=batch_sequence_count,
             parameters=override_parameters(parameters, assignments),

@@ -33,7 +33,7 @@ class Deployment(msgspec.Struct, frozen=True, kw_only=True):
     update_size: int
     storage_count: int | None = None  # None: as many as are needed
     hostile_share: float = 0.15
-    silent_share: float = 0.05
+    unresponsive_share: float = 0.05
     sequence_length: int = 128
     batch_sequence_count: int = 64
     parameters: Parameters = msgspec.field(default_factory=Parameters)
@@ -74,9 +74,9 @@ def compute_plan(deployment: Deployment) -> Plan:
     capacity = compute_capacity(spec, parameters, count)
     _check_deployment(deployment, capacity)
     colluder_count = round(deployment.hostile_share * count)
-    silent_count = round(deployment.silent_share * count)
+    unresponsive_count = round(deployment.unresponsive_share * count)
     leaf_count = compute_committee_count(parameters, count)
-    leaf_risk = compute_leaf_risk(parameters, count, colluder_count, silent_count)
+    leaf_risk = compute_leaf_risk(parameters, count, colluder_count, unresponsive_count)
     vote_risk = compute_vote_risk(parameters, count, colluder_count)
     procedure = compute_procedure(parameters, ScheduleState())
     loss_count = len(procedure.step_candidates) + 2  # with step 0 and the evaluation set
@@ -143,7 +143,7 @@ def _build_spec(deployment: Deployment) -> ModelSpec:
 
 def _check_deployment(deployment: Deployment, capacity: int) -> None:
     count, quorum_size = deployment.validator_count, deployment.parameters.quorum_size
-    if deployment.hostile_share + deployment.silent_share >= 0.5:
+    if deployment.hostile_share + deployment.unresponsive_share >= 0.5:
         raise HearthlineError("the hostile and silent shares must sum to less than 0.5")
     if count < quorum_size:
         raise HearthlineError(

@@ -45,14 +45,6 @@ class StoredRecord:
         self.view = decode_record(data)
 
 
-def find_record_problems(
-    genesis_json: bytes, record: RoundRecord, previous: RoundRecord | None
-) -> Iterator[str]:
-    """Check a record of the live version. `previous` is the final round before it, if any."""
-    stored = StoredRecord(msgspec.json.encode(previous)) if previous else None
-    return find_stored_problems(genesis_json, StoredRecord(msgspec.json.encode(record)), stored)
-
-
 def find_stored_problems(
     genesis_json: bytes, stored: StoredRecord, previous: StoredRecord | None
 ) -> Iterator[str]:
@@ -215,7 +207,7 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
     for result, reward in zip(body.validators, validator_rewards, strict=True):
         yield from compare_values(f"validator {result.key}: reward", result.reward, reward)
         if result.slashed and not (result.is_slashable and result.conviction):
-            yield f"validator {result.key} is slashed without a gross error"
+            yield f"validator {result.key} is slashed without a slashable error"
         if result.is_slashable and result.slashed < min_slashed:
             yield f"validator {result.key} lost {result.slashed}, less than slash_percent"
 

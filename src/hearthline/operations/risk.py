@@ -7,19 +7,19 @@ from hearthline.protocol.parameters import Parameters
 
 
 def compute_leaf_risk(
-    parameters: Parameters, validator_count: int, colluder_count: int, silent_count: int
+    parameters: Parameters, validator_count: int, colluder_count: int, unresponsive_count: int
 ) -> float:
     """Return the probability that colluders reach a quorum before an honest validator is drawn.
 
-    Assignments are secret, so it does not matter who chooses the `silent_count` absent validators.
+    Assignments are secret, so it does not matter who chooses the unresponsive validators.
     """
     risk, probabilities = 0.0, [1.0]  # by colluder count, of draws without an honest validator
-    for drawn_count in range(min(validator_count, colluder_count + silent_count)):
+    for drawn_count in range(min(validator_count, colluder_count + unresponsive_count)):
         previous, probabilities = probabilities, [0.0] * (len(probabilities) + 1)
         for count, probability in enumerate(previous):
             share = probability / (validator_count - drawn_count)
             probabilities[count + 1] += share * max(0, colluder_count - count)
-            probabilities[count] += share * max(0, silent_count - (drawn_count - count))
+            probabilities[count] += share * max(0, unresponsive_count - (drawn_count - count))
         if drawn_count + 1 >= min(parameters.committee_size, validator_count):
             quorum = compute_quorum(parameters, drawn_count + 1)
             risk += sum(probabilities[quorum:])

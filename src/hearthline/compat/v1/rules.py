@@ -86,7 +86,7 @@ def compute_rules(
         max_gain=reference.gain * MAX_GAIN_FACTOR,
         max_divergence=max_divergence,
         # That of an update with the reference's gain and 5/6 of the divergence limit. The floor
-        # protects honest updates when the gain collapses (journal/scoring-limits.md).
+        # protects honest updates when the gain collapses.
         max_loss_increase=max(reference.divergence // 4, max_divergence * 5 // 6 - reference.gain),
         max_curvature_ratio=max(
             _MIN_CURVATURE_RATIO_LIMIT, RATIO_SCALE * max_divergence // reference.gain

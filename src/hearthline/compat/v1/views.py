@@ -87,13 +87,6 @@ def decode_header(data: Json) -> RoundHeader:
     return _convert_header(msgspec.json.decode(data, type=v1.RoundHeader))
 
 
-def decode_body(data: Json) -> RoundBody:
-    """Decode a stored body."""
-    if get_protocol_version(data) != 1:
-        return msgspec.json.decode(data, type=RoundBody)
-    return _convert_body(msgspec.json.decode(data, type=v1.RoundBody))
-
-
 def decode_opening(data: Json) -> RoundOpening:
     """Decode a stored opening."""
     if get_protocol_version(data) != 1:
