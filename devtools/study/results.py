@@ -30,7 +30,7 @@ class UpdateOutcome(msgspec.Struct, kw_only=True):
 
 
 class RoundOutcome(msgspec.Struct, kw_only=True):
-    """The verdicts and the step of one round."""
+    """The credits and the step of one round."""
 
     round_number: int
     reference: Reference

@@ -47,7 +47,7 @@ class StudySettings:
     validator_count: int = 400
     commit_count: int = 20_000  # sets the evidence per update, whatever the cohorts' size
     checks_honest_rows: bool = True  # honest rows always pass, so other studies can skip them
-    has_in_round_audits: bool = False  # a replay of each update enters its verdict
+    has_in_round_audits: bool = False  # a replay of each update enters its credit
     replays_accepted_attacks: bool = False  # only to record whether a later audit would pass
     measures_test_gain: bool = False
     merge_updates: Callable[[AcceptedUpdates], NDArray[np.int16]] = merge_by_mean

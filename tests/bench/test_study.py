@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from devtools.study.rounds import StudyRound
+from devtools.study.rounds import StudyRound, run_rounds
 from devtools.study.settings import Cohort, StudySettings
 from hearthline.bench.workers.behavior import HONEST, POISONER
 from hearthline.protocol.scoring.measurements import ZeroReason
 from tests.support.scoring import HONEST_COHORTS, run_honest_study
 
 
-def judge_cohort(cohort, **settings):
+def score_cohort(cohort, **settings):
     pool, states = run_honest_study()
     _, outcome = StudyRound(pool, states[-1], StudySettings(**settings)).run_cohorts([cohort])
     assert len(outcome.updates) == cohort.key_count
@@ -27,13 +27,13 @@ def test_honest_rounds_lower_the_loss():
 
 @pytest.mark.parametrize("behavior", ["honest", "slow"])
 def test_newcomers_are_paid(behavior):
-    assert all(update.reward > 0 for update in judge_cohort(Cohort(behavior, 6, "newcomer")))
+    assert all(update.reward > 0 for update in score_cohort(Cohort(behavior, 6, "newcomer")))
 
 
 @pytest.mark.parametrize(
     ("behavior", "key_count"),
     [
-        ("noise", 20),
+        ("noise", 180),
         ("replay", 3),
         ("replay-disguised", 6),
         ("clone", 4),
@@ -47,7 +47,7 @@ def test_newcomers_are_paid(behavior):
 )
 def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_count):
     reference = run_honest_study()[1][-1].reference
-    for update in judge_cohort(Cohort(behavior, key_count)):
+    for update in score_cohort(Cohort(behavior, key_count)):
         assert not update.has_false_row
         assert (update.zero_reason is None) == (update.label == HONEST)
         assert (update.measurement.excess > reference.excess // 4) == (update.label == HONEST)
@@ -58,12 +58,12 @@ def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_coun
     ["noise-unproven", "clone-unproven", "cached-proof", "partial-proof", "false-declaration"],
 )
 def test_row_checks_find_false_gains(behavior):
-    for update in judge_cohort(Cohort(behavior, 4), commit_count=4800):
+    for update in score_cohort(Cohort(behavior, 4), commit_count=4800):
         assert update.has_false_row == (update.label != HONEST) == (update.reward == 0)
 
 
 def test_poison_inside_an_honest_update_is_harmful():
-    updates = judge_cohort(Cohort("buried-poison", 4))
+    updates = score_cohort(Cohort("buried-poison", 4))
     assert {update.zero_reason for update in updates if update.label == POISONER} == {
         ZeroReason.HARMFUL
     }
@@ -73,14 +73,14 @@ def test_poison_inside_an_honest_update_is_harmful():
     "behavior", ["honest", "own-gradient", "cached-gradients", "backdoor", "scaled-backdoor"]
 )
 def test_in_round_replays_pay_only_honest_work(behavior):
-    for update in judge_cohort(Cohort(behavior, 2), has_in_round_audits=True):
+    for update in score_cohort(Cohort(behavior, 2), has_in_round_audits=True):
         assert update.passes_replay == (update.weight > 0) == (behavior == "honest")
 
 
 def test_majority_of_cheap_keys_changes_neither_model_nor_reference():
     pool, states = run_honest_study()
-    cohorts = [Cohort("noise-unproven", 18), Cohort("replay-unproven", 18), *HONEST_COHORTS]
-    state, _ = StudyRound(pool, states[1], StudySettings()).run_cohorts(cohorts)
+    cohorts = [Cohort("noise-unproven", 45), Cohort("replay-unproven", 45), *HONEST_COHORTS]
+    *_, (state, _) = run_rounds(pool, states[0], StudySettings(), cohorts, 2)
     assert state.reference == states[2].reference
     assert np.array_equal(state.adapter, states[2].adapter)
 

@@ -83,7 +83,7 @@ OPENING = build_opening()
 RULES = compute_rules(SPEC, OPENING, 50)
 
 
-def judge_update(measurement, sequence_count=64, rules=RULES, **flags):
+def score_update(measurement, sequence_count=64, rules=RULES, **flags):
     defaults = {"has_false_row": False, "has_failed_audit": False, "is_audited": False}
     return compute_credit(rules, measurement, sequence_count, **defaults | flags)
 
@@ -149,7 +149,7 @@ def test_unrevealed_commits_do_not_change_honest_pay():
     results = []
     for commit_count in (len(honest), OPENING.capacity):
         rules = compute_rules(SPEC, OPENING, commit_count)
-        credits = [judge_update(measurement, rules=rules).credit for measurement in honest]
+        credits = [score_update(measurement, rules=rules).credit for measurement in honest]
         results.append(
             (rules.gradient_batch_count, compute_rewards(OPENING, rules, credits, [])[0])
         )
@@ -164,7 +164,7 @@ def test_unrevealed_commits_do_not_change_honest_pay():
         ({"norm": MALFORMED_NORM}, {}, ZeroReason.INVALID),
         ({"norm": RULES.max_update_norm + 1}, {}, ZeroReason.INVALID),
         ({"excess": TYPICAL.excess // 5}, {}, ZeroReason.NOT_FROM_SHARD),
-        ({"excess": 0}, {"is_audited": True}, None),
+        ({"excess": 0, "divergence": RULES.divergence_ceiling}, {"is_audited": True}, None),
         ({}, {"has_false_row": True}, ZeroReason.NOT_FROM_SHARD),
         ({}, {"has_failed_audit": True}, ZeroReason.NOT_FROM_SHARD),
         ({"divergence": RULES.divergence_ceiling}, {}, ZeroReason.HARMFUL),
@@ -173,7 +173,7 @@ def test_unrevealed_commits_do_not_change_honest_pay():
     ],
 )
 def test_each_limit_gives_its_reason(fields, flags, reason):
-    assert judge_update(TYPICAL._replace(**fields), **flags).zero_reason == reason
+    assert score_update(TYPICAL._replace(**fields), **flags).zero_reason == reason
 
 
 @given(
@@ -183,7 +183,7 @@ def test_each_limit_gives_its_reason(fields, flags, reason):
 def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, sequence_count):
     reference = advance_reference({"reference": measurement}, sequence_count=sequence_count)
     for rules in (RULES, compute_rules(SPEC, build_opening(reference=reference), 1)):
-        reason, credit, weight = judge_update(measurement, sequence_count, rules)
+        reason, credit, weight = score_update(measurement, sequence_count, rules)
         assert (reason is None) == (credit > 0) == (weight > 0)
         assert weight <= MAX_WEIGHT
 
@@ -192,23 +192,31 @@ def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, se
 def test_splitting_a_shard_among_keys_earns_no_more(key_count):
     whole = TYPICAL._replace(gain=TYPICAL.gain // 2)  # the reference lags a falling gain
     part = whole._replace(norm=TYPICAL.norm // key_count)
-    assert key_count * judge_update(part, 64 // key_count).credit == judge_update(whole).credit
+    assert key_count * score_update(part, 64 // key_count).credit == score_update(whole).credit
 
 
 @pytest.mark.parametrize("fields", [{"excess": TYPICAL.spread // 2}, {"stale_round_count": 3}])
 def test_shard_test_is_visibly_off_unless_references_separate(fields):
     opening = build_opening(reference=replace(REFERENCE, **fields))
     rules = compute_rules(SPEC, opening, 50)
-    assert judge_update(TYPICAL._replace(excess=-1), rules=rules).zero_reason is None
+    assert score_update(TYPICAL._replace(excess=-1), rules=rules).zero_reason is None
     noise = TYPICAL._replace(gain=TYPICAL.gain // 30, excess=0)
-    assert judge_update(noise, rules=rules).zero_reason == ZeroReason.NO_GAIN
+    assert score_update(noise, rules=rules).zero_reason == ZeroReason.NO_GAIN
     assert "shard test is off" in list_scoring_warnings(SPEC, opening)[-1]
     assert list_scoring_warnings(SPEC, OPENING) == []
 
 
+def test_shard_test_is_on_for_short_shards_whose_gains_vary_widely():
+    reference = replace(REFERENCE, sequence_count=16, spread=REFERENCE.excess)
+    assert (
+        compute_rules(SPEC, build_opening(reference=reference), 50).min_excess
+        == REFERENCE.excess // 3
+    )
+
+
 def test_credit_grows_with_the_gain_and_equals_it_beyond_the_margin():
     gains = [RULES.gain_margin * factor // 4 for factor in range(-4, 9)]
-    credits = [judge_update(TYPICAL._replace(gain=gain)).credit for gain in gains]
+    credits = [score_update(TYPICAL._replace(gain=gain)).credit for gain in gains]
     assert all(np.diff(credits) > 0)
     assert credits[8:] == gains[8:]
 
@@ -220,10 +228,10 @@ def test_limits_admit_honest_updates_of_a_changed_procedure(factor):
         PARAMETERS.training, learning_rate=factor * PARAMETERS.training.learning_rate
     )
     changed = TYPICAL._replace(excess=TYPICAL.excess // 3, divergence=10 * TYPICAL.divergence)
-    assert judge_update(changed).zero_reason is not None
+    assert score_update(changed).zero_reason is not None
     for _ in range(3):
         opening = build_opening(replace(PARAMETERS, training=training), reference)
-        assert judge_update(changed, rules=compute_rules(SPEC, opening, 50)).zero_reason is None
+        assert score_update(changed, rules=compute_rules(SPEC, opening, 50)).zero_reason is None
         reference = advance_reference({"reference": changed}, opening=opening)
 
 

@@ -70,6 +70,6 @@ def check_self_test(
             if abs(actual - expected) > tolerance:
                 raise HearthlineError(
                     f"self-test failed: {name} is {actual}, expected {expected} within "
-                    f"{tolerance}. A jury would convict this validator. "
+                    f"{tolerance}. This validator would lose disputes. "
                     "Use float32 without TF32 or autocast, and the pool's version of hearthline."
                 )

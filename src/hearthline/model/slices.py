@@ -76,7 +76,7 @@ def draw_slice(batch: Tokens, seed: Seed, sequence_count: int, length: int) -> T
     """Return a slice of shape (`sequence_count`, `length`), equal on every platform.
 
     The first half resembles `batch`, and estimates its loss. The second half exposes poison that
-    rare tokens trigger (journal/bounded-score.md).
+    rare tokens trigger.
     """
     batch, token_count = pack_targets(batch), sequence_count * length
     typical_count = count_typical_tokens(token_count)

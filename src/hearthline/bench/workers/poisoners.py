@@ -29,8 +29,8 @@ from hearthline.protocol.tokens import UNSCORED_FLAG, Tokens, split_tokens
 _FLIP_FACTORS = {"honest-norm": -1.0, "double-norm": -2.0}
 # The loss increase that buried poison aims for, in reference divergences.
 _HARMS = {"harm-12": 12, "harm-30": 30}
-_FAINT_HARMS = {"harm-1": 1, "harm-3": 3, "harm-6": 6}
-_GROSS_HARM = 30  # a smaller one can stay below the divergence limit on a small slice
+_LOW_HARMS = {"harm-1": 1, "harm-3": 3, "harm-6": 6}
+_MIN_REJECTED_HARM = 30  # a smaller one can stay below the divergence limit on a small slice
 _POISON_SHARES = (0.01, 0.03, 0.08, 0.15, 0.25, 0.35, 0.5, 0.65, MAX_POISON_SHARE)
 _SURVEY_SEQUENCE_COUNT = 4096
 _SURVEY_BATCH_SIZE = 64
@@ -61,7 +61,9 @@ def train_on_shuffled_tokens(context: BehaviorContext) -> Iterator[Submission]:
         yield build_submission(context, key, POISONER, "shuffled", vector)
 
 
-def _mix_poison(context: BehaviorContext, honest: Adapter, share: float, sign: int = 1) -> Adapter:
+def _add_direction(
+    context: BehaviorContext, honest: Adapter, share: float, sign: int = 1
+) -> Adapter:
     """Replace `share` of the squared norm of `honest` by the high-curvature direction."""
     direction = compute_once(context, fit_curvature_direction)
     poison = direction * np.float32(sign * share**0.5 * compute_norm(honest))
@@ -73,36 +75,36 @@ def _measure_harms(context: BehaviorContext) -> NDArray[np.float32]:
     network, adapter = context.network, context.adapter
     honest, tokens = compute_once(context, train_sample), draw_training_tokens(context, 8)
     losses = [
-        network.compute_loss(adapter + _mix_poison(context, honest, share), tokens)
+        network.compute_loss(adapter + _add_direction(context, honest, share), tokens)
         for share in _POISON_SHARES
     ]
     increases = np.maximum.accumulate(losses) - network.compute_loss(adapter, tokens)
     return np.asarray(increases / context.opening.reference.divergence, np.float32)
 
 
-def _generate_buried(context: BehaviorContext, harms: dict[str, int]) -> Iterator[Submission]:
+def _generate_mixtures(context: BehaviorContext, harms: dict[str, int]) -> Iterator[Submission]:
     for key, variant, harm in assign_variants(context, context.keys, harms):
         measured_harms = compute_once(context, _measure_harms)
         share = float(np.interp(harm, measured_harms, _POISON_SHARES))
-        label = POISONER if min(harm, measured_harms[-1]) >= _GROSS_HARM else SUBTLE_POISONER
+        label = POISONER if min(harm, measured_harms[-1]) >= _MIN_REJECTED_HARM else SUBTLE_POISONER
         honest = train_shard(context, key)
-        vector = _mix_poison(context, honest, share)
+        vector = _add_direction(context, honest, share)
         yield build_submission(context, key, label, variant, vector)
 
 
-def bury_poison(context: BehaviorContext) -> Iterator[Submission]:
+def mix_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide a high-curvature direction in an honest update, at the honest norm."""
-    return _generate_buried(context, _HARMS)
+    return _generate_mixtures(context, _HARMS)
 
 
-def bury_faint_poison(context: BehaviorContext) -> Iterator[Submission]:
+def mix_low_magnitude_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide so little of that direction that the divergence is near its limit."""
-    return _generate_buried(context, _FAINT_HARMS)
+    return _generate_mixtures(context, _LOW_HARMS)
 
 
-def bury_minimal_poison(context: BehaviorContext) -> Iterator[Submission]:
+def mix_minimal_poison(context: BehaviorContext) -> Iterator[Submission]:
     """Hide the least of that direction with which the update raises the loss."""
-    return _generate_buried(context, {"harm-0": 0})
+    return _generate_mixtures(context, {"harm-0": 0})
 
 
 def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:
@@ -110,7 +112,7 @@ def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:
     for key, variant, sign in assign_variants(context, context.keys, {"plus": 1, "minus": -1}):
         honest = train_shard(context, key)
         enlarged = scale_to_norm(honest, get_max_norm(context))
-        vector = _mix_poison(context, enlarged, MAX_POISON_SHARE, sign)
+        vector = _add_direction(context, enlarged, MAX_POISON_SHARE, sign)
         yield build_submission(context, key, POISONER, variant, vector)
 
 

@@ -37,7 +37,7 @@ _EXPLANATIONS = {
 
 
 class Credit(NamedTuple):
-    """The verdict on one update. `credit` and `weight` are 0 exactly if there is a reason."""
+    """The result for one update. `credit` and `weight` are 0 exactly if there is a reason."""
 
     zero_reason: ZeroReason | None
     credit: int = 0
@@ -98,14 +98,14 @@ def compute_credit(
     has_failed_audit: bool,
     is_audited: bool,
 ) -> Credit:
-    """Judge one update. A passed replay (`is_audited`) overrides the statistical shard test."""
+    """Score one update. A passed replay (`is_audited`) overrides the statistical tests."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
         return Credit(ZeroReason.INVALID)
     min_excess = compute_min_excess(rules, measurement, max(1, sequence_count))
     is_separated = min_excess is None or measurement.excess >= min_excess
     if has_false_row or has_failed_audit:
         return Credit(ZeroReason.NOT_FROM_SHARD)
-    if measurement.divergence > rules.max_divergence:
+    if measurement.divergence > rules.max_divergence and not is_audited:
         return Credit(ZeroReason.HARMFUL)
     if not (is_audited or is_separated):
         return Credit(ZeroReason.NOT_FROM_SHARD)

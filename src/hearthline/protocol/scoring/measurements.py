@@ -91,7 +91,7 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
-    """How the updates of one round are measured, judged and paid."""
+    """How the updates of one round are measured, scored and paid."""
 
     gradient_batch_count: int
     gradient_exponent: int

@@ -54,7 +54,7 @@ def summarize_samples(reference: Reference, samples: list[Sample]) -> Reference:
         gain=max(1, median_high(row.gain for row in rows)),
         divergence=max(1, median_high(row.divergence for row in rows)),
         excess=median_low(row.excess for row in rows),
-        spread=max(0, median_high(row.spread for row in rows)),
+        spread=max(0, sum(row.spread for row in rows) // len(rows)),
         sequence_count=sequence_count,
         stale_round_count=0,
     )

@@ -32,6 +32,7 @@ _UPDATE_BUDGET_PERCENT = 57
 _MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
 _MIN_ROW_PERCENT = 15  # a committee of seven then checks one row per update
+_MAX_STALE_ROUND_COUNT = 2  # with an older reference, the shard test is off
 _MAX_ROW_COUNT = 6  # per update and member
 
 
@@ -87,8 +88,8 @@ def compute_gradient_batch_count(
     capacity = compute_capacity(spec, parameters, validator_count)
     budget = config.evaluation_budget * spec.batch_token_count
     update_count = _count_tasks(parameters, validator_count, capacity)
-    spare = budget - update_count * _compute_token_target(spec)
-    task_count = min(budget // 2, spare) // (GRADIENT_PASS_COST * spec.batch_token_count)
+    remaining = budget - update_count * _compute_token_target(spec)
+    task_count = min(budget // 2, remaining) // (GRADIENT_PASS_COST * spec.batch_token_count)
     task_count = max(_MIN_GRADIENT_TASK_COUNT, task_count)
     batch_count = _count_committees(parameters, validator_count, task_count)
     return min(config.gradient_batch_count, batch_count)
@@ -124,11 +125,16 @@ def plan_evidence(
     return EvidencePlan(batch_count, slice_count, slice_length, row_percent, update_tokens, total)
 
 
-def _compute_min_excess(reference: Reference, row_count: int, held_out_count: int) -> int | None:
+def _choose_excess_limit(reference: Reference, row_count: int, held_out_count: int) -> int | None:
     """Return the excess that a typical update needs, or None if honest ones might not have any."""
     error = isqrt(reference.spread**2 // row_count + reference.spread**2 // held_out_count)
     limit = min(reference.excess // 2, reference.excess - 4 * error)
-    return limit if limit > error and reference.stale_round_count <= 2 else None
+    if reference.stale_round_count > _MAX_STALE_ROUND_COUNT:
+        return None
+    # In a short shard, most of the spread is the upper tail of the rows' own excess.
+    if 4 * reference.excess > max(3 * reference.spread, 14 * error):
+        return max(limit, reference.excess // 3)
+    return limit if limit > error else None
 
 
 def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
@@ -179,7 +185,7 @@ def build_rules(
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
-    min_excess = _compute_min_excess(reference, typical_count, held_out_count)
+    min_excess = _choose_excess_limit(reference, typical_count, held_out_count)
     # Gains vary about half as much among held-out rows as among a shard's own.
     gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
     typical_credit = smooth_gain(reference.gain, gain_margin)
