@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 
@@ -9,6 +10,7 @@ from aiohttp import web
 
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Status
 from hearthline.service.connections import get_open_file_limit
 from hearthline.storage.context import NodeContext
@@ -33,18 +35,18 @@ class MeanSender:
         limit = min(MAX_MEAN_REQUESTS, get_open_file_limit() // 4)
         self._request_limit = ConcurrencyLimit(limit, "requests for the mean")
         self._start_lock = asyncio.Lock()
-        self._voter_read_count = 0
+        self._read_counts: Counter[Digest] = Counter()
 
     @contextlib.contextmanager
     def prioritize_read(self, digest: Digest) -> Iterator[None]:
         """Start no send during the block if `digest` is the mean: a voter or a peer reads it."""
-        status = self._context.coordinator.latest_status
-        is_mean = bool(status and status.mean and status.mean.digest == digest)
-        self._voter_read_count += is_mean
+        self._read_counts[digest] += 1  # the reader may know of the mean before this node does
         try:
             yield
         finally:
-            self._voter_read_count -= is_mean
+            self._read_counts[digest] -= 1
+            if not self._read_counts[digest]:
+                del self._read_counts[digest]
 
     async def send_mean(
         self, request: web.Request, round_number: int, timeout_s: float
@@ -66,18 +68,20 @@ class MeanSender:
             await context.wait_for_status(is_over, _VOTER_LEAD_TIME_S)
             await self._start_lock.acquire()
             start_allowed = asyncio.Event()
-            context.start_task(self._pace_start(round_number, mean.size, start_allowed))
+            context.start_task(self._pace_start(round_number, mean, start_allowed))
             await start_allowed.wait()
             chunks = self._relay.read_blob(mean, 0, mean.size)
             return await self._sender.send_chunks(request, web.StreamResponse(), chunks, mean.size)
 
-    async def _pace_start(self, round_number: int, size: int, start_allowed: asyncio.Event) -> None:
+    async def _pace_start(
+        self, round_number: int, mean: BlobRef, start_allowed: asyncio.Event
+    ) -> None:
         """Allow one send once no voter reads, and release `_start_lock` a transfer time later."""
         context, is_over = self._context, partial(_is_round_over, round_number)
-        while self._voter_read_count and not is_over(context.status):
+        while self._read_counts[mean.digest] and not is_over(context.status):
             await context.wait_for_status(is_over, _VOTER_POLL_S)
         start_allowed.set()
-        await context.wait_for_status(is_over, context.compute_transfer_s(size) / _LINK_SHARE)
+        await context.wait_for_status(is_over, context.compute_transfer_s(mean.size) / _LINK_SHARE)
         self._start_lock.release()
 
 
