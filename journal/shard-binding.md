@@ -46,6 +46,8 @@ another's by only 0.025-0.032. With 2^17 buckets, six standard errors are 0.017 
 - Over 60 rounds, honest excess was never below 0.8 of the reference's, and copies with true gains reached 0.06.
 - A short declaration passes by chance more easily. So an update needs 8 rows, and its limit grows with its norm or its
   divergence over sqrt(n).
+- The test is on only if the limit is four standard errors below the reference. With 16 rows, a noisy spread switched it
+  off for the stand-in, whose honest excess was 0.25-0.52 against 0.03 for copies. It now stays on where single rows separate.
 - With 0.1.0's learning rate, the excess is 0.02 nats at a spread of 0.03, and the test is off. With the tuned rate it is
   0.3 at 0.12. The test depends on [the new training](../docs/worker.md).
 
