@@ -48,7 +48,8 @@ def test_every_round_verifies(trained):
     last = trained.last.header
     verdicts = asyncio.run(verify_rounds([trained.url]))
     assert [verdict.round_number for verdict in verdicts] == list(range(1, last.round_number + 1))
-    assert all(verdict.is_model_checked and not verdict.problems for verdict in verdicts)
+    assert [problem for verdict in verdicts for problem in verdict.problems] == []
+    assert all(verdict.is_model_checked for verdict in verdicts)
     result = invoke_command("verify", trained.url, "--pool-id", trained.pool.pool_id)
     assert result.exit_code == 0 and last.model.digest in result.stdout
 
