@@ -62,8 +62,12 @@ def wait_for_message(directory, text):
 def test_tampered_submissions_are_refused_and_unpaid(tmp_path, start_bench):
     mix = dict.fromkeys(TAMPERINGS, 1)
     scenario = {"workers": 12, "attackers": 10 / 12, "attacker_mix": mix, "commit_window_s": 40}
-    process = start_bench("--report", tmp_path / "report.json", **scenario)
-    behaviors = wait_for_report(process, tmp_path, ExitCode.OK)["rounds"][0]["behaviors"]
+    scenario["placement"] = {"generators_per_machine": 2, "threads_per_validator": 2}
+    process = start_bench("--report", tmp_path / "report.json", validators=1, **scenario)
+    summary = wait_for_report(process, tmp_path, ExitCode.OK)["rounds"][0]
+    # The validator's child processes measured these updates, and their work is counted.
+    assert summary["recomputed_update_count"] and summary["max_evaluations_per_validator"] > 15
+    behaviors = summary["behaviors"]
     expected_refusals = {
         "stolen-commitment": "reveal_mismatch",
         "mismatched": "reveal_mismatch",

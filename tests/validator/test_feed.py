@@ -28,16 +28,13 @@ class StubbedRound(ValidatorRound):
     """
 
     def __init__(self, directory, events):
-        network = object()
         context = SimpleNamespace(
             pool=SimpleNamespace(genesis=SimpleNamespace(model=world.SPEC)),
             threads=SimpleNamespace(
                 token_count=0,
                 run_task=asyncio.to_thread,
-                network=network,
-                update_thread_count=1,
-                compute_loss=lambda adapter, tokens: asyncio.to_thread(tokens.tolist),
-                run_measurement=lambda function: asyncio.to_thread(function, network),
+                processes=None,
+                run_job=lambda function, adapter, tokens: asyncio.to_thread(tokens.tolist),
             ),
             signing_key=None,
             directory=directory,
@@ -76,7 +73,7 @@ class StubbedRound(ValidatorRound):
             select_rows=lambda *_: [],
             check_rows=lambda *_: (event.gradient.size,),
         )
-        await self._measurer.set_scorer(lambda network: scorer, file)
+        self._measurer.set_scorer(scorer, file)
 
     async def _fetch_model(self):
         return None, None

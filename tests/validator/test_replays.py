@@ -5,7 +5,6 @@ import threading
 from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from hearthline.client.assets import link_base_directory
 from hearthline.model.network import Network
@@ -17,15 +16,11 @@ from hearthline.validator.threads import ModelThreads
 from tests.support.pools import create_tiny_pool
 
 
-@pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    tiny_pool = create_tiny_pool(tmp_path_factory.mktemp("pool"))
+async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_result(tmp_path):
+    tiny_pool = await asyncio.to_thread(create_tiny_pool, tmp_path / "pool")
     spec = tiny_pool.genesis.model
-    return Network(spec, link_base_directory(spec, tiny_pool.public_directory))
-
-
-async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_result(network):
-    spec, rng = network.spec, np.random.default_rng(0)
+    network = Network(spec, link_base_directory(spec, tiny_pool.public_directory))
+    rng = np.random.default_rng(0)
     adapters = rng.normal(0, 0.01, (2, spec.value_count)).astype(np.float32)
     tokens = rng.integers(0, 200, (2, spec.sequence_length), np.int32)
     threads, has_started, gradients = ModelThreads(network, 1), threading.Event(), set()
@@ -85,18 +80,3 @@ async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat():
     assert await auditor.run_round(3, [1, 2, 3, 4]) == [1, 2, 3]
     assert await auditor.run_round(4, [4]) == [4]
     assert auditor.started_counts == [1, 2, 3, 4]
-
-
-async def test_updates_are_measured_on_separate_networks_and_counted(network):
-    threads, barrier = ModelThreads(network, 2), threading.Barrier(2)
-    adapter, tokens = np.zeros(network.spec.value_count, np.float32), np.ones((1, 8), np.int32)
-
-    def measure_update(thread_network):
-        barrier.wait(timeout=60)
-        return thread_network, thread_network.compute_loss(adapter, tokens)
-
-    initial_count = threads.token_count
-    first, second = await asyncio.gather(*(threads.run_measurement(measure_update) for _ in "ab"))
-    threads.close()
-    assert first[0] is not second[0] and first[1] == second[1]
-    assert threads.token_count - initial_count == 2 * tokens.size

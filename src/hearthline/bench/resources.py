@@ -46,13 +46,13 @@ class ResourceSampler:
         )
 
     def sample_processes(self) -> None:
-        """Update the CPU time and peak RSS of every running node, and of the servers' children."""
+        """Update the CPU time and peak RSS of every running node, and of its children."""
         for name in set(self._group.names) - self._group.get_exit_codes().keys():
             role = name.partition("-")[0]
             with suppress(psutil.NoSuchProcess):
                 process = psutil.Process(self._group.get_pid(name))
                 self._sample_process(role, process)
-                for child in process.children() if role in ("coordinator", "storage") else ():
+                for child in process.children():
                     self._sample_process("etcd" if role == "coordinator" else role, child)
 
     def summarize_roles(self) -> Iterator[RoleUsage]:

@@ -3,6 +3,8 @@
 import pkgutil
 import time
 from collections.abc import Mapping
+from functools import partial
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -16,20 +18,20 @@ from hearthline.validator.node import run_validator
 from hearthline.validator.round import ValidatorRound
 
 
-def build_padded_network_class(evaluation_floor_s: float) -> type[Network]:
-    """Return a network whose evaluations take at least `evaluation_floor_s`, like a larger one."""
+class PaddedNetwork(Network):
+    """A network whose evaluations take at least `evaluation_floor_s`, like a larger one."""
 
-    class PaddedNetwork(Network):
-        def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
-            end_s = (
-                time.monotonic() + evaluation_floor_s * tokens.size / self.spec.batch_token_count
-            )
-            logits = super().compute_logits(factors, tokens)
-            pass_cost = GRADIENT_PASS_COST if torch.is_grad_enabled() else 1
-            time.sleep(pass_cost * max(0, end_s - time.monotonic()))
-            return logits
+    def __init__(self, evaluation_floor_s: float, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._token_time_s = evaluation_floor_s / self.spec.batch_token_count
 
-    return PaddedNetwork if evaluation_floor_s else Network
+    def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
+        """Run one forward pass, and sleep for the rest of its time."""
+        end_s = time.monotonic() + self._token_time_s * tokens.size
+        logits = super().compute_logits(factors, tokens)
+        pass_cost = GRADIENT_PASS_COST if torch.is_grad_enabled() else 1
+        time.sleep(pass_cost * max(0, end_s - time.monotonic()))
+        return logits
 
 
 async def run_planned_validator(
@@ -51,7 +53,7 @@ async def run_planned_validator(
         directory,
         # A shared cache would let the validators of a machine download each model only once.
         cache_directory=directory / "cache",
-        network_class=build_padded_network_class(scenario.evaluation_floor_s),
+        network_class=partial(PaddedNetwork, scenario.evaluation_floor_s),
         thread_count=scenario.placement.threads_per_validator,
         round_class=round_class,
     )

@@ -11,8 +11,12 @@ import numpy as np
 os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
 
 # These libraries otherwise choose kernels by processor, and each kernel rounds differently.
+PINNED_KERNELS = {
+    "ATEN_CPU_CAPABILITY": "avx2",
+    "ONEDNN_MAX_CPU_ISA": "AVX2",
+    "MKL_CBWR": "COMPATIBLE",
+}
 _EXTENSIONS = np.show_config(mode="dicts")["SIMD Extensions"]
 if {"AVX2", "X86_V3"} & {*_EXTENSIONS.get("baseline", ()), *_EXTENSIONS.get("found", ())}:
-    os.environ.setdefault("ATEN_CPU_CAPABILITY", "avx2")
-    os.environ.setdefault("ONEDNN_MAX_CPU_ISA", "AVX2")
-    os.environ.setdefault("MKL_CBWR", "COMPATIBLE")
+    for _name, _value in PINNED_KERNELS.items():
+        os.environ.setdefault(_name, _value)

@@ -38,10 +38,9 @@ def limit_thread_count(max_thread_count: int) -> Iterator[None]:
         torch.set_num_threads(thread_count)
 
 
-def initialize_thread(thread_count: int = 1) -> None:
-    """Set how many threads the model passes of the calling, new thread use."""
+def _initialize_serial_thread() -> None:
     torch.get_num_threads()  # a thread's first call overwrites its count with the process's
-    torch.set_num_threads(thread_count)
+    torch.set_num_threads(1)
 
 
 @contextmanager
@@ -52,7 +51,7 @@ def use_reproducible_kernels() -> Iterator[None]:
     operation runs on one thread, and the threads share the fixed blocks of large weights instead.
     """
     thread_count = torch.get_num_threads()
-    executor = ThreadPoolExecutor(thread_count, initializer=initialize_thread)
+    executor = ThreadPoolExecutor(thread_count, initializer=_initialize_serial_thread)
     token = _block_mapper.set(executor.map if thread_count > 1 else map)
     try:
         with limit_thread_count(1), executor:

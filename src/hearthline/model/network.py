@@ -218,3 +218,9 @@ class Network:
         gradient = torch.zeros_like(values)
         self.accumulate_gradient(self.split_trainable_adapter(values, gradient), tokens)
         return gradient.cpu().numpy()
+
+
+def compute_merged_loss(network: Network, adapter: Adapter, tokens: Tokens) -> int:
+    """Return `Network.compute_loss` up to rounding, in less time."""
+    factors = network.merge_adapter(network.load_vector(adapter))
+    return quantize_loss(network.compute_mean_loss(factors, tokens))

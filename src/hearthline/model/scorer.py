@@ -90,7 +90,7 @@ class UpdateScorer:
         self._network = network
         self._adapter = adapter
         self._gradient = gradient
-        self.products: dict[Shard, tuple[int, int]] = {}  # the norm and the gain
+        self._products: dict[Shard, tuple[int, int]] = {}  # the norm and the gain
         self._rules = rules = challenge.rules
         slice_tokens = draw_slice(
             batch_tokens, challenge.seed, rules.slice_sequence_count, rules.slice_length
@@ -105,14 +105,14 @@ class UpdateScorer:
             values, row_gains, norm = _decode_file(spec, shard.sequence_count, data)
         except RefusedError:
             return None
-        if shard not in self.products:
+        if shard not in self._products:
             product = -compute_dot_product(values, self._gradient) * LOSS_SCALE
             gain = round(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
-            self.products[shard] = (
+            self._products[shard] = (
                 compute_update_norm(values) if norm is None else norm,
                 max(-_MAX_GAIN, min(_MAX_GAIN, gain)),
             )
-        return _Update(values, row_gains, *self.products[shard])
+        return _Update(values, row_gains, *self._products[shard])
 
     def measure_update(self, shard: Shard, data: Buffer) -> Measurement:
         """Return the measurement of `data`: an update file, its preview, or any other bytes."""

@@ -1,26 +1,26 @@
 """Measures and checks updates as they are revealed, at most once across restarts."""
 
 import asyncio
-import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
-from hearthline.model.network import Network
 from hearthline.model.scorer import RoundScorer
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
 from hearthline.protocol.committees.votes import Row
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.tokens import Tokens
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
+from hearthline.validator.processes import score_in_child, score_update
 from hearthline.validator.usage import append_line
 
 MAX_PREPARED_COUNT = 16  # updates whose training rows are being fetched, or wait for the model
-
-ScorerFactory = Callable[[Network], RoundScorer]
+MAX_QUEUED_COUNT = 2  # per thread or process: it never idles, and other tasks wait for only these
 
 
 class _SavedRow(msgspec.Struct, frozen=True):
@@ -79,18 +79,16 @@ class Measurer:
         self._opening = opening
         self._downloads = downloads
         self._group = group
-        self._scorer: asyncio.Future[tuple[ScorerFactory, MeasurementFile]] = asyncio.Future()
+        self._scorer: asyncio.Future[tuple[RoundScorer, MeasurementFile]] = asyncio.Future()
         self._saved_rows: dict[Digest, Row] = {}
         self._rows: dict[int, asyncio.Task[Row]] = {}  # by update index
-        self._preparation_slots = asyncio.Semaphore(
-            MAX_PREPARED_COUNT + context.threads.update_thread_count
-        )
-        # One update is queued, so no thread idles, and other tasks wait for little.
-        self._model_slots = asyncio.Semaphore(context.threads.update_thread_count + 1)
+        queued_count = MAX_QUEUED_COUNT * (len(context.threads.processes or ()) or 1)
+        self._preparation_slots = asyncio.Semaphore(MAX_PREPARED_COUNT + queued_count)
+        self._model_slots = asyncio.Semaphore(queued_count)
 
     @property
     def has_scorer(self) -> bool:
-        """Whether `set_scorer` has returned."""
+        """Whether `set_scorer` has been called."""
         return self._scorer.done()
 
     def load_file(self, scoring: ScoringStarted) -> MeasurementFile:
@@ -102,11 +100,9 @@ class Measurer:
         self._saved_rows = file.load_rows()
         return file
 
-    async def set_scorer(self, build_scorer: ScorerFactory, file: MeasurementFile) -> None:
-        """Start measuring with one scorer per thread, and save the rows in `file`."""
-        get_scorer, threads = functools.cache(build_scorer), self._context.threads
-        await threads.run_task(get_scorer, threads.network)
-        self._scorer.set_result((get_scorer, file))
+    def set_scorer(self, scorer: RoundScorer, file: MeasurementFile) -> None:
+        """Start measuring with `scorer`, and save the rows in `file`."""
+        self._scorer.set_result((scorer, file))
 
     def add_update(self, update: UpdateRevealed) -> "asyncio.Task[Row]":
         """Return the task that yields the measurement and the row check of `update`."""
@@ -123,44 +119,41 @@ class Measurer:
     async def measure_update(self, update: UpdateRevealed) -> Row:
         """Return the measurement of `update`, ahead of the backlog."""
         data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
-        get_scorer, _ = await asyncio.shield(self._scorer)
-        return await self._context.threads.run_measurement(
-            lambda network: get_scorer(network).measure_update(update.shard, data)
-        )
+        scorer, _ = await asyncio.shield(self._scorer)
+        return await self._context.threads.run_task(scorer.measure_update, update.shard, data)
 
     async def check_rows(self, update: UpdateRevealed) -> Row:
         """Return the row check of `update`, ahead of the backlog."""
-        get_scorer, _ = await asyncio.shield(self._scorer)
-        arguments = (update.shard, await self._fetch_inputs(get_scorer, update), update.check_seed)
-        return await self._context.threads.run_measurement(
-            lambda network: get_scorer(network).check_rows(*arguments)
-        )
+        scorer, _ = await asyncio.shield(self._scorer)
+        data, _ = await self._fetch_inputs(scorer, update)
+        arguments = (update.shard, data, update.check_seed)
+        return await self._context.threads.run_task(scorer.check_rows, *arguments)
 
-    async def _fetch_inputs(self, get_scorer: ScorerFactory, update: UpdateRevealed) -> Buffer:
-        """Return the update file. Its rows are cached, so the model thread awaits no request."""
+    async def _fetch_inputs(
+        self, scorer: RoundScorer, update: UpdateRevealed
+    ) -> tuple[Buffer, Tokens]:
+        """Return the update file and its checked rows, which the model thread finds cached."""
         data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
-        scorer = get_scorer(self._context.threads.network)
         indexes = await asyncio.to_thread(scorer.select_rows, update.shard, data, update.check_seed)
         if indexes:
-            await self._context.assets.fetch_rows(self._opening.data, indexes)
-        return data
+            return data, await self._context.assets.fetch_rows(self._opening.data, indexes)
+        return data, np.empty((0, 0), np.int32)
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
         shard, seed = update.shard, update.check_seed
         key = hash_tagged("saved-update", shard, update.measured_blob.digest, seed)
         if key not in self._saved_rows:
             await self._downloads.fetch_update(update.measured_blob)
-        get_scorer, file = await asyncio.shield(self._scorer)
+        scorer, file = await asyncio.shield(self._scorer)
         if key in self._saved_rows:
             return self._saved_rows[key]
-
-        def compute_row(network: Network) -> Row:
-            scorer = get_scorer(network)
-            return (*scorer.measure_update(shard, data), *scorer.check_rows(shard, data, seed))
-
+        threads = self._context.threads
         async with self._preparation_slots:
-            data = await self._fetch_inputs(get_scorer, update)
+            data, rows = await self._fetch_inputs(scorer, update)
             async with self._model_slots:
-                row = await self._context.threads.run_measurement(compute_row)
+                if threads.processes:
+                    row = await threads.run_job(score_in_child, update, bytes(data), rows)
+                else:
+                    row = await threads.run_task(score_update, scorer, update, data)
         file.append_row(key, row)
         return row

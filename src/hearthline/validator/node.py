@@ -43,7 +43,7 @@ async def run_validator(
     thread_count: int = 1,
     listen: str | None = None,
     round_class: type[ValidatorRound] = ValidatorRound,
-    network_class: type[Network] = Network,
+    network_class: Callable[..., Network] = Network,
 ) -> None:
     """Validate for the pool at `urls` until cancelled, with the key and state in `directory`.
 
@@ -71,8 +71,10 @@ async def run_validator(
         assets = AssetCache(storage, pool.genesis, cache_directory)
         base_directory = await assets.fetch_base_directory()
         set_thread_count(thread_count)
-        network = network_class(pool.genesis.model, base_directory, device=device)
-        threads = ModelThreads(network, thread_count)
+        create_network = functools.partial(
+            network_class, pool.genesis.model, base_directory, device=device
+        )
+        threads = ModelThreads(create_network(), thread_count, create_network)
         stack.callback(threads.close)
         context = ValidatorContext(
             pool, signing_key, key, directory, coordinator, storage, assets, threads

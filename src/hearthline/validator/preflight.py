@@ -4,6 +4,7 @@ import logging
 import time
 
 from hearthline.client.accounts import warn_about_missing_address
+from hearthline.model.network import compute_merged_loss
 from hearthline.model.replay_test import check_replay_test
 from hearthline.model.self_test import check_self_test
 from hearthline.validator.context import ValidatorContext
@@ -24,9 +25,10 @@ async def run_preflight(context: ValidatorContext) -> bool:
     warn_about_missing_address(await context.coordinator.get_account(context.key))
     adapter = await context.assets.fetch_adapter(genesis.initial_model)
     tokens = await context.assets.fetch_evaluation_tokens()
-    await context.threads.run_task(
-        check_self_test, network, adapter, tokens, context.pool.self_test
-    )
+    arguments = (adapter, tokens, context.pool.self_test)
+    await context.threads.run_task(check_self_test, network, *arguments)
+    if processes := context.threads.processes:
+        await processes.broadcast_job(check_self_test, *arguments)
     replay_test, tolerance = context.pool.replay_test, parameters.audit_tolerance
     assert replay_test is not None
     is_exact = await context.threads.run_replay(
@@ -34,7 +36,7 @@ async def run_preflight(context: ValidatorContext) -> bool:
     )
 
     started = time.monotonic()
-    await context.threads.run_task(network.compute_loss, adapter, tokens)
+    await context.threads.run_job(compute_merged_loss, adapter, tokens)
     evaluation_ms = round(1000 * (time.monotonic() - started))
     started = time.monotonic()
     await context.storage.fetch_blob(genesis.initial_model, is_popular=True)

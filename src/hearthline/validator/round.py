@@ -1,6 +1,7 @@
 """A validator's part in one round: it follows its feed and answers each task."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar, TypeVarTuple
@@ -9,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Network
+from hearthline.model.network import compute_merged_loss
 from hearthline.model.scorer import RoundScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
@@ -24,12 +25,12 @@ from hearthline.protocol.crypto import Digest, compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
-from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
 from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
+from hearthline.validator.processes import set_child_scorer
 from hearthline.validator.sums import SumValues, compute_sum
 
 ResultT = TypeVar("ResultT")
@@ -106,9 +107,7 @@ class ValidatorRound:
         adapter, _ = await self._call_once(self._fetch_model)
         tokens = await self._call_once(self._fetch_batch, task.batch, task.batch_index)
         rules, threads = (await self.fetch_challenge()).rules, self.context.threads
-        return await threads.run_measurement(
-            lambda network: compute_batch_gradient(network, adapter, tokens, rules)
-        )
+        return await threads.run_job(compute_batch_gradient, adapter, tokens, rules)
 
     async def compute_rows(self, task: tasks.ReportTask) -> Sequence[Row]:
         """Return the rows that `task` asks for, or none if an audit's inputs are gone."""
@@ -206,7 +205,7 @@ class ValidatorRound:
                     apply_step, self.spec, adapter, direction, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
-        return await threads.compute_loss(adapter, tokens)
+        return await threads.run_job(compute_merged_loss, adapter, tokens)
 
     async def _prepare_burst(self) -> None:
         """Reserve memory and fetch small training files, for the share of the commitments."""
@@ -252,15 +251,19 @@ class ValidatorRound:
             decode_mean(self.spec, data),
             context.assets.build_row_reader(opening.data),
         )
-        arguments = (opening, adapter, challenge, tokens, gradient, read_rows)
-        products: dict[Shard, tuple[int, int]] = {}
-
-        def build_scorer(network: Network) -> RoundScorer:
-            scorer = RoundScorer(network, *arguments)
-            scorer.products = products  # all threads share this cache
-            return scorer
-
-        await self._measurer.set_scorer(build_scorer, file)
+        build_scorer = functools.partial(
+            RoundScorer,
+            opening=opening,
+            adapter=adapter,
+            challenge=challenge,
+            batch_tokens=tokens,
+            gradient=gradient,
+        )
+        threads = context.threads
+        scorer = await threads.run_task(lambda: build_scorer(threads.network, read_rows=read_rows))
+        if threads.processes:
+            await threads.processes.broadcast_job(set_child_scorer, build_scorer)
+        self._measurer.set_scorer(scorer, file)
 
     def _cancel_task(self, task_id: int) -> None:
         if task_id not in self._tasks:

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
@@ -53,7 +52,7 @@ class UsageRecorder:
         token_count, byte_count, cpu_s = (
             threads.token_count,
             storage.byte_count,
-            time.process_time(),
+            threads.cpu_s,
         )
         yield
         usage = Usage(
@@ -61,7 +60,7 @@ class UsageRecorder:
             (threads.token_count - token_count)
             / self._context.pool.genesis.model.batch_token_count,
             storage.byte_count - byte_count,
-            time.process_time() - cpu_s,
+            threads.cpu_s - cpu_s,
         )
         append_line(self._context.directory / "usage.jsonl", usage)
         for quantity in ("round_number", "evaluation_count", "byte_count", "cpu_s"):
