@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import math
 import os
 import sys
 import time
@@ -54,7 +56,14 @@ def join_as(live_pool, name, **options):
     return join_pool(live_pool.urls, live_pool.create_key_directory(name), **options)
 
 
+async def wait_for_idle_pool(live_pool):
+    async with CoordinatorClient(live_pool.urls) as client:
+        if number := (await client.get_status()).round_number:
+            await client.get_header(number, wait=True)
+
+
 async def start_worker(live_pool, name, target="hearthline.worker.node:run_worker", **options):
+    await wait_for_idle_pool(live_pool)
     options |= {
         "urls": live_pool.urls,
         "directory": live_pool.create_key_directory(name),
@@ -95,7 +104,22 @@ async def change_parameters(live_pool, mode="replayed", **fields):
 
 
 async def train_few_sequences(worker, training_round):
-    return await worker.train_update(training_round, lambda count: count >= 16)
+    untimed_round = dataclasses.replace(training_round, stop_time_s=math.inf)
+    return await worker.train_update(untimed_round, lambda count: count >= 16)
+
+
+async def test_worker_computes_the_next_model_instead_of_downloading_it(live_pool, monkeypatch):
+    """Comes first, because only on the initial model is one short update sure to get a step."""
+    async with join_as(live_pool, "prefetching") as worker:
+        await live_pool.open_round()
+        first = await worker.wait_for_round()
+        update = await train_few_sequences(worker, first)
+        assert_paid(await worker.submit_update(first, *update))
+        monkeypatch.delattr(StorageClient, "fetch_blob")
+        await live_pool.open_round()
+        second = await worker.wait_for_round()
+    digest = compute_digest(encode_model(worker.spec, second.adapter))
+    assert digest == second.opening.model.digest != first.opening.model.digest
 
 
 async def test_killed_workers_resume_from_their_directories(live_pool):
@@ -170,6 +194,7 @@ async def test_worker_trains_only_while_its_uplink_suffices(live_pool, storage_p
 
 @pytest.mark.parametrize("mode", ["replayed", "open"])
 async def test_example_is_paid(live_pool, tmp_path, mode):
+    await wait_for_idle_pool(live_pool)
     directory = live_pool.create_key_directory(f"example-{mode}")
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, EXAMPLE_PATH, live_pool.urls[0], directory),
@@ -268,20 +293,6 @@ async def test_worker_without_a_slot_does_not_train(live_pool):
     logs = [live_pool.get_log_path(name).read_text() for name in names]
     assert sum("trained" in log for log in logs) == header.commit_count
     assert sum("no slot for this key" in log for log in logs) == 2 - header.commit_count >= 1
-
-
-async def test_worker_computes_the_next_model_instead_of_downloading_it(live_pool, monkeypatch):
-    """Leaves a round open, so it follows the tests that start from an idle pool."""
-    async with join_as(live_pool, "prefetching") as worker:
-        await live_pool.open_round()
-        first = await worker.wait_for_round()
-        update = await train_few_sequences(worker, first)
-        assert_paid(await worker.submit_update(first, *update))
-        monkeypatch.delattr(StorageClient, "fetch_blob")
-        await live_pool.open_round()
-        second = await worker.wait_for_round()
-    digest = compute_digest(encode_model(worker.spec, second.adapter))
-    assert digest == second.opening.model.digest != first.opening.model.digest
 
 
 async def test_corrupt_cache_and_pending_files_are_replaced(live_pool, tmp_path):
