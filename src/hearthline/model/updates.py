@@ -5,7 +5,7 @@ import torch
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
-from hearthline.model.kernels import limit_thread_count
+from hearthline.model.kernels import use_reproducible_kernels
 from hearthline.model.network import (
     Network,
     compute_token_losses,
@@ -48,7 +48,7 @@ def measure_row_gains(
     network: Network, adapter: Adapter, values: NDArray[np.int16], tokens: Tokens
 ) -> NDArray[np.int32]:
     """Return the gains that the update `values` must declare for the rows `tokens`."""
-    with limit_thread_count(network.max_thread_count):
+    with use_reproducible_kernels():  # splitting small operations among threads is slower
         return average_token_gains(measure_token_gains(network, adapter, values, tokens))
 
 
