@@ -22,6 +22,7 @@ def parse_arguments():
     parser.add_argument("command", choices=["run", "create", "nodes", "record", "check"])
     parser.add_argument("directory", type=Path, help="holds pool/, history/ and report.json")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--data", type=Path, help="a directory of *.txt files")
     parser.add_argument("--short", action="store_true", help="a small pool, for 2 cores")
     parser.add_argument("--round-count", type=int, default=16, help="rounds that train")
     parser.add_argument("--flood-count", type=int, default=500, help="extra keys in a flood round")

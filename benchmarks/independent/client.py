@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -200,5 +201,6 @@ async def record_history(options):
         asyncio.TaskGroup() as tasks,
     ):
         recorder = Recorder(session, options.output_directory)
+        shutil.copy(options.pool_directory / "source.txt", options.output_directory)
         observer = Observer(recorder, await recorder.fetch_json(urls, f"/v1/pool?nonce={'0' * 32}"))
         await Client(observer, options, tasks).run_rounds()

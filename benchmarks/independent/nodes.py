@@ -14,6 +14,7 @@ import psutil
 from benchmarks.independent.behaviors import list_identities
 from benchmarks.independent.dishonest_validator import run_dishonest_validator
 from hearthline.cli.main import main as run_command_line
+from hearthline.model.standard_library import list_pool_files
 from hearthline.pool.keys import load_key
 from hearthline.protocol.crypto import get_public_key
 
@@ -37,7 +38,11 @@ def create_pool(options, init_arguments):
     command += [f"--set={name}={value}" for name, value in settings.items()]
     for identity in list_identities(options.seed, options.short):
         command += [f"--reference-key={identity.key}"] * (identity.behavior == "reference")
+    command += [f"--data={options.data}"] if options.data else []
     subprocess.run([*command, *init_arguments], check=True, stdout=sys.stderr)
+    paths = options.data.glob("*.txt") if options.data else list_pool_files()
+    source = b"\0".join(path.read_bytes() for path in paths)
+    (options.pool_directory / "source.txt").write_bytes(source)
     names = ["validator-0"] if options.short else ["validator-0", "validator-1"]
     directory = options.pool_directory / "nodes"
     keys = {name: get_public_key(load_key(directory / name / "key")) for name in names}

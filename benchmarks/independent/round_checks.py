@@ -4,6 +4,7 @@ import base64
 from collections import Counter
 
 import numpy as np
+from tokenizers import Tokenizer
 
 from benchmarks.independent import wire
 
@@ -138,19 +139,20 @@ def check_batches(history):
 
 
 def check_held_out_overlap(history):
-    """Documents share boilerplate, so the promise is that training text repeats less than half."""
+    """Documents share boilerplate, so only a row that the source has once is a leak."""
     tokens = wire.decode_tensor(history.read_blob(history.genesis["data"]["training"]), "tokens")
-    training_text = tokens.astype(np.uint8).tobytes()  # the tiny model's tokens are bytes
+    training_bytes = tokens.astype(np.uint8).tobytes()  # the tiny model has one token per byte
+    tokenizer = Tokenizer.from_file(str(history.directory / "base" / "tokenizer.json"))
+    source = (history.directory / "source.txt").read_text("utf-8")
     batches = history.list_responses(r"/v1/rounds/\d+/batches/.*")
-    rows = {bytes(row) for batch in batches for row in wire.decode_batch(batch).astype(np.uint8)}
-    repeated_count = sum(row in training_text for row in rows)
-    history.check_promise(
-        "secrecy",
-        2 * repeated_count < len(rows),
-        "most held-out rows occur at no offset of the training text",
-        repeated_count,
-        len(rows),
-    )
+    for row in np.unique(np.concatenate(list(map(wire.decode_batch, batches))), axis=0):
+        text = tokenizer.decode(row.tolist(), skip_special_tokens=False)
+        is_leaked = bytes(row.astype(np.uint8)) in training_bytes and 0 <= source.find(
+            text
+        ) == source.rfind(text)
+        history.check_promise(
+            "secrecy", not is_leaked, "no held-out row is in the training text", text
+        )
 
 
 def check_validators(history):

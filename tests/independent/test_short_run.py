@@ -1,5 +1,6 @@
 """The short form of the black-box check, and histories with faults that it must detect."""
 
+import base64
 import json
 import subprocess
 import sys
@@ -41,7 +42,8 @@ def forge_measurement(history):
 
 
 def replace_model(history):
-    history.records[max(history.records)]["header"]["model"] = history.genesis["initial_model"]
+    header = history.records[max(history.records)]["header"]
+    header["model"] = find_accepted_update(history)["reveal"]
 
 
 def lose_acknowledged_commit(history):
@@ -78,6 +80,12 @@ def disclose_batch_early(history):
     event["secret_until"] = [max(history.records) + 1, 0]
 
 
+def publish_held_out_rows(history):
+    batch = history.list_responses(r"/v1/rounds/\d+/batches/.*")[0]
+    (history.directory / "blobs" / "leaked").write_bytes(base64.b64decode(batch["tokens"]))
+    history.genesis["data"]["training"]["digest"] = "leaked"
+
+
 @pytest.mark.parametrize(
     ("modify_history", "promise"),
     [
@@ -90,6 +98,7 @@ def disclose_batch_early(history):
         (drop_audits, "vesting"),
         (pay_twice, "settlements"),
         (disclose_batch_early, "secrecy"),
+        (publish_held_out_rows, "secrecy"),
     ],
 )
 def test_check_detects_violation(run_directory, modify_history, promise):
