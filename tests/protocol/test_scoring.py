@@ -190,9 +190,11 @@ def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, se
 
 @pytest.mark.parametrize("key_count", [2, 4, 8])
 def test_splitting_a_shard_among_keys_earns_no_more(key_count):
-    whole = TYPICAL._replace(gain=TYPICAL.gain // 2)  # the reference lags a falling gain
-    part = whole._replace(norm=TYPICAL.norm // key_count)
-    assert key_count * score_update(part, 64 // key_count).credit == score_update(whole).credit
+    # The reference lags a falling gain; near a plateau, a part gains more than the whole.
+    for gain, percent in ((TYPICAL.gain // 2, 100), (RULES.gain_margin * 3 // 4, 130)):
+        whole_credit = score_update(TYPICAL._replace(gain=gain)).credit
+        part = TYPICAL._replace(norm=TYPICAL.norm // key_count, gain=gain * percent // 100)
+        assert 0.7 < key_count * score_update(part, 64 // key_count).credit / whole_credit < 1
 
 
 @pytest.mark.parametrize("fields", [{"excess": TYPICAL.spread // 2}, {"stale_round_count": 3}])

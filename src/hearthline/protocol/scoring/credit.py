@@ -63,10 +63,13 @@ def _limit_gain(rules: ScoringRules, gain: int, sequence_count: int) -> int:
     """Return the credit for a positive `gain`.
 
     The first steps on a shard gain the most, so splitting work among keys would pay. A part of a
-    shard therefore earns only that share of its gain.
+    shard therefore earns only that share of its gain. Near a plateau a part even gains more than
+    the whole, so up to half of `gain_margin` is deducted first.
     """
-    count = min(sequence_count, rules.reference_sequence_count)
-    return max(1, min(gain, rules.max_credit) * count // rules.reference_sequence_count)
+    total = rules.reference_sequence_count
+    count, gain = min(sequence_count, total), min(gain, rules.max_credit)
+    gain -= min(gain, rules.gain_margin) * (total - count) // (2 * total)
+    return max(1, gain * count // total)
 
 
 def compute_min_excess(
