@@ -1,6 +1,6 @@
 """Run one round on a 1.3B model with random weights and 40 MB updates; print each role's use.
 
-The standard validator and two standard workers each load the model, so this needs about 28 GiB.
+The standard validator and two standard workers each load the model, so this needs about 40 GiB.
 """
 
 import argparse
@@ -63,7 +63,9 @@ async def run_round(nodes):
         for is_paused in (False, True):
             await connection.append_entry(SetPaused(is_paused))
         number = (await connection.coordinator.get_status()).round_number
-        await connection.coordinator.get_header(number, wait=True)
+        while (await connection.coordinator.get_status()).final_round_number < number:
+            assert not nodes.get_exit_codes(), nodes.get_exit_codes()
+            await asyncio.sleep(1)
         record = await connection.coordinator.get_record(number)
         return record, await verify_rounds(nodes.urls, number)
 

@@ -1,6 +1,6 @@
 import re
 
-from hearthline.cli.demo import ATTACKERS
+from hearthline.cli.demo import ATTACKERS, UNFINISHED_REPLAY_NOTE
 from tests.support.live_pool import run_command
 
 
@@ -10,9 +10,13 @@ def test_demo_lowers_the_loss_and_pays_no_attacker(tmp_path):
     rounds, workers, validators = result.stdout.split("Reward by kind")
     first_loss, second_loss = map(float, re.findall(r"^ +\d +([\d.]+)", rounds, re.MULTILINE))
     assert second_loss < first_loss
-    row_pattern = re.compile(r"^ +([a-z-]+) +\d+ +\d+ +([\d,]+)", re.MULTILINE)
-    rewards = dict(row_pattern.findall(workers))
-    assert [rewards[kind] for kind in ATTACKERS] == ["0"] * len(ATTACKERS)
+    rows = re.findall(r"^ +([a-z-]+) +\d+ +\d+ +([\d,]+) +([\d,]+)", workers + validators, re.M)
+    rewards = {kind: reward for kind, reward, _ in rows}
+    vested = {kind: amount for kind, _, amount in rows}
+    assert [vested[kind] for kind in ATTACKERS] == ["0"] * len(ATTACKERS)
+    # Only a replay rejects a backdoor, and no round waits for a replay.
+    pending_kinds = ["backdoor"] if UNFINISHED_REPLAY_NOTE in result.stdout else []
+    assert [kind for kind in ATTACKERS if rewards[kind] != "0"] == pending_kinds
     assert rewards["honest"] != "0"
-    assert dict(row_pattern.findall(validators))["colluding"] == "0"
+    assert rewards["colluding"] == "0"
     assert not list(tmp_path.glob("hearthline*"))

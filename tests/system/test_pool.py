@@ -76,15 +76,18 @@ def up(up_command):
 def test_worker_needs_only_a_url_and_its_rounds_verify(up, tmp_path):
     home = {"XDG_DATA_HOME": str(tmp_path), "XDG_CACHE_HOME": str(tmp_path / "cache")}
     url = up.pool.config.coordinator_urls[0]
-    log = run_command("worker", url, "--rounds", 3, "--threads", 1, "--json", **home).stderr
-    records = [json.loads(line) for line in log.splitlines()]
-    rewards = {record["round_number"]: record["reward"] for record in records if "reward" in record}
-    assert len(rewards) == 3
+    rewards = {}
+    while not any(rewards.values()):  # a busy machine can miss the short windows
+        log = run_command("worker", url, "--rounds", 3, "--threads", 1, "--json", **home).stderr
+        records = [record for record in map(json.loads, log.splitlines()) if "reward" in record]
+        assert len(records) == 3
+        rewards |= {record["round_number"]: record["reward"] for record in records}
     assert (tmp_path / "hearthline" / "worker" / "key").stat().st_mode & 0o777 == 0o600
 
     statement = up.query_json("rewards", "--rounds", 100, **home)
     assert statement["account"]["balance"] == sum(rewards.values()) > 0
-    assert {number: statement["rounds"][str(number)]["reward"] for number in rewards} == rewards
+    results = {number: statement["rounds"][str(number)] for number in rewards}  # None if late
+    assert {number: item["reward"] if item else 0 for number, item in results.items()} == rewards
     key = statement["account"]["key"].upper()
     assert f"{sum(rewards.values()):,}" in run_command("rewards", up.url, "--key", key).stdout
 

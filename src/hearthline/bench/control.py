@@ -97,7 +97,7 @@ class RunControl:
         time_ms = max(parameters.evaluation_time_ms, round(scenario.evaluation_floor_s * 1000))
         parameters = msgspec.structs.replace(parameters, evaluation_time_ms=time_ms)
         if scenario.in_round_audits:
-            parameters = self._fit_in_round_audits(parameters)
+            parameters = self._fit_in_round_audits(parameters, training_ms)
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
             margin_ms = _COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
             window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + margin_ms
@@ -110,7 +110,7 @@ class RunControl:
         await asyncio.sleep(start_time_s - time.time())
         await self._append_entries([SetParameters(parameters), SetPaused(False)])
 
-    def _fit_in_round_audits(self, parameters: Parameters) -> Parameters:
+    def _fit_in_round_audits(self, parameters: Parameters, training_ms: int) -> Parameters:
         """Return `parameters` with the budget and time for each validator to replay every key."""
         spec, key_count = self._context.pool.genesis.model, self._plan.scenario.workers
         key_count += REFERENCE_COUNT
@@ -121,7 +121,8 @@ class RunControl:
         return msgspec.structs.replace(
             parameters,
             replays_per_validator=2 * key_count,
-            reveal_window_ms=max(parameters.reveal_window_ms, window_ms),
+            # `training_ms` was measured while the processes competed for this machine's cores.
+            reveal_window_ms=max(parameters.reveal_window_ms, window_ms, 2 * training_ms),
         )
 
     def _build_deposits(self, keys: Iterable[PublicKey]) -> list[RegisterValidator]:

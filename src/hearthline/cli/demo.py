@@ -18,6 +18,10 @@ if TYPE_CHECKING:
 HONEST_COUNT = 2  # beside the pool's three reference workers
 ATTACKERS = ("noise", "sign-flip", "replay-disguised", "backdoor", "stolen-commitment")
 VALIDATOR_COUNT = 3
+UNFINISHED_REPLAY_NOTE = (
+    "This machine did not finish every replay in its round. Such rewards stay pending until a "
+    "later replay, and an attacker's never vest."
+)
 # Ten workers and three validators share as few as two cores.
 _STAND_IN_OPTIONS = {"shard_sequence_count": 8, "batch_sequence_count": 16}
 _PARAMETERS = {
@@ -126,6 +130,8 @@ def _print_workers(rounds: "list[Report]") -> None:
         rows.append([kind, *totals, ", ".join(sorted(causes)) or None])
     columns = ["Worker", "Sent", "Paid", "Reward", "Vested", "Zero reason"]
     print_table(columns, rows, "Reward by kind of worker")
+    if any(kind in ATTACKERS and reward for kind, _, _, reward, *_ in rows):
+        typer.echo(UNFINISHED_REPLAY_NOTE)
 
 
 def _print_validators(rounds: "list[Report]") -> None:
