@@ -43,6 +43,11 @@ def test_required_storage_nodes_are_the_fewest_whose_links_carry_the_peak():
     assert plan[name] <= 125_000_000 < smaller[name]
 
 
+def test_faster_links_do_not_replace_storage_nodes_that_must_receive_the_burst():
+    command = ("plan", "--workers=20000", "--validators=400", "--update-mb=2.2")
+    assert invoke_json(*command, "--storage-mbit=100000")["required_storage_node_count"] >= 110
+
+
 def test_plan_matches_a_simulated_round():
     pool = create_pool(20)
     for _ in range(2):  # the second round has audits

@@ -23,6 +23,7 @@ from hearthline.protocol.training.schedule import compute_procedure
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
+MAX_RECEIVE_BYTES_PER_S = 70_000_000  # at which a storage node's event loop saturates, on any link
 
 
 class Deployment(msgspec.Struct, frozen=True, kw_only=True):
@@ -107,7 +108,8 @@ def compute_plan(deployment: Deployment) -> Plan:
     send_rate += count * min(validator_rate, parameters.validator_bytes_per_s)
     storage_rate = BUSIEST_NODE_FACTOR * max(receive_rate, send_rate)
     required_count = math.ceil(storage_rate / parameters.storage_bytes_per_s)
-    required_count = max(parameters.replica_count, required_count)
+    receiver_count = math.ceil(BUSIEST_NODE_FACTOR * receive_rate / MAX_RECEIVE_BYTES_PER_S)
+    required_count = max(parameters.replica_count, required_count, receiver_count)
     storage_count = deployment.storage_count or required_count
     return Plan(
         capacity=capacity,
