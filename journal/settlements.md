@@ -26,3 +26,6 @@ every key now counts as paid, so amounts that the operator was carrying by hand 
 
 An index by key would rewrite one page per worker in each round, 80 MB at 20,000 (calculated). Probing
 every round takes 10,000 lookups for a rare key. Each entry names the key's previous round instead.
+
+`benchmarks/ledger_reads.py`, one run with 20,000 keys and 10,000 rounds in the page cache: an account
+takes 2 ms, 1,000 old entries 24 ms, 1,000 participants 6 ms, a settlement 0.7 s, and storing a round 1.0 s.

@@ -53,3 +53,10 @@ workers, 400 validators and 50 storage nodes, plain HTTP, on an idle 32-core mac
 | Slowest status read, s | 0.29, 0.19, 0.55 | 0.60, 0.49, 0.60 |
 
 The slowest read became slower. I did not find out why; Python's own collector is a candidate.
+
+One round with the default windows, 540 s, cost 112 CPU-seconds on that idle machine; the slowest status
+read took 0.91 s. On a machine with a load average of 60-70 it cost 248, only 13,339 reveals were in
+time, and finality took 89 s, but the pool recovered by itself.
+
+`benchmarks/failover.py` on that loaded machine, ten kills and ten pauses of the leader with each of
+three and five coordinators: the first new receipt came within 0.82 s, and the slowest commit took 1.7 s.
