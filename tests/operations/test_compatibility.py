@@ -138,3 +138,29 @@ def test_pool_stopped_in_mid_round_is_left_for_its_own_release(tmp_path):
             tables = original.execute("SELECT name FROM sqlite_master WHERE type = 'table'")
             for query in ["PRAGMA user_version", *(f"SELECT * FROM {row[0]}" for row in tables)]:
                 assert database.execute(query).fetchall() == original.execute(query).fetchall()
+
+
+def test_stored_version_2_pool_verifies_and_vests_its_pending_pay(tmp_path):
+    pool = PoolDirectory(extract_fixture("pool-0.2.0", tmp_path) / "pool")
+    with LocalPool(pool) as nodes:
+        start_servers(nodes)
+        url, stored_path = nodes.urls[0], pool.path / "settlements" / "settlement-0001.json"
+        exported = invoke_command("settlement", url, "--number=1", "--json").stdout_bytes
+        assert exported == stored_path.read_bytes()
+        last_round = invoke_json("status", url)["status"]["round_number"]
+        for name in pool.list_node_names("validator"):
+            nodes.start_validator(name)
+        for name in pool.list_node_names("reference"):
+            nodes.start_worker(name)
+
+        async def has_stored_award_vested(connection):
+            numbers = range(last_round + 1, await connection.find_latest_round() + 1)
+            records = [await connection.coordinator.get_record(number) for number in numbers]
+            audits = [audit for record in records for audit in record.body.audits]
+            assert all(audit.is_passed for audit in audits) and len(records) < 30
+            return any(audit.target.round_number <= last_round for audit in audits)
+
+        while not call_pool(pool, has_stored_award_vested):
+            run_training_round(pool)
+        results = invoke_json("verify", url, "--first-round=1")
+        assert all(result["is_model_checked"] for result in results)
