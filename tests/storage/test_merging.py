@@ -98,7 +98,7 @@ async def test_model_is_built_while_a_builder_is_paused(cluster):
     await cluster.reveal_before_seal(2)
     async for task in cluster.answer_tasks():
         mean, mean_blob = await upload_root_sum(cluster, task)
-        cluster.processes.pause_node(min(set(cluster.names) - cluster.list_holders(mean_blob)))
+        cluster.processes.pause_node(min(set(cluster.names) - set(mean_blob.holders)))
     await check_model(cluster, data, mean)
 
 

@@ -208,7 +208,7 @@ def test_finite_weights_that_overflow_earn_zero(round_):
     spec = replace(round_.spec, scale_exponent=-100)  # the same integers, as huge finite weights
     measurements = measure_files(round_, Network(spec, round_.base_directory), ["original"])
     rules = round_.record.body.challenge.rules
-    findings = {"has_false_row": False, "has_failed_audit": False, "is_audited": True}
+    findings = {"has_false_row": False, "has_failed_audit": False, "is_audited": False}
     credit = compute_credit(rules, measurements["original"], rules.shard_sequence_count, **findings)
     assert credit == ("harmful", 0, 0)
 
