@@ -7,7 +7,7 @@ from matplotlib.figure import Figure
 
 from benchmarks.learning_runs import ROUND_COUNT
 
-OPTIMIZER_LABELS = {"adam": "one process, Adam", "own": "one process, pool's optimizer"}
+OPTIMIZER_LABELS = {"adam": "one process, Adam", "own": "one process, our optimizer"}
 
 
 def select_best_baselines(runs, optimizer):
@@ -92,5 +92,5 @@ def write_plot(results, path):
             title=model, xlabel="rounds", ylabel="nats per token", xscale="log", xlim=(3, 1100)
         )
         axes.xaxis.set_major_formatter("{x:g}")
-        axes.legend(frameon=False, fontsize=8)
+        axes.legend(frameon=False, fontsize=7)
     figure.savefig(path, dpi=110)
