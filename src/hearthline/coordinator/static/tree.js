@@ -81,7 +81,7 @@ export function createDisputeTable(disputes, validators) {
   };
   const rows = disputes.map((dispute) => [
     dispute.update_index,
-    dispute.parties.length ? linkKeys(dispute.parties) : "secret until the round is final",
+    dispute.parties.length ? linkKeys(dispute.parties) : "on the final round's page",
     describeOutcome(dispute),
   ]);
   return createTable(["Disputed update", "Validators that disagreed", "Found wrong"], rows);
