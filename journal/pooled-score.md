@@ -40,6 +40,9 @@ I first gave scoring 34 evaluations. With audits and votes, validators then reac
 Admitting that many workers sets the floor: 24 slice tokens and 0.15 rows per seat. A floor of one row would stop nearly all
 fabricated declarations, but admits only 65 workers per validator.
 
+`hearthline bench` with the tiny model and 8 validators counted 43, 49 and 52 evaluations in three rounds with 96 workers,
+audits included. With 2,000 workers it counted 49, 52 and 53; that overloaded machine scored only 1,622-1,954 of them.
+
 Honest validators on different instruction sets differed by at most 0.025 of a tolerance on SmolLM2-135M. On pythia-14m,
 gradients differed by 0.074, so that tolerance was widened (`benchmarks/scoring_spread.py`, last in commit 4d7f0f6).
 
@@ -50,7 +53,8 @@ An eighth of a shard has about 0.3 of its gain at 64 rows, and 0.6 at 1,024, so 
 | Credit for a share s | Pay per sequence, against a whole shard |
 |---|---|
 | At most s times the reference's gain | 0.9 over 150 rounds, but up to 1.8 while the reference lags a falling gain |
-| **s times its own gain** | SLOW over 150 rounds |
+| s times its own gain | 0.87 over 150 rounds with 256 workers, but 1.1-1.3 in rounds 21-60, where a part gains more than the whole |
+| **The same, less up to half of the margin** | 0.51 in rounds 1-10 |
 
 ## The reference
 
