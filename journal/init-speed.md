@@ -38,3 +38,22 @@ puts the floor for four at 37 s. The validators' self-test and startup still run
 of 40 evaluations takes 20 minutes. From 50M parameters on, a batch has 16 sequences and a shard 32.
 With those, 9 of 9 honest updates were paid. A smaller batch lowers `z`, and no long run has shown
 how soon that costs honest workers their pay.
+
+## Protocol version 2
+
+**Problem.** With tuned shards, `init` for SmolLM2-135M-Instruct and 20,000 short conversations took
+656 s on a busy 32-core machine. By py-spy, tuning took 62 s, each trial 245 to 295 s, and the two
+known answers 89 s. A trial has as many steps as a real shard, and steps cannot run concurrently.
+
+| Change | Measured alone | Outcome |
+|---|---|---|
+| Fewer threads for short passes | Four steps took 4.2 s on 1 thread and 6.8 s on 10. Eight declared rows took 7-8 s on 1 and 15-18 s on 13. | Kept. |
+| The replay test beside the trials | Hides 29-33 s of CPU time. | Kept. |
+| Four concurrent jobs instead of three | 6.0 GiB at the peak with random weights; three took 4.5 GiB with the real ones. | Dropped. |
+| glibc keeps freed memory | `pythia-14m`: steps 4.8 to 3.3 s. SmolLM2: no gain. | Workers use it. `init` does not, since its peak memory is already high. |
+| One preconditioner for both trials | Would save about 29 s of CPU time. | Not built: the divergence varies with the public rows, and the limit must cover that. |
+
+On the busy machine, `init` then took 385 and 381 s, under loads that differed from the first run's.
+On an idle 8-core machine with random weights, calibration took 250 and 211 s, and the trials ended
+after 214 and 171 s, against 184 s in one run before. So the thread limit helps only under load, and
+no general gain is shown. The floor is the serial chain of tuning, one trial and its measurement.

@@ -235,7 +235,7 @@ def _build_configuration(
     def report_tokens(token_count: int, elapsed_s: float) -> None:
         report_progress(min(1.0, token_count / total_count), elapsed_s)
 
-    with start_jobs(network, _TRIAL_COUNT + 2, report_tokens) as jobs:
+    with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
         replay = jobs.submit_job(build_replay_test, procedure, initial_adapter, evaluation_tokens)
         reference = _measure_reference(network, jobs, trial, adapter, training_tokens)
         reference = replace(

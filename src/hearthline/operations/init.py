@@ -14,7 +14,6 @@ from hearthline.model.corpus.builder import BuiltSegment, SegmentBuilder, Segmen
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.sources import PUBLIC_CORPUS_NOTE, Source, list_sources
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
-from hearthline.model.memory import keep_freed_memory
 from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
@@ -247,7 +246,6 @@ class _GenesisBuilder:
         """Calibrate the model on the segment `built` and write the initial model."""
         directory, length = self._public_directory, built.sequence_length
         (evaluation_tokens,) = built.evaluation_batches
-        keep_freed_memory()
         result = calibrate_model(
             self._base_directory,
             options,
