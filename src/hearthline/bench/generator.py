@@ -55,7 +55,8 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
     genesis = context.pool.genesis
     set_thread_count(1)
     async with (
-        watch_pool(context) as watcher,
+        # Hundreds of generators would add a load on the coordinators that real workers do not.
+        watch_pool(context, "worker" if len(context.plan.machines) > 1 else None) as watcher,
         create_session(context.pool.config.ca_file) as session,
     ):
         assets = AssetCache(watcher.storage, genesis, context.cache_directory)

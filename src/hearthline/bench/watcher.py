@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from typing import Literal
 
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import Anchor
@@ -98,12 +99,14 @@ class PoolWatcher:
 
 
 @asynccontextmanager
-async def watch_pool(context: MachineContext) -> AsyncIterator[PoolWatcher]:
-    """Connect to the run's pool and follow its status."""
+async def watch_pool(
+    context: MachineContext, role: Literal["worker"] | None = None
+) -> AsyncIterator[PoolWatcher]:
+    """Connect to the run's pool and follow its status; a `worker` does so at storage nodes."""
     config = context.pool.config
     async with (
         create_session(config.ca_file) as session,
-        CoordinatorClient(config.coordinator_urls, session=session) as coordinator,
+        CoordinatorClient(config.coordinator_urls, session=session, role=role) as coordinator,
         StorageClient(config.storage_nodes, session=session, timeout_s=None) as storage,
         asyncio.TaskGroup() as tasks,
     ):

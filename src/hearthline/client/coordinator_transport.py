@@ -55,6 +55,7 @@ class Request(NamedTuple):
     headers: Mapping[str, str] = {}
     wait_ms: int = 0  # the duration of a long poll
     queue_delay_s: float = 0.0  # for which a healthy node may be busy with other workers
+    abandon_delay_s: float = 0.0  # for which its connection may wait in a node's accept queue
     is_bulk: bool = False
 
 
@@ -148,6 +149,11 @@ class CoordinatorTransport:
             retry_timeout_s=fallback_delay_s,
             max_backoff_s=_POLICY.max_backoff_s + fallback_delay_s / 10,
         )
+        fallback_policy = replace(
+            _POLICY,
+            abandon_timeout_s=_POLICY.abandon_timeout_s + fallback_delay_s,
+            retry_timeout_s=0,
+        )
         end_time, retry_count = time.monotonic() + (self._timeout_s or math.inf), 0
         while True:
             urls = self._health.sort_nodes(relay_urls)
@@ -155,7 +161,7 @@ class CoordinatorTransport:
                 operation = HedgedOperation(urls, run_attempt, relay_policy, self._health)
                 return (await operation.collect_results("the pool's status"))[0]
             try:
-                return await self.send_request(request, decode, replace(_POLICY, retry_timeout_s=0))
+                return await self.send_request(request, decode, fallback_policy)
             except RefusedError as error:
                 if not error.code.is_retryable or time.monotonic() >= end_time:
                     raise
@@ -176,6 +182,7 @@ class CoordinatorTransport:
         if request.body is not None:
             headers["Content-Type"] = "application/json"
         attempt.record_progress(request.wait_ms / 1000 + request.queue_delay_s)
+        attempt.last_alive_s = time.monotonic() + request.abandon_delay_s
         async with self._get_session().request(
             "GET" if request.body is None else "POST",
             url + request.path,

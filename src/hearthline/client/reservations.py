@@ -30,8 +30,9 @@ async def reserve_slot(
     search = _TicketSearch(opening.public_seed, get_public_key(signing_key))
     is_contested = opening.ticket_bits > opening.parameters.min_ticket_bits
     deadlines = opening.deadlines
-    has_draw = opening.parameters.draw_percent > 0
-    deadline_ms = deadlines.draw_deadline_ms if has_draw else deadlines.commit_deadline_ms
+    # Unless slots are short, a ticket that misses the draw gets one of those that remain.
+    needs_draw = is_contested and opening.parameters.draw_percent > 0
+    deadline_ms = deadlines.draw_deadline_ms if needs_draw else deadlines.commit_deadline_ms
     await asyncio.sleep(client.choose_spread_s(deadline_ms))
     while True:
         reservation = Reservation(opening.round_number, search.best_nonce)

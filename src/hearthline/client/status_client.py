@@ -38,8 +38,8 @@ _POLLS_PER_RELAY_PER_S = 100
 _RELAYED_ANSWERS_PER_S = 10_000  # of all relays together, when a round ends
 _FALLBACKS_PER_S = 400  # of all workers together, when every relay fails
 _WORKERS_PER_STORAGE_NODE = 400
-_SUBMISSIONS_PER_S = 2000  # of all workers together, each on a new connection
-_SPREAD_DIVISOR = 40  # a spread takes at most this share of the commit window
+_SUBMISSIONS_PER_S = 400  # of all workers together; each costs a TLS handshake of up to 5 ms
+_SPREAD_DIVISOR = 4  # a spread takes at most this share of the commit window
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused node
 _IDLE_WAIT_DIVISOR = 20  # a poll may last this share of the time until the next deadline
 _MAX_IDLE_WAIT_MS = 4000
@@ -224,6 +224,11 @@ class StatusClient:
             wait_ms = max(wait_ms, min(remaining_ms // _IDLE_WAIT_DIVISOR, _MAX_IDLE_WAIT_MS))
         return min(max(wait_ms, _SHORT_WAIT_MS), MAX_WAIT_MS)
 
+    def _estimate_burst_duration_s(self) -> float:
+        """Return how long the coordinators may need for one submission from every worker."""
+        max_count = self._opening.parameters.max_workers if self._opening else 0
+        return min(self._estimate_worker_count(), max_count) / _SUBMISSIONS_PER_S
+
     def choose_spread_s(self, deadline_ms: int) -> float:
         """Return a random delay that spreads a request which all workers send at the same time.
 
@@ -232,17 +237,21 @@ class StatusClient:
         if (opening := self._opening) is None:
             return 0.0
         spread_ms = min(
-            1000 * self._estimate_worker_count() / _SUBMISSIONS_PER_S,
+            1000 * self._estimate_burst_duration_s(),
             opening.parameters.commit_window_ms / _SPREAD_DIVISOR,
             max(0, deadline_ms - self.get_pool_time_ms()) / 2,
         )
         return random.SystemRandom().uniform(0, spread_ms / 1000)
 
     async def _submit_worker_message(self, path: str, response_type: type[T], message: object) -> T:
-        """Hedge late: each of thousands of workers would otherwise multiply a brief overload."""
+        """Hedge and reconnect late, or thousands of workers would sustain a brief overload."""
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
-        delay_s = self.choose_spread_s(deadline_ms)
-        request = Request(path, msgspec.json.encode(message), queue_delay_s=delay_s)
+        request = Request(
+            path,
+            msgspec.json.encode(message),
+            queue_delay_s=self.choose_spread_s(deadline_ms),
+            abandon_delay_s=self._estimate_burst_duration_s(),
+        )
         decode: Callable[[bytes], T] = create_decoder(response_type).decode
         return await self._transport.send_request(request, decode)
 
