@@ -1,6 +1,6 @@
 """Run one round on a 1.3B model with random weights and 40 MB updates; print each role's use.
 
-The standard validator and two standard workers each load the model, so this needs about 40 GiB.
+The standard validator and a standard worker each load the model, so this needs about 30 GiB.
 """
 
 import argparse
@@ -35,8 +35,9 @@ INIT_OPTIONS = [
     *("--rank=22", "--sequence-length=64", "--batch-sequence-count=8"),
     *("--shard-sequence-count=16", "--validators=0", "--set=quorum_size=1"),
     *("--set=scoring.gradient_batch_count=2", "--set=commit_window_ms=480000"),
+    "--learning-rate=0.0002",  # on random weights, `init` tunes a rate that its own trial refuses
 ]
-WORKER_NAMES = ("reference-0", "worker-0")
+WORKER_NAMES = ("reference-0",)
 
 
 def create_pool(directory):
