@@ -48,3 +48,10 @@ Whole covariances of a 1.3B model would be larger than the model, so a one-pass 
 
 **The state that auditors report** is the RMS of all steps' raw gradients. The last gradient alone
 could be recovered from the published update in a few passes.
+
+## A larger model
+
+On SmolLM2-135M, with 4 workers, 32 rows of 64 tokens and equal weights, 8 rounds took the loss from
+2.805 to 2.656 with the better of two Adam rates. The preconditioner reached 2.634 at the rate that
+`init` finds, 0.0076, and 2.638 at 0.003. That rate is too near the limit: at 0.008, the first round's
+whole mean raised the loss. The step search and the schedule correct it within a few rounds.
