@@ -64,6 +64,7 @@ async def _check_copies(
         if not context.pool.config.parameters.retention_rounds:
             updates = record.body.updates
             digests.update(item.reveal.digest for item in updates if item.reveal and item.weight)
+    digests.discard(context.pool.genesis.initial_model.digest)  # every node has it in public/
     storage_names = [node.name for node in context.pool.config.storage if node.name in names]
     expected_count = min(context.pool.config.parameters.replica_count, len(storage_names))
     deadline_s = time.monotonic() + context.plan.scenario.stall_timeout_s
