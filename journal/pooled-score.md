@@ -54,7 +54,7 @@ An eighth of a shard has about 0.3 of its gain at 64 rows, and 0.6 at 1,024, so 
 |---|---|
 | At most s times the reference's gain | 0.9 over 150 rounds, but up to 1.8 while the reference lags a falling gain |
 | s times its own gain | 0.87 over 150 rounds with 256 workers, but 1.1-1.3 in rounds 21-60, where a part gains more than the whole |
-| **The same, less up to half of the margin** | 0.51 in rounds 1-10 |
+| **The same, less up to half of the margin** | 0.6-0.8 for a half and 0.2-0.4 for an eighth in rounds 1-15; later rounds were not measured |
 
 ## The reference
 
