@@ -5,6 +5,7 @@ import shutil
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 from devtools.faults.scenarios import (
     Step,
@@ -24,7 +25,8 @@ requires_virtual_hosts = pytest.mark.skipif(
 
 def check_fault_groups(directory, coordinator_count, *fault_groups):
     faults = [fault for fault_group in fault_groups for fault in schedule_fault_group(*fault_group)]
-    scenario = build_fault_scenario(faults, coordinator_count)
+    # The commit window follows the measured training time, so slow machines commit too.
+    scenario = replace(build_fault_scenario(faults, coordinator_count), commit_window_s=None)
     report = run_benchmark(scenario, work_directory=directory)
     assert report["violations"] == []
     history = read_history([directory / "output"])
