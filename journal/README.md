@@ -2,6 +2,36 @@
 
 One file per design decision, with the options tried, their numbers, and the wrong guesses.
 
+## Protocol version 2
+
+- [Admission by a draw of tickets](admission.md)
+- [Scheduling replay audits](audit-tasks.md)
+- [The dashboard's pages and alerts](dashboard.md)
+- [One extension rule](deadlines.md)
+- [Keeping held-out text out of later additions](held-out-overlap.md)
+- [The independent check of protocol version 2](independent-check-2.md)
+- [The workers' optimizer](inner-optimizer.md)
+- [Reading instruction data](instruction-data.md)
+- [An object store: archive, not primary store](object-store.md)
+- [Pinned kernels against a tolerance](pinned-kernels.md)
+- [The pooled score, its evidence and its pay](pooled-score.md)
+- [Readers per update, waves and range sums](readers.md)
+- [Replicas that disagree, and the database of version 1](replica-agreement.md)
+- [One stamp per reveal, and three copies before its receipt](reveal-stamps.md)
+- [Fetching single training rows](row-fetches.md)
+- [Secret draws, and timing outside consensus](scheduler.md)
+- [Paying each reward once](settlements.md)
+- [Binding an update to its shard](shard-binding.md)
+- [What one storage node carries](storage-capacity.md)
+- [Rates, steps, shards, and how many workers help](training-schedule.md)
+- [Upgrading a pool from protocol version 1](upgrades.md)
+- [Vesting](vesting.md)
+- [Taking waiting workers off the coordinators](waiting-workers.md)
+
+## Protocol version 1
+
+The code that these entries name is in commit 2b7f596 or earlier.
+
 - [Simulated attackers](attackers.md)
 - [Backdoors](backdoors.md)
 - [Restoring without reissuing a round](backup.md)
