@@ -5,7 +5,7 @@
 With 40 MB updates, each of 20 validators downloads 14 GB per round, 70% of it in the last 30 s. Version 1 then
 downloaded a second time for backups, and summed only afterwards, with one validator reading eight whole sums.
 
-All times here are simulated, from the deadline to finality, with 15% colluders and 5% paused for the whole
+Unless noted, times here are simulated, from the deadline to finality, with 15% colluders and 5% paused for the whole
 round. Ranges are over four strategies at one seed. `benchmarks/simulate_rounds.py` models validators' links and
 model threads, but neither storage nor coordinators, so real pools are slower.
 
@@ -37,6 +37,16 @@ reads the whole update, to sum it, and the checksum decides that sum. Two strate
 |---|---|---|---|
 | Whole updates | 80-82 | 75-78 | 15.4-15.5 |
 | Previews | 42-45 | 31-36 | 6.9-7.5 |
+
+Measured with 200 workers, 4 validators and 12 storage nodes, until a client held the model:
+
+| | Seconds | GB, busiest validator |
+|---|---|---|
+| Whole updates, 4 cores, links not capped (a44a8e2) | 125 | 7.8 |
+| Previews, six threads, 1 Gbit/s (3705a29) | 194 | 9.0 |
+| Previews, six [child processes](peak-load.md), 1 Gbit/s (75eea5f) | 50 | 5.6 |
+
+The last run was scored at 17 s, had its leaves summed at 36 s, and was merged at 44 s.
 
 The cost is noise of 16-17% of the norm. The guess was that it would fail every honest row check. Measured on
 single honest updates, 16 or 32 rows each:
