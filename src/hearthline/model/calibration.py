@@ -188,7 +188,7 @@ def _measure_reference(
         raise HearthlineError(
             f"trial training at learning_rate {procedure.learning_rate} changes the predictions "
             f"by {reference.divergence / LOSS_SCALE:.3g} nats, expected more than 0 and less than "
-            f"{_MAX_TRIAL_DIVERGENCE / LOSS_SCALE:g}; use another rate, or leave it unset"
+            f"{_MAX_TRIAL_DIVERGENCE / LOSS_SCALE:g}; set another learning_rate"
         )
     # Each trial has its own preconditioner and slice, as each round does. A round can exceed the
     # trials by as much as they differ.
