@@ -27,6 +27,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Upgrading a pool from protocol version 1](upgrades.md)
 - [Vesting](vesting.md)
 - [Taking waiting workers off the coordinators](waiting-workers.md)
+- [Version 2 under peak load](peak-load.md)
 
 ## Protocol version 1
 
