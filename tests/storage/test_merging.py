@@ -97,8 +97,9 @@ async def test_model_is_built_while_a_builder_is_paused(cluster):
     data = await cluster.client.fetch_blob(cluster.pool.genesis.initial_model)
     await cluster.reveal_before_seal(2)
     async for task in cluster.answer_tasks():
-        mean, mean_blob = await upload_root_sum(cluster, task)
-        cluster.processes.pause_node(min(set(cluster.names) - set(mean_blob.holders)))
+        mean, _ = await upload_root_sum(cluster, task)
+        (holder,) = (await cluster.coordinator.get_status()).mean.holders
+        cluster.processes.pause_node(min(set(cluster.names) - {holder}))
     await check_model(cluster, data, mean)
 
 
