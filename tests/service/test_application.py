@@ -3,6 +3,7 @@ import gzip
 import json
 import logging
 import sys
+import time
 
 import pytest
 from aiohttp import web
@@ -81,6 +82,15 @@ async def test_unknown_paths_are_refused_and_share_one_metric_label(port):
         assert (status, json.loads(body)["code"]) == (404, "not_found")
     _, metrics = await exchange_bytes(port, "GET /metrics")
     assert 'duration_seconds_count{route="unmatched",status="404"} 2.0' in metrics
+
+
+async def test_metrics_count_connections_and_the_cpu_time_of_the_loop(port):
+    await exchange_bytes(port, "GET /healthz")
+    start_s = time.thread_time()
+    _, metrics = await exchange_bytes(port, "GET /metrics")
+    values = dict(line.rsplit(" ", 1) for line in metrics.splitlines())
+    assert values['hearthline_accepted_connections_total{port="public"}'] == "2.0"
+    assert start_s <= float(values["hearthline_loop_cpu_seconds_total"]) <= time.thread_time()
 
 
 async def test_unusable_listen_address_is_named(port):

@@ -60,7 +60,7 @@ class StatusClient:
         operator_token: str | None = None,
         session: aiohttp.ClientSession | None = None,
         timeout_s: float | None = None,
-        role: Literal["worker", "validator"] | None = None,
+        role: Literal["worker", "validator", "storage"] | None = None,
         pool: PoolInfo | None = None,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls

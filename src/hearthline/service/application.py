@@ -3,14 +3,22 @@
 import logging
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import cache
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
-from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    ProcessCollector,
+    generate_latest,
+)
+from prometheus_client.core import CounterMetricFamily, Metric
+from prometheus_client.registry import Collector
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
@@ -25,6 +33,7 @@ from hearthline.service.requests import encode_response
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 
+_ACCEPTED_CONNECTIONS = web.AppKey("accepted_connections", Counter)
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
 _KEEPALIVE_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.25
@@ -36,6 +45,14 @@ _logger = logging.getLogger(__name__)
 _logger.addFilter(
     lambda record: not (record.exc_info and isinstance(record.exc_info[1], _CLIENT_ERRORS))
 )
+
+
+class _LoopCollector(Collector):
+    """Reads the CPU time of the thread that serves `/metrics`, which runs the event loop."""
+
+    def collect(self) -> Iterator[Metric]:
+        description = "CPU time of the event loop's thread."
+        yield CounterMetricFamily("hearthline_loop_cpu_seconds", description, time.thread_time())
 
 
 def create_application(
@@ -51,6 +68,7 @@ def create_application(
     """
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
+    registry.register(_LoopCollector())
 
     async def handle_health(request: web.Request) -> web.Response:
         return encode_response({"role": role, **get_health()})
@@ -61,6 +79,9 @@ def create_application(
 
     application = web.Application(middlewares=[_create_middleware(registry, get_priority)])
     application[METRICS_REGISTRY] = registry
+    application[_ACCEPTED_CONNECTIONS] = Counter(
+        "hearthline_accepted_connections", "Accepted TCP connections.", ["port"], registry=registry
+    )
     application.router.add_get("/healthz", handle_health)
     application.router.add_get("/metrics", handle_metrics)
     return application
@@ -136,8 +157,10 @@ async def serve_application(
                 raise HearthlineError(f"listen address {address!r} must have the form host:port")
             priority = Priority.ROUND if bound_ports else Priority.IDLE
             host = host.strip("[]") or "127.0.0.1"
+            port_name = "internal" if bound_ports else "public"
+            counter = application[_ACCEPTED_CONNECTIONS].labels(port_name)
             listener = listen_on_port(
-                host, int(port), runner.server, context, priority, terminate_tls
+                host, int(port), runner.server, context, priority, counter.inc, terminate_tls
             )
             try:
                 bound_ports.append(await stack.enter_async_context(listener))

@@ -75,6 +75,7 @@ async def listen_on_port(
     create_protocol: Callable[[], asyncio.Protocol],
     context: ssl.SSLContext | None,
     min_priority: Priority,
+    count_connection: Callable[[], None],
     terminate_tls: TlsTerminator | None = None,
 ) -> AsyncIterator[int]:
     """Accept connections on every address of `host`, and yield the first bound port."""
@@ -96,6 +97,7 @@ async def listen_on_port(
 
     def start_transports(listener: socket.socket) -> None:
         for connection in accept_connections(listener, min_priority, terminate_tls):
+            count_connection()
             add_connection(connection)
 
     if not HAS_OPEN_FILE_LIMIT:  # the event loop of Windows has no `add_reader` either
