@@ -21,6 +21,7 @@ if sys.platform == "darwin":
 else:
     _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
 
+_IDLE_TIMEOUT_S = 3000.0  # connections stay warm from round to round; servers wait longer
 _TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 _REMEDIES = {
     407: "put the proxy's user name and password into its URL",
@@ -38,7 +39,9 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
     """
     context = ssl.create_default_context(cafile=ca_file) if ca_file else True
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, ssl=context, socket_factory=_create_socket),
+        connector=aiohttp.TCPConnector(
+            limit=0, ssl=context, socket_factory=_create_socket, keepalive_timeout=_IDLE_TIMEOUT_S
+        ),
         cookie_jar=aiohttp.DummyCookieJar(),
         request_class=_create_request_class(urllib.request.getproxies()),
     )

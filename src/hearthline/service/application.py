@@ -22,12 +22,7 @@ from prometheus_client.registry import Collector
 
 from hearthline.pool.config import TlsConfig
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.service.connections import (
-    Priority,
-    TlsTerminator,
-    find_connection,
-    raise_open_file_limit,
-)
+from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import encode_response
 
@@ -35,7 +30,7 @@ METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 
 _ACCEPTED_CONNECTIONS = web.AppKey("accepted_connections", Counter)
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
-_KEEPALIVE_TIMEOUT_S = 30.0
+_KEEPALIVE_TIMEOUT_S = 3600.0  # connections last from round to round; eviction bounds their number
 _SHUTDOWN_TIMEOUT_S = 0.25
 _READ_BUFFER_SIZE = 2**16  # aiohttp buffers twice this, and one read, of a body that waits
 
@@ -128,7 +123,6 @@ async def serve_application(
     listen: str,
     tls: TlsConfig | None = None,
     internal_listen: str = "",
-    terminate_tls: TlsTerminator | None = None,
 ) -> AsyncIterator[int]:
     """Serve `application` on `listen` ("host:port") and yield the bound port.
 
@@ -160,7 +154,7 @@ async def serve_application(
             port_name = "internal" if bound_ports else "public"
             counter = application[_ACCEPTED_CONNECTIONS].labels(port_name)
             listener = listen_on_port(
-                host, int(port), runner.server, context, priority, counter.inc, terminate_tls
+                host, int(port), runner.server, context, priority, counter.inc
             )
             try:
                 bound_ports.append(await stack.enter_async_context(listener))

@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from enum import IntEnum
 
 try:
@@ -25,9 +25,6 @@ ACCEPTS_PER_ITERATION = 32  # of the event loop, so that a burst cannot stall op
 
 _MAX_OPEN_FILES = 2**16
 _DESCRIPTORS_PER_EVICTION = 128  # a low limit evicts fewer connections per iteration
-
-# Takes over an accepted TLS connection, and returns a socket that carries its plain text.
-TlsTerminator = Callable[[socket.socket], socket.socket]
 
 
 class Priority(IntEnum):
@@ -117,9 +114,7 @@ def _evict_connections(limit: int) -> bool:
     return True
 
 
-def accept_connections(
-    listener: socket.socket, min_priority: Priority, terminate_tls: TlsTerminator | None = None
-) -> Iterator[socket.socket]:
+def accept_connections(listener: socket.socket, min_priority: Priority) -> Iterator[socket.socket]:
     """Yield the connections that the non-blocking `listener` may accept in this iteration."""
     limit = get_open_file_limit()
     is_public = min_priority is Priority.IDLE
@@ -127,7 +122,7 @@ def accept_connections(
     with contextlib.suppress(OSError):  # the backlog is empty, or the next iteration tries again
         for _ in range(ACCEPTS_PER_ITERATION):
             if _has_free_descriptor(listener, accept_limit):
-                yield _register_connection(listener.accept()[0], min_priority, terminate_tls)
+                yield _register_connection(listener.accept()[0], min_priority)
             elif _evict_connections(limit):
                 return  # the backlog waits until the transports have closed the descriptors
             else:
@@ -143,13 +138,9 @@ def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
     return descriptor < limit
 
 
-def _register_connection(
-    accepted: socket.socket, priority: Priority, terminate_tls: TlsTerminator | None
-) -> socket.socket:
+def _register_connection(accepted: socket.socket, priority: Priority) -> socket.socket:
     if sys.platform == "linux":
         accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
-    if terminate_tls is not None:
-        accepted = terminate_tls(accepted)
     connection = Connection(accepted.family, accepted.type, accepted.proto, accepted.detach())
     connection.priority = connection.min_priority = priority
     _connections[connection.fileno()] = connection

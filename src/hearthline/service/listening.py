@@ -15,7 +15,6 @@ from hearthline.service.connections import (
     HAS_OPEN_FILE_LIMIT,
     LISTEN_BACKLOG,
     Priority,
-    TlsTerminator,
     accept_connections,
 )
 
@@ -76,7 +75,6 @@ async def listen_on_port(
     context: ssl.SSLContext | None,
     min_priority: Priority,
     count_connection: Callable[[], None],
-    terminate_tls: TlsTerminator | None = None,
 ) -> AsyncIterator[int]:
     """Accept connections on every address of `host`, and yield the first bound port."""
     loop = asyncio.get_running_loop()
@@ -84,19 +82,17 @@ async def listen_on_port(
 
     async def start_transport(connection: socket.socket) -> None:
         with suppress(OSError):  # from a TLS handshake; the transport closes `connection`
-            await loop.connect_accepted_socket(
-                create_protocol, connection, ssl=None if terminate_tls else context
-            )
+            await loop.connect_accepted_socket(create_protocol, connection, ssl=context)
 
     def start_handshake(connection: socket.socket) -> None:
         handshakes.add(task := loop.create_task(start_transport(connection)))
         task.add_done_callback(handshakes.discard)
 
     queue = HandshakeQueue(start_handshake)
-    add_connection = queue.add_connection if context and not terminate_tls else start_handshake
+    add_connection = queue.add_connection if context else start_handshake
 
     def start_transports(listener: socket.socket) -> None:
-        for connection in accept_connections(listener, min_priority, terminate_tls):
+        for connection in accept_connections(listener, min_priority):
             count_connection()
             add_connection(connection)
 

@@ -44,7 +44,6 @@ from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
 from hearthline.storage.sums import SumReceiver
-from hearthline.storage.tls_offload import start_tls_offload
 
 MessageT = TypeVar("MessageT")
 
@@ -295,22 +294,10 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         context = NodeContext(pool, name, store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)
         server = StorageServer(context, bucket)
-        tls, offload = config.tls, None
-        if tls is not None:
-            offload = await stack.enter_async_context(
-                start_tls_offload(tls.certificate_file, tls.key_file)
-            )
-        terminate_tls = offload.terminate_tls if offload else None
-        async with (
-            service.serve_application(
-                server.create_application(), addresses.listen, tls, terminate_tls=terminate_tls
-            ),
-            asyncio.TaskGroup() as tasks,
-        ):
+        application = server.create_application()
+        async with service.serve_application(application, addresses.listen, config.tls):
             _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
-            tasks.create_task(server.run_loops())
-            if offload is not None:
-                tasks.create_task(offload.monitor_processes())
+            await server.run_loops()
 
 
 @contextlib.contextmanager
