@@ -128,7 +128,7 @@ class _RoundFlood:
             messages = sign_submission(
                 key, pool_id, opening, self._data, self._sequence_count, salt=secrets.token_hex(32)
             )
-            await client.submit_commit(messages.commit)
+            await client.send_request("/v1/commits", dict, messages.commit_request)
         except RefusedError as error:
             self.counts[error.code] += 1
         else:

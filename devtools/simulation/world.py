@@ -22,6 +22,7 @@ from hearthline.protocol.crypto import (
     Digest,
     PublicKey,
     Signed,
+    compute_digest,
     derive_signing_key,
     get_public_key,
     hash_tagged,
@@ -166,9 +167,10 @@ def build_messages(
     """Return the matching commit and reveal of `worker`."""
     number, count = opening.round_number, opening.procedure.shard_sequence_count
     digest = compute_update_digest(number, worker, content)
-    reveal = Reveal(number, digest, build_update_header(spec, count)[1], "0" * 64)
+    gains_digest = compute_digest(bytes(4 * count))
+    reveal = Reveal(number, digest, build_update_header(spec, count)[1], "0" * 64, gains_digest)
     commitment = compute_commitment(pool_id, opening.model.digest, worker, reveal)
-    return Commit(number, commitment, count), reveal
+    return Commit(number, commitment, count, gains_digest), reveal
 
 
 def build_reveal_entry(message: Signed[Reveal], arrival_ms: int) -> entries.RevealEntry:

@@ -103,8 +103,9 @@ class ScriptedRound:
         self.refusals.setdefault(label, None)
 
     async def send_commit(self, name, message=None):
-        message = message or self.messages[name].commit
-        await self.send_request(name, self.connection.coordinator.submit_commit(message))
+        request = message or self.messages[name].commit_request
+        client = self.connection.coordinator  # which redirects the commit to a storage node
+        await self.send_request(name, client.send_request("/v1/commits", dict, request))
 
     async def send_reveal(self, name, message=None, data=None):
         message, data = message or self.messages[name].reveal, data or self.files[name]

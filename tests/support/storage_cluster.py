@@ -250,12 +250,14 @@ class StorageCluster:
                 return data
 
     def sign_submission(self, round_number, model, data):
-        """`data` is an update, or only its `BlobRef`."""
+        """`data` is an update, or only the `BlobRef` of one whose row gains are 0."""
         signing_key, pool_id = SigningKey.generate(), self.pool.pool_id
         blob = data if isinstance(data, BlobRef) else BlobRef(compute_digest(data), len(data))
-        reveal = Reveal(round_number, blob.digest, blob.size, os.urandom(32).hex())
+        count = PARAMETERS.training.shard_sequence_count
+        digest = compute_digest(bytes(4 * count) if data is blob else data[-4 * count :])
+        reveal = Reveal(round_number, blob.digest, blob.size, os.urandom(32).hex(), digest)
         commitment = compute_commitment(pool_id, model.digest, get_public_key(signing_key), reveal)
-        commit = Commit(round_number, commitment, PARAMETERS.training.shard_sequence_count)
+        commit = Commit(round_number, commitment, count, digest)
         bodies = (Reservation(round_number, 0), commit, reveal)
         return Submission(*(sign_message(signing_key, pool_id, body) for body in bodies), data)
 

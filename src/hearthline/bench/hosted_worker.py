@@ -99,7 +99,7 @@ class HostedWorker:
             await self._watcher.wait_for_phase(round_number, Phase.REVEAL)
         status, start_s = self._watcher.status, time.monotonic()
         outcome, receipt = await self._send_request(
-            round_number, self._client.submit_commit(commit)
+            round_number, self._client.send_request("/v1/commits", Signed[Receipt], commit)
         )
         self._recorder.record_event(
             CommitAttempt(

@@ -7,8 +7,9 @@ from functools import cached_property
 import msgspec
 from nacl.signing import SigningKey
 
+from hearthline.client.wire import CommitRequest
 from hearthline.protocol.crypto import BodyT, Digest, Signed, sign_message
-from hearthline.protocol.messages import Commit, Reveal
+from hearthline.protocol.messages import Reveal
 from hearthline.protocol.records import RoundOpening
 from hearthline.worker.submission import SignedSubmission, sign_submission
 
@@ -43,14 +44,12 @@ class SubmissionPlan:
         """Whether the pool may acknowledge the reveal if it arrives in time."""
         return self.is_well_formed and self.is_reveal_signed and self.substitute_data is None
 
-    def build_commit(self) -> Signed[Commit]:
+    def build_commit(self) -> CommitRequest:
         """Return the commit to send."""
-        commit = self.messages.commit
-        if self.victim is not None:
-            stolen = self.victim.messages.commit.body.commitment
-            body = msgspec.structs.replace(commit.body, commitment=stolen)
-            commit = sign_message(self.signing_key, self.pool_id, body)
-        return commit if self.is_commit_signed else _erase_signature(commit)
+        messages = (self.victim or self).messages
+        commit = sign_message(self.signing_key, self.pool_id, messages.commit.body)
+        commit = commit if self.is_commit_signed else _erase_signature(commit)
+        return msgspec.structs.replace(messages, commit=commit).commit_request
 
     def build_reveal(self) -> tuple[Signed[Reveal], bytes]:
         """Return the reveal and the bytes to send."""

@@ -32,7 +32,7 @@ from hearthline.protocol.committees.messages import FeedRequest, Report, SumClai
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
 from hearthline.protocol.committees.tasks import Feed
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, sign_message
-from hearthline.protocol.entries import OperatorEntry, StorageEntry
+from hearthline.protocol.entries import CommitEntry, OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
@@ -226,9 +226,16 @@ class CoordinatorClient(StatusClient):
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
         return await self._submit_worker_message("/v1/reservations", Signed[Slot], message)
 
-    async def submit_commit(self, message: Signed[Commit]) -> Signed[Receipt]:
-        """Log a commit. An identical retry returns the same receipt."""
-        return await self._submit_worker_message("/v1/commits", Signed[Receipt], message)
+    async def check_commit(self, message: Signed[Commit]) -> Outcome:
+        """Return whether a commit is logged, refused or acceptable. Needs a token."""
+        return await self.send_request("/internal/v1/commit-checks", Outcome, message)
+
+    async def submit_commit(
+        self, message: Signed[Commit], holders: tuple[str, ...] = ()
+    ) -> Signed[Receipt]:
+        """Log a commit whose declarations are fsynced on `holders`. Needs a token."""
+        entry = CommitEntry(message)
+        return await self.send_request("/internal/v1/commits", Signed[Receipt], entry)
 
     async def submit_report(self, message: Signed[Report]) -> None:
         """Log a report. It shares its request, and any refusal, with concurrent small reports."""

@@ -4,8 +4,9 @@ from typing import ClassVar, Generic, Literal, TypeVar
 
 import msgspec
 
-from hearthline.protocol.crypto import Signable, Signature
+from hearthline.protocol.crypto import Signable, Signature, Signed
 from hearthline.protocol.ledger.transfers import Transfer
+from hearthline.protocol.messages import Commit
 from hearthline.protocol.records import RoundHeader, RoundOpening, Status, UpdateResult
 
 PublicationT = TypeVar("PublicationT")
@@ -25,6 +26,12 @@ MAX_REPORTS_PER_REQUEST = 16
 
 class Accepted(msgspec.Struct, frozen=True):
     """The empty response to a message that is in the log and has no receipt."""
+
+
+class CommitRequest(Signed[Commit], frozen=True):
+    """A signed commit, with the row gains whose digest it names."""
+
+    declarations: bytes
 
 
 class CurrentUrls(Signable, frozen=True):

@@ -19,9 +19,15 @@ from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
-from hearthline.protocol.entries import Entry, HeartbeatEntry, OperatorEntry, StorageEntry
+from hearthline.protocol.entries import (
+    CommitEntry,
+    Entry,
+    HeartbeatEntry,
+    OperatorEntry,
+    StorageEntry,
+)
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.messages import Reveal
+from hearthline.protocol.messages import Commit, Receipt, Reveal
 from hearthline.protocol.records import RoundRecord, StorageKeys
 
 Entries = Annotated[
@@ -99,6 +105,19 @@ async def list_worker_results(
 async def check_reveals(coordinator: Coordinator, message: Reveals) -> list[Outcome]:
     """Check reveals without logging them."""
     return await coordinator.submissions.check_uploads(message)
+
+
+@ENDPOINTS.add_endpoint("POST", "/internal/v1/commit-checks", Outcome, caller="storage")
+async def check_commit(coordinator: Coordinator, message: Signed[Commit]) -> Outcome:
+    """Check a commit without logging it."""
+    (outcome,) = await coordinator.submissions.check_uploads([message])
+    return outcome
+
+
+@ENDPOINTS.add_endpoint("POST", "/internal/v1/commits", Signed[Receipt], caller="storage")
+async def log_commit(coordinator: Coordinator, message: CommitEntry) -> Signed[Receipt]:
+    """Log a commit whose declarations are durable. A repetition returns the same receipt."""
+    return await coordinator.submissions.submit_worker_entry(message)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/sum-checks", Outcome, caller="storage")

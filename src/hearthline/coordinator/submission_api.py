@@ -1,7 +1,10 @@
 """Public writes: the signed messages of workers and validators."""
 
+import random
+from http import HTTPStatus
 from typing import Annotated
 
+from aiohttp import web
 from msgspec import Meta
 
 from hearthline.client.wire import MAX_REPORTS_PER_REQUEST, Accepted
@@ -10,10 +13,9 @@ from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.committees.messages import Report
 from hearthline.protocol.crypto import Signed
-from hearthline.protocol.entries import CommitEntry, ReservationEntry
+from hearthline.protocol.entries import ReservationEntry
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, RefusedError
 from hearthline.protocol.messages import (
-    Commit,
     LeaveRequest,
     PayoutAddress,
     Receipt,
@@ -36,9 +38,14 @@ async def submit_reservation(
 
 
 @ENDPOINTS.add_endpoint("POST", "/v1/commits", Signed[Receipt], caller="worker")
-async def submit_commit(coordinator: Coordinator, message: Signed[Commit]) -> Signed[Receipt]:
-    """Commit to an update. An identical retry returns the same receipt."""
-    return await coordinator.submissions.submit_worker_entry(CommitEntry(message))
+async def submit_commit(coordinator: Coordinator) -> web.Response:
+    """Commit to an update at a storage node. A coordinator answers with a 307 to one."""
+    await coordinator.wait_for_storage_nodes()
+    nodes = coordinator.replica.machine.pool.storage_nodes
+    down_names = coordinator.replica.get_status().down_storage_nodes
+    node = random.choice([node for node in nodes if node.name not in down_names] or nodes)
+    headers = {"Location": f"{node.url.rstrip('/')}/v1/commits"}
+    return web.Response(status=HTTPStatus.TEMPORARY_REDIRECT, headers=headers)
 
 
 @ENDPOINTS.add_endpoint(

@@ -125,7 +125,7 @@ class SubmissionHandler:
         return await self._replica.database.run_query(ledger_tables.read_account, key, stake)
 
     async def check_uploads(
-        self, messages: Sequence[Signed[Reveal] | Signed[SumClaim]]
+        self, messages: Sequence[Signed[Commit] | Signed[Reveal] | Signed[SumClaim]]
     ) -> list[SignedOutcome]:
         """Tell a storage node whether to read the body that accompanies each of `messages`."""
         self._reader.require_available()

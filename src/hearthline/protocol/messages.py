@@ -31,6 +31,8 @@ class Commit(Signable, frozen=True):
     round_number: Count
     commitment: Digest
     sequence_count: Count  # how many sequences of its shard the worker trained on
+    # Of the update's row gains as little-endian int32; unset in version 2.
+    declarations_digest: Digest | msgspec.UnsetType = msgspec.UNSET
 
 
 class Reveal(Signable, frozen=True):
@@ -41,6 +43,8 @@ class Reveal(Signable, frozen=True):
     digest: Digest
     size: Count
     salt: Digest
+    # The commit's. The storage node compares it with the row gains in the uploaded file.
+    declarations_digest: Digest | msgspec.UnsetType = msgspec.UNSET
 
 
 class Receipt(Signable, frozen=True):

@@ -30,6 +30,7 @@ from hearthline.storage.archive import Archiver
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.means import MeanSender
@@ -118,6 +119,7 @@ class StorageServer:
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
+        HomeService(self._context, self._replicator).add_routes(application)
         PublicationRelay(self._context.coordinator).add_routes(application)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [

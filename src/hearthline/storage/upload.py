@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Iterator
 from typing import BinaryIO
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.previews import encode_preview
@@ -48,6 +49,7 @@ class Upload:
         self.file = context.store.disk.create_partial_file(size)
         self._header = header
         self._value_count = spec.value_count
+        self._row_gains_hasher = blake3()
         self._request_scope: asyncio.Timeout | None = None
         self._interruption_reason = ""
 
@@ -79,6 +81,8 @@ class Upload:
         if digest != expected_digest:
             text = f"the body has digest {digest}, but {expected_digest} was committed"
             raise RefusedError(ErrorCode.REVEAL_MISMATCH, text)
+        if self._row_gains_hasher.hexdigest() != self.message.body.declarations_digest:
+            raise RefusedError(ErrorCode.REVEAL_MISMATCH, "row_gains are not the committed ones")
 
     def compute_checksum_and_sketch(self, seeds: RoundSeeds) -> tuple[int, bytes]:
         """Read the values of the complete, flushed file. This blocks."""
@@ -107,6 +111,8 @@ class Upload:
             new_bytes = chunk[file.size - offset :]
             offset += len(chunk)
             check_header(self._header[file.size :], new_bytes)
+            gains_offset = max(0, len(self._header) + 2 * self._value_count - file.size)
+            self._row_gains_hasher.update(new_bytes[gains_offset:])
             file.append(new_bytes)
             if file.size < self.message.body.size:
                 await file.drain()

@@ -69,7 +69,10 @@ class SubmissionSender:
         return None
 
     async def _commit_until_close(self) -> None:
-        self._store_receipt(await self._coordinator.submit_commit(self._commit))
+        request = self._pending.messages.commit_request
+        self._store_receipt(
+            await self._coordinator.send_request("/v1/commits", Signed[Receipt], request)
+        )
         await self._connection.wait_for_commit_close(self._round_number)
 
     async def _reveal_until_round_end(

@@ -3,6 +3,7 @@
 import msgspec
 from nacl.signing import SigningKey
 
+from hearthline.client.wire import CommitRequest
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed, compute_digest, sign_message
 from hearthline.protocol.messages import Commit, Reveal, compute_commitment
@@ -14,6 +15,13 @@ class SignedSubmission(msgspec.Struct, frozen=True):
 
     commit: Signed[Commit]
     reveal: Signed[Reveal]
+    declarations: bytes = b""
+
+    @property
+    def commit_request(self) -> CommitRequest:
+        """The body of `POST /v1/commits`."""
+        commit = self.commit
+        return CommitRequest(commit.body, commit.key, commit.signature, self.declarations)
 
 
 def sign_submission(
@@ -26,8 +34,10 @@ def sign_submission(
     salt: Digest,
 ) -> SignedSubmission:
     """Commit to the update file `data`. `salt` is 32 random bytes in hex."""
-    body = Reveal(opening.round_number, compute_digest(data), len(data), salt)
+    declarations = bytes(data[len(data) - 4 * sequence_count :])  # the file ends with `row_gains`
+    digest = compute_digest(declarations)
+    body = Reveal(opening.round_number, compute_digest(data), len(data), salt, digest)
     reveal = sign_message(signing_key, pool_id, body)
     commitment = compute_commitment(pool_id, opening.model.digest, reveal.key, body)
-    commit = Commit(opening.round_number, commitment, sequence_count)
-    return SignedSubmission(sign_message(signing_key, pool_id, commit), reveal)
+    commit = Commit(opening.round_number, commitment, sequence_count, digest)
+    return SignedSubmission(sign_message(signing_key, pool_id, commit), reveal, declarations)

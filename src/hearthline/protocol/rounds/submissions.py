@@ -109,6 +109,8 @@ class Submissions:
             return Refusal(
                 ErrorCode.REVEAL_MISMATCH, "digest, size and salt do not match the commitment"
             )
+        if reveal.declarations_digest != commit.declarations_digest:
+            return Refusal(ErrorCode.REVEAL_MISMATCH, "declarations_digest is not the commit's")
         if index in self.reveals:
             return self._build_receipt("reveal", index)
         if self.is_sealed:
