@@ -13,9 +13,11 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool, start_hostile_round
+from devtools.simulation.timing import Timing
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.errors import Refusal
+from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord, compute_header_digest
@@ -119,17 +121,44 @@ def _run_until_plateau() -> SimulatedPool:
     return pool
 
 
+def _run_large_pool() -> SimulatedPool:
+    """Slow and hostile validators: many backups, split step votes, ranges and carried audits."""
+    parameters = Parameters(
+        commit_window_ms=4000,
+        reveal_window_ms=12_000,
+        evaluation_time_ms=1000,
+        min_ticket_bits=2,
+        replays_per_validator=1,
+    )
+    spec = replace(world.SPEC, layout=(TensorSpec("adapter", (2**23,)),))  # with previews
+    pool = SimulatedPool(400, parameters, timing=Timing(speed_range=(1.0, 6.0)), spec=spec)
+    for seed, worker_count in enumerate([300, 60, 20]):
+        start_hostile_round(
+            pool,
+            "mixed",
+            worker_count=worker_count,
+            colluding_share=0.15 if seed == 0 else 0.05,
+            paused_share=0.2,
+            seed=seed,
+        )
+        pool.run_until_final()
+    return pool
+
+
 SCENARIOS: dict[str, Callable[[], SimulatedPool]] = {
     "collusion": _run_collusion,
+    "large": _run_large_pool,
     "operations": _run_operations,
     "plateau": _run_until_plateau,
 }
 
 
 def main() -> None:
-    """Record every scenario."""
+    """Record every scenario that has no log yet."""
     DIRECTORY.mkdir(exist_ok=True)
     for name, run_scenario in SCENARIOS.items():
+        if (DIRECTORY / f"{name}.msgpack.xz").exists():
+            continue
         pool = run_scenario()
         log = RecordedLog(pool.genesis_json, pool.secret, pool.log)
         log = replace(log, digests=replay_log(log)[1])
