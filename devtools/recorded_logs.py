@@ -23,7 +23,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord, compute_header_digest
 from hearthline.protocol.version import PROTOCOL_VERSION
 
-DIRECTORY = Path(__file__).parents[1] / "tests" / "fixtures" / f"logs-{PROTOCOL_VERSION}"
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "tests" / "fixtures"
 WORKERS = world.build_keys("worker", 30)
 
 
@@ -36,10 +36,17 @@ class RecordedLog(msgspec.Struct, frozen=True):
     digests: list[tuple[Digest, Digest]] = []
 
 
-def read_log(name: str) -> RecordedLog:
-    """Read the log of scenario `name`."""
-    data = lzma.decompress((DIRECTORY / f"{name}.msgpack.xz").read_bytes())
-    return msgspec.msgpack.decode(data, type=RecordedLog)
+def get_log_path(protocol_version: int, name: str) -> Path:
+    """Return the file of scenario `name` under `protocol_version`."""
+    return FIXTURE_DIRECTORY / f"logs-{protocol_version}" / f"{name}.msgpack.xz"
+
+
+def read_log(protocol_version: int, name: str) -> RecordedLog:
+    """Read the log of scenario `name` under `protocol_version`."""
+    data = lzma.decompress(get_log_path(protocol_version, name).read_bytes())
+    log = msgspec.msgpack.decode(data, type=RecordedLog)
+    batches = [replace(batch, protocol_version=protocol_version) for batch in log.batches]
+    return replace(log, batches=batches)
 
 
 def replay_log(log: RecordedLog) -> tuple[list[RoundRecord], list[tuple[Digest, Digest]]]:
@@ -155,15 +162,15 @@ SCENARIOS: dict[str, Callable[[], SimulatedPool]] = {
 
 def main() -> None:
     """Record every scenario that has no log yet."""
-    DIRECTORY.mkdir(exist_ok=True)
     for name, run_scenario in SCENARIOS.items():
-        if (DIRECTORY / f"{name}.msgpack.xz").exists():
+        if (path := get_log_path(PROTOCOL_VERSION, name)).exists():
             continue
         pool = run_scenario()
         log = RecordedLog(pool.genesis_json, pool.secret, pool.log)
         log = replace(log, digests=replay_log(log)[1])
         data = lzma.compress(msgspec.msgpack.encode(log))
-        (DIRECTORY / f"{name}.msgpack.xz").write_bytes(data)
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(data)
         print(f"{name}: {len(log.digests)} rounds, {len(data):,} bytes")
 
 

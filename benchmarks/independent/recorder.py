@@ -36,7 +36,7 @@ class Recorder:
         """Return the recorded event, which includes `labels`."""
         event = {"url": url, "method": method, "path": path, "message": message}
         event |= labels | {"start_s": time.monotonic()}
-        headers, options = {"Hearthline-Protocol": "2"} | (headers or {}), {"json": message}
+        headers, options = {"Hearthline-Protocol": "3"} | (headers or {}), {"json": message}
         if data is not None:
             headers["Hearthline-Message"], options = json.dumps(message), {"data": data}
         options |= {"headers": headers, "timeout": aiohttp.ClientTimeout(total=timeout_s)}

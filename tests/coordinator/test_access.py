@@ -85,7 +85,7 @@ async def test_draw_gives_scarce_slots_to_some_keys_and_refuses_the_others(clust
 
 @pytest.mark.parametrize(
     ("headers", "expected_code"),
-    [({}, "malformed"), ({"Hearthline-Protocol": "3"}, "upgrade_required")],
+    [({}, "malformed"), ({"Hearthline-Protocol": "2"}, "upgrade_required")],
     ids=["release-0.1.0", "later-version"],
 )
 async def test_client_of_another_version_gets_a_final_refusal(cluster, headers, expected_code):

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from devtools.recorded_logs import read_log
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.coordinator import round_tables
@@ -14,7 +15,9 @@ from hearthline.coordinator.formats import LogBatch, Proposal
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LogDivergedError, chain_record
 from hearthline.coordinator.round_tables import FinalRound
+from hearthline.protocol.entries import SetPaused, SetProtocolVersion
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import compute_pool_id
 from hearthline.protocol.parameters import Parameters
 
 
@@ -39,7 +42,7 @@ def replica(simulation, tmp_path):
 def append_batch(replica, **changes):
     state = replica.machine.pool
     batch = LogBatch(
-        protocol_version=2,
+        protocol_version=3,
         time_ms=state.time_ms,
         writer="peer",
         origin=None,
@@ -61,8 +64,8 @@ async def test_replica_with_another_header_halts_before_it_serves_or_stores_it(r
 
 
 def test_record_of_another_protocol_version_halts_the_replica(replica):
-    with pytest.raises(HearthlineError, match="protocol_version is 3, expected 2"):
-        append_batch(replica, protocol_version=3)
+    with pytest.raises(HearthlineError, match="protocol_version is 4, expected 3"):
+        append_batch(replica, protocol_version=4)
 
 
 @pytest.mark.parametrize("is_copied", [False, True])
@@ -85,3 +88,21 @@ def test_second_result_of_a_stored_round_halts_the_database(simulation, replica)
     replica.database.add_ledger_change(FinalRound.from_record(record))
     with pytest.raises(LogDivergedError, match="another header of round 1"):
         replica.database.flush_changes()
+
+
+def test_version_2_round_is_replayed_but_never_opened_or_continued(tmp_path):
+    log = read_log(2, "operations")
+    with closing(Database(tmp_path / "database", compute_pool_id(log.genesis_json))) as database:
+        replica = Replica(log.genesis_json, log.secret, database)
+        for index, batch in enumerate(log.batches):
+            if replica.has_unconfirmed_round:
+                break
+            assert not index or "opened by release 0.2.0" in replica.describe_outdated_round()
+            proposals = [Proposal("id", batch.entries)]
+            append_batch(replica, protocol_version=2, time_ms=batch.time_ms, proposals=proposals)
+        append_batch(replica)
+        assert replica.describe_outdated_round() is None
+        assert "pool upgrade" in replica.get_status().waiting_for
+        append_batch(replica, proposals=[Proposal("id", [SetProtocolVersion(3), SetPaused(False)])])
+        opening = replica.machine.get_opening()
+        assert (opening.protocol_version, opening.previous_digest) == (3, log.digests[0][0])

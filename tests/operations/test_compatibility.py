@@ -1,4 +1,4 @@
-"""Pools and backups that release 0.1.0 stored are upgraded, verify and continue."""
+"""Pools and backups that earlier releases stored are upgraded, verify and continue."""
 
 import json
 import shutil
@@ -78,7 +78,7 @@ def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
         start_servers(nodes)
         check_accounts(pool, tmp_path / "pool.json")
         results = upgrade_and_train(nodes)
-        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [2]
+        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [3]
         assert all(result["is_model_checked"] for result in results)
         check_settlements(tmp_path, nodes.urls[0])
         assert read_config(pool.config_path).parameters.full_reward_worker_count == 21
@@ -147,7 +147,18 @@ def test_stored_version_2_pool_verifies_and_vests_its_pending_pay(tmp_path):
         url, stored_path = nodes.urls[0], pool.path / "settlements" / "settlement-0001.json"
         exported = invoke_command("settlement", url, "--number=1", "--json").stdout_bytes
         assert exported == stored_path.read_bytes()
-        last_round = invoke_json("status", url)["status"]["round_number"]
+        status, balances = invoke_json("status", url)["status"], invoke_json("balances", url)
+        with pytest.raises(HearthlineError, match="pool upgrade"):
+            invoke_json("pool", "resume", pool.path)
+        changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
+        assert [change["name"] for change in changes] == ["parameters.max_rounds"]
+        assert invoke_json("pool", "apply", pool.path) == []
+        upgraded_status, last_round = invoke_json("status", url)["status"], status["round_number"]
+        assert (status["protocol_version"], upgraded_status["protocol_version"]) == (2, 3)
+        assert status["pending_amount"] > 0
+        for name in ("model", "spent_amount", "pending_amount", "remaining_round_count"):
+            assert upgraded_status[name] == status[name]
+        assert invoke_json("balances", url) == balances
         for name in pool.list_node_names("validator"):
             nodes.start_validator(name)
         for name in pool.list_node_names("reference"):

@@ -4,15 +4,17 @@ import pytest
 
 from devtools.recorded_logs import SCENARIOS, read_log, replay_log
 
+pytestmark = pytest.mark.parametrize("version", [2])
+
 
 @pytest.mark.parametrize("name", SCENARIOS)
-def test_recorded_log_gives_the_recorded_digests(name):
-    log = read_log(name)
+def test_recorded_log_gives_the_recorded_digests(version, name):
+    log = read_log(version, name)
     assert replay_log(log)[1] == log.digests
 
 
-def test_recorded_logs_cover_the_rare_paths():
-    records = [record for name in SCENARIOS for record in replay_log(read_log(name))[0]]
+def test_recorded_logs_cover_the_rare_paths(version):
+    records = [record for name in SCENARIOS for record in replay_log(read_log(version, name))[0]]
     for field in (
         "jury_count",
         "extension_ms",

@@ -13,8 +13,6 @@ from hearthline.cli.output import print_fields, print_json, print_note, print_re
 
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
-    from hearthline.operations.connection import Connection
-    from hearthline.pool.directory import PoolDirectory
 
 
 KeyArgument = Annotated[str, typer.Argument(metavar="KEY", help="The validator's public key.")]
@@ -50,9 +48,9 @@ def upgrade_protocol(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Move a pool of release 0.1.0 to the current protocol.
+    """Move a pool of an earlier release to the current protocol.
 
-    First run `pool pause --wait` with 0.1.0, then install and start this release on every node.
+    First run `pool pause --wait` with it, then install and start this release on every node.
     """
     from hearthline.operations.upgrade import upgrade_pool
 
@@ -164,15 +162,12 @@ def set_parameters(
     as_json: JsonOption = False,
 ) -> None:
     """Set parameters in the pool and in pool.toml."""
-    from hearthline.operations.administration import apply_parameters
-    from hearthline.pool.config_editing import override_parameters, write_parameters
+    from hearthline.operations.administration import apply_assignments
 
-    async def apply_assignments(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
-        parameters = override_parameters(await connection.coordinator.get_parameters(), assignments)
-        write_parameters(pool.config_path, assignments)
-        return await apply_parameters(connection, pool, parameters)
-
-    print_changes(run_as_operator(pool_path, apply_assignments), as_json)
+    changes = run_as_operator(
+        pool_path, lambda connection, pool: apply_assignments(connection, pool, assignments)
+    )
+    print_changes(changes, as_json)
 
 
 @app.command("validators")

@@ -87,7 +87,8 @@ class Endpoint:
         if version is None and not is_compatible and not self.is_internal:
             version = "1" if " aiohttp/" in request.headers.get("User-Agent", "") else None
             code = ErrorCode.MALFORMED
-        if version == "1" and pool_version == 1:  # the operator may still return to that release
+        if version == str(pool_version) and pool_version < PROTOCOL_VERSION:
+            # The operator may still return to the client's release.
             raise RefusedError(ErrorCode.UNAVAILABLE, "the operator is upgrading this pool")
         if version not in (None, str(PROTOCOL_VERSION)):
             raise RefusedError(

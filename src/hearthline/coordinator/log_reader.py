@@ -5,7 +5,6 @@ import logging
 import time
 from collections.abc import Callable, Hashable
 
-from hearthline.compat.v1.state import describe_open_round
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
@@ -162,14 +161,12 @@ class LogReader:
             reporter.cancel()
         timeout_s = max(MIN_BARRIER_TIMEOUT_S, 2 * (time.monotonic() - start_time))
         self._barrier_timeout_s = min(timeout_s, MAX_BARRIER_TIMEOUT_S)
-        return None
+        return replica.describe_outdated_round()
 
     def _describe_blocked_replica(self) -> str | None:
         if self._replica.database.is_backlogged:
             return "this coordinator's database is behind: its disk is slow or full"
-        if self._replica.has_open_version_1_round:
-            return describe_open_round(self._replica.machine.pool)
-        return None
+        return self._replica.describe_outdated_round()
 
     def _is_outage_long(self) -> bool:
         return time.monotonic() - self._barrier_time > PUBLIC_POLL_GRACE_S

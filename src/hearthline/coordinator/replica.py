@@ -38,6 +38,7 @@ from hearthline.protocol.ledger.settlements import SettlementSummary
 from hearthline.protocol.machine import Outcome, StateMachine
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundRecord, Status
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 EntryT = TypeVar("EntryT")
 
@@ -99,6 +100,19 @@ class Replica:
     def has_unconfirmed_round(self) -> bool:
         """Whether the last record made a round final. Its result must not be served yet."""
         return self._unconfirmed is not None
+
+    def describe_outdated_round(self) -> str | None:
+        """Return the remedy if an earlier release has left a round open, else None."""
+        pool = self.machine.pool
+        is_open = self.has_open_version_1_round or self.machine.get_opening() is not None
+        if pool.protocol_version == PROTOCOL_VERSION or not is_open:
+            return None
+        release = f"0.{pool.protocol_version}.0"
+        return (
+            f"round {pool.next_round_number - 1} was opened by release {release}, which alone can "
+            f"finish it. Nothing is lost: start the nodes with {release}, run `hearthline pool "
+            "pause POOL --wait`, and install this release again"
+        )
 
     def get_status(self) -> Status:
         """Return the status with the current pool time."""
@@ -217,7 +231,7 @@ class Replica:
             for entry in result.addresses:
                 self._store_address(entry, self.machine.pool.final_round_number)
         if self.has_open_version_1_round and not self.ignores_version_1_rounds:
-            raise OpenVersion1RoundError(version_1.describe_open_round(self.machine.pool))
+            raise OpenVersion1RoundError(self.describe_outdated_round())
 
     def _apply_batch(self, batch: LogBatch[Proposal[Entry]]) -> RoundRecord | None:
         self.clock.observe_timestamp(batch.time_ms)
@@ -225,7 +239,7 @@ class Replica:
         self.entry_count += len(entries)
         pool = self.machine.pool
         after_round, settlement_count = pool.final_round_number, len(pool.settled_rounds)
-        result = self.machine.apply_batch(Batch(batch.time_ms, entries))
+        result = self.machine.apply_batch(Batch(batch.time_ms, entries, batch.protocol_version))
         for entry, outcome in zip(entries, result.outcomes, strict=True):
             if outcome is None and isinstance(entry, PayoutAddressEntry):
                 self._store_address(entry, after_round)

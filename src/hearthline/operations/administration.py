@@ -10,6 +10,7 @@ import msgspec
 
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import Connection
+from hearthline.pool.config_editing import override_parameters, write_parameters
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol import entries
@@ -100,6 +101,15 @@ async def apply_config(
     changes = await apply_storage_nodes(connection, config.storage_nodes, is_dry_run=is_dry_run)
     changes += await apply_parameters(connection, pool, config.parameters, is_dry_run=is_dry_run)
     return changes
+
+
+async def apply_assignments(
+    connection: Connection, pool: PoolDirectory, assignments: Sequence[str]
+) -> list[Change]:
+    """Apply the NAME=VALUE `assignments` to the pool and to pool.toml, and return the changes."""
+    parameters = override_parameters(await connection.coordinator.get_parameters(), assignments)
+    write_parameters(pool.config_path, assignments)
+    return await apply_parameters(connection, pool, parameters)
 
 
 async def apply_parameters(

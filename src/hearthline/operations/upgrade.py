@@ -1,4 +1,4 @@
-"""Moves a paused version 1 pool to the current protocol version."""
+"""Moves a paused pool of an earlier release to the current protocol version."""
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
@@ -12,7 +12,7 @@ from hearthline.model.calibration import calibrate_pool
 from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
-from hearthline.operations.administration import Change, list_changes
+from hearthline.operations.administration import Change, apply_assignments, list_changes
 from hearthline.operations.connection import Connection
 from hearthline.operations.init import (
     FORECAST_ROUND_COUNT,
@@ -22,7 +22,7 @@ from hearthline.operations.init import (
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.config_editing import locate_parameter, override_parameters, upgrade_config
 from hearthline.pool.directory import PoolDirectory
-from hearthline.protocol.entries import UpgradeProtocol
+from hearthline.protocol.entries import SetProtocolVersion, UpgradeProtocol
 from hearthline.protocol.genesis import Configuration, count_training_sequences
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
@@ -48,7 +48,7 @@ async def upgrade_pool(
     assignments: Sequence[str] = (),
     report_line: Callable[[str], None] = lambda line: None,
 ) -> UpgradeResult:
-    """Calibrate the pool, with the parameter `assignments`, and log its upgrade. It stays paused.
+    """Log the pool's upgrade, with the parameter `assignments`. The pool stays paused.
 
     The log entry is the last step, so an interrupted upgrade can be repeated.
     """
@@ -56,6 +56,27 @@ async def upgrade_pool(
     status = await coordinator.get_status()
     if status.protocol_version == PROTOCOL_VERSION:
         return UpgradeResult(PROTOCOL_VERSION, [], ["The pool is already upgraded; no changes."])
+    previous, notes = await coordinator.get_parameters(), []
+    if status.protocol_version == 1:
+        notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
+    else:
+        if assignments:
+            await apply_assignments(connection, pool, assignments)
+        await connection.append_entry(SetProtocolVersion(PROTOCOL_VERSION))
+    notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
+    tables = msgspec.to_builtins([previous, await coordinator.get_parameters()])
+    return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
+
+
+async def _upgrade_version_1(
+    connection: Connection,
+    pool: PoolDirectory,
+    status: Status,
+    assignments: Sequence[str],
+    report_line: Callable[[str], None],
+) -> list[str]:
+    """Calibrate what version 1 lacks, log the upgrade, and return notes for the operator."""
+    coordinator = connection.coordinator
     previous, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
     headers = await coordinator.get_headers(1, status.round_number)
     parameters = _fit_parameters(previous, status, headers, stakes.values(), report_line)
@@ -82,12 +103,7 @@ async def upgrade_pool(
     )
     round_count = (await coordinator.get_status()).remaining_round_count
     notes = [f"{name} = {value} no longer exists." for name, value in dropped_values.items()]
-    notes += [
-        f"Rounds now use more held-out batches: the data lasts {round_count:,} rounds.",
-        "Upgraded. Review pool.toml, then run `hearthline pool resume`.",
-    ]
-    tables = msgspec.to_builtins([previous, configuration.parameters])
-    return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
+    return [*notes, f"Rounds now use more held-out batches: the data lasts {round_count:,} rounds."]
 
 
 def _fit_parameters(

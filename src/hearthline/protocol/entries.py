@@ -11,6 +11,7 @@ from hearthline.protocol.log_entry import LogEntry
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Reservation, Reveal
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelRecipe
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 MAX_REASON_LENGTH = 500
 
@@ -123,13 +124,19 @@ class RecordSettlement(LogEntry, frozen=True):
 
 
 class UpgradeProtocol(LogEntry, frozen=True):
-    """Move a paused pool without an open round to `protocol_version`."""
+    """Move a version 1 pool, which never has an open round, to `protocol_version`."""
 
     protocol_version: Count
     configuration: Configuration
     spent_amount: Count  # the rewards of all earlier rounds, which count toward `total_budget`
     row_trees: tuple[RowTree, ...] = ()  # of the data segments in order, which version 1 lacks
     lost_rounds: tuple[tuple[Count, Count], ...] = ()  # (first, last) of each earlier restore
+
+
+class SetProtocolVersion(LogEntry, frozen=True):
+    """Run the rounds from the next one on under `protocol_version`, and pause the pool."""
+
+    protocol_version: Count
 
 
 class AbandonRound(LogEntry, frozen=True):
@@ -162,6 +169,7 @@ OperatorEntry = (
     | WithdrawData
     | RecordSettlement
     | UpgradeProtocol
+    | SetProtocolVersion
     | AbandonRound
     | SkipRounds
 )
@@ -174,3 +182,4 @@ class Batch(msgspec.Struct, frozen=True):
 
     time_ms: Count
     entries: list[Entry]
+    protocol_version: int = PROTOCOL_VERSION  # of the writer, which opens rounds of no other

@@ -109,14 +109,14 @@ class StateMachine:
         """Apply the next batch of the log."""
         pool, previous_key = self.pool, self._get_status_key()
         self._process_time(batch.time_ms)
-        outcomes = [self._process_entry(entry) for entry in batch.entries]
+        outcomes = [self._process_entry(entry, batch.protocol_version) for entry in batch.entries]
         record = None
         if self._round is not None:
             self._round.advance_phase()
             if self._round.final_model is not None:
                 record = finalize_round(self.pool_id, self._secret, pool, self._round)
                 self._final_tree_view, self._round = self._round.build_tree_view(), None
-        elif pool.get_opening_blocker() is None:
+        elif pool.get_opening_blocker(batch.protocol_version) is None:
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
             pool.advance_round_number()
         number = self._round.number if self._round else pool.next_round_number
@@ -261,7 +261,7 @@ class StateMachine:
     def _get_idle_interval_ms(self) -> int:
         return max(1, self.parameters.outage_threshold_ms // 4)
 
-    def _process_entry(self, entry: entries.Entry) -> Outcome:
+    def _process_entry(self, entry: entries.Entry, writer_version: int) -> Outcome:
         if isinstance(entry, _RoundEntry):
             return self.check_message(entry.message) or self._process_round_entry(entry)
         if isinstance(entry, SchedulerEntry):
@@ -291,7 +291,7 @@ class StateMachine:
             case _:
                 if isinstance(entry, entries.SkipRounds):
                     self._discard_round(entry.next_round_number)
-                return self.pool.process_operator_entry(entry)
+                return self.pool.process_operator_entry(entry, writer_version)
         return None
 
     def _process_round_entry(self, entry: _RoundEntry) -> Outcome:

@@ -24,7 +24,7 @@ from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
-from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.protocol.version import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
 
 class PoolState(msgspec.Struct, kw_only=True):
@@ -110,9 +110,9 @@ class PoolState(msgspec.Struct, kw_only=True):
             return "no unused held-out batch or no training data is left; add data to continue"
         return self.progress.get_stop_reason(self.parameters)
 
-    def get_opening_blocker(self) -> str | None:
+    def get_opening_blocker(self, writer_version: int = PROTOCOL_VERSION) -> str | None:
         """Return what the next round is waiting for, if it cannot open."""
-        if self.protocol_version != PROTOCOL_VERSION:
+        if self.protocol_version != writer_version:
             return "the operator to run `hearthline pool upgrade`"
         if self.is_paused:
             return "the operator to resume the paused pool"
@@ -142,13 +142,15 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.stakes[key] = replace(stake, amount=stake.amount - amount, is_ejected=True)
         return amount
 
-    def process_operator_entry(self, entry: entries.OperatorEntry) -> Refusal | None:
+    def process_operator_entry(
+        self, entry: entries.OperatorEntry, writer_version: int = PROTOCOL_VERSION
+    ) -> Refusal | None:
         """Apply one of the operator's entries to the state that outlasts a round."""
         match entry:
             case entries.SetParameters():
                 return self._set_parameters(entry)
             case entries.SetPaused():
-                return self._set_paused(entry.is_paused)
+                return self._set_paused(entry.is_paused, writer_version)
             case entries.SetStorageNodes():
                 return self._set_storage_nodes(entry)
             case entries.RegisterValidator():
@@ -162,8 +164,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._withdraw_data(entry.segment_index)
             case entries.RecordSettlement():
                 return self._record_settlement(entry)
-            case entries.UpgradeProtocol():
-                return self._upgrade_protocol(entry)
+            case entries.UpgradeProtocol() | entries.SetProtocolVersion():
+                return self._upgrade_protocol(entry, writer_version)
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
         return None
@@ -176,9 +178,9 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.parameters = entry.parameters
         return None
 
-    def _set_paused(self, is_paused: bool) -> Refusal | None:
+    def _set_paused(self, is_paused: bool, writer_version: int) -> Refusal | None:
         if not is_paused:
-            if self.protocol_version != PROTOCOL_VERSION:
+            if self.protocol_version != writer_version:
                 return Refusal(
                     ErrorCode.UPGRADE_REQUIRED,
                     f"the pool has protocol version {self.protocol_version}; run "
@@ -213,26 +215,34 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.settled_rounds.append(entry.last_round)
         return None
 
-    def _upgrade_protocol(self, entry: entries.UpgradeProtocol) -> Refusal | None:
-        if entry.protocol_version != PROTOCOL_VERSION:
+    def _upgrade_protocol(
+        self, entry: entries.UpgradeProtocol | entries.SetProtocolVersion, writer_version: int
+    ) -> Refusal | None:
+        if entry.protocol_version != writer_version:
             return Refusal(
                 ErrorCode.UPGRADE_REQUIRED,
-                f"the coordinators support protocol version {PROTOCOL_VERSION}, "
+                f"the coordinators support protocol version {writer_version}, "
                 f"not {entry.protocol_version}",
             )
-        if self.protocol_version < PROTOCOL_VERSION:  # such a pool never has an open round
-            self.protocol_version, self.is_paused = PROTOCOL_VERSION, True
-            configuration = entry.configuration
-            self.parameters, self.reference = configuration.parameters, configuration.reference
-            self.self_test, self.replay_test = configuration.self_test, configuration.replay_test
-            self.progress.spent_amount = entry.spent_amount
-            self.lost_rounds = entry.lost_rounds
-            row_trees = dict(enumerate(entry.row_trees))
-            self.data = tuple(
-                replace(segment, row_tree=row_trees.get(index, segment.row_tree))
-                for index, segment in enumerate(self.data)
-            )
+        if self.protocol_version < MIN_PROTOCOL_VERSION:
+            if isinstance(entry, entries.SetProtocolVersion):
+                return Refusal(ErrorCode.MALFORMED, "a version 1 pool needs `UpgradeProtocol`")
+            self._convert_version_1(entry)
+        if self.protocol_version < writer_version:
+            self.protocol_version, self.is_paused = writer_version, True
         return None
+
+    def _convert_version_1(self, entry: entries.UpgradeProtocol) -> None:
+        configuration = entry.configuration
+        self.parameters, self.reference = configuration.parameters, configuration.reference
+        self.self_test, self.replay_test = configuration.self_test, configuration.replay_test
+        self.progress.spent_amount = entry.spent_amount
+        self.lost_rounds = entry.lost_rounds
+        row_trees = dict(enumerate(entry.row_trees))
+        self.data = tuple(
+            replace(segment, row_tree=row_trees.get(index, segment.row_tree))
+            for index, segment in enumerate(self.data)
+        )
 
     def _skip_rounds(self, next_round_number: int) -> None:
         skipped_count = max(0, next_round_number - self.next_round_number)
@@ -302,6 +312,7 @@ def build_initial_state(
 ) -> PoolState:
     """Return the state before the first log entry."""
     return PoolState(
+        protocol_version=genesis.format_version,
         previous_digest=pool_id,
         model=genesis.initial_model,
         parameters=configuration.parameters,

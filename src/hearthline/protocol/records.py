@@ -31,7 +31,7 @@ from hearthline.protocol.scoring.measurements import (
     ZeroReason,
 )
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState, TrainingProcedure
-from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.protocol.version import PROTOCOL_VERSION, ProtocolRules, get_rules
 
 BatchId = tuple[int, int]  # (segment index, batch index) of a held-out batch
 
@@ -118,6 +118,11 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     reference: Reference
     schedule: ScheduleState
     procedure: TrainingProcedure
+
+    @property
+    def protocol_rules(self) -> ProtocolRules:
+        """The rules under which the round runs and is verified."""
+        return get_rules(self.protocol_version)
 
 
 class RoundChallenge(msgspec.Struct, frozen=True):

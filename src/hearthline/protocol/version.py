@@ -1,3 +1,18 @@
-"""The version of the rules and messages. Any change to either needs a new one."""
+"""The versions of the rules and messages. Any change to either needs a new one."""
 
-PROTOCOL_VERSION = 2
+import functools
+
+import msgspec
+
+PROTOCOL_VERSION = 3
+MIN_PROTOCOL_VERSION = 2  # the oldest that the state machine applies
+
+
+class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
+    """One flag for each rule that version 3 has and version 2 lacks."""
+
+
+@functools.cache
+def get_rules(protocol_version: int) -> ProtocolRules:
+    """Return the rules of a round with `protocol_version`."""
+    return ProtocolRules(**dict.fromkeys(ProtocolRules.__struct_fields__, protocol_version >= 3))

@@ -128,15 +128,6 @@ def apply_v1_batch(state: PoolState, time_ms: int, entries: list[msgspec.Raw]) -
     return V1BatchResult(addresses, opens_round)
 
 
-def describe_open_round(state: PoolState) -> str:
-    """Return the error of a coordinator whose log has opened a version 1 round."""
-    return (
-        f"round {state.next_round_number - 1} was opened by release 0.1.0, which alone can "
-        "finish it. Nothing is lost: start the nodes with 0.1.0, run `hearthline pool pause POOL "
-        "--wait`, and install this release again"
-    )
-
-
 def _apply_entry(state: PoolState, entry: dict[str, Any]) -> None:
     match entry["type"]:
         case "SetParameters":

@@ -65,7 +65,7 @@ class Subjects:
             (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
             for item in updates
         ]
-        name = task_type.__name__
+        name = task_type.__struct_config__.tag
         return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)
 
     def compute_step_subject(

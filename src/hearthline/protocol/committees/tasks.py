@@ -10,7 +10,7 @@ from hearthline.protocol.shards import Shard
 
 
 class _Event(msgspec.Struct, frozen=True, tag=True, gc=False):
-    """Events are tagged with their class name."""
+    """Events are tagged with their class name. Signed subjects hash the literal tags."""
 
 
 class ScoringStarted(_Event, frozen=True):
@@ -43,21 +43,21 @@ class GradientTask(_Event, frozen=True):
     batch: BatchId
 
 
-class ScoreTask(_Event, frozen=True):
+class ScoreTask(_Event, frozen=True, tag="ScoreTask"):
     """Report a `Measurement` followed by a `RowCheck` for each of `update_indexes`."""
 
     task_id: int
     update_indexes: tuple[int, ...]
 
 
-class MeasureTask(_Event, frozen=True):
+class MeasureTask(_Event, frozen=True, tag="MeasureTask"):
     """Report a `Measurement` for each of `updates`, ahead of other work."""
 
     task_id: int
     updates: tuple[UpdateRevealed, ...]
 
 
-class RowTask(_Event, frozen=True):
+class RowTask(_Event, frozen=True, tag="RowTask"):
     """Report a `RowCheck` for each of `updates`, which carry another validator's seeds."""
 
     task_id: int

@@ -137,6 +137,7 @@ def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -
     step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
     passed_audit_count = sum(audit.is_passed for audit in body.audits)
     return RoundHeader(
+        protocol_version=round_.opening.protocol_version,
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
         body_digest=compute_body_digest(body),

@@ -47,6 +47,7 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
     procedure = compute_procedure(parameters, pool.schedule)
     capacity = 0 if pool.get_stop_reason() else compute_capacity(spec, parameters, len(validators))
     return RoundOpening(
+        protocol_version=pool.protocol_version,
         round_number=pool.next_round_number,
         previous_digest=pool.previous_digest,
         model=pool.model,
