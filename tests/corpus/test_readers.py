@@ -4,6 +4,7 @@ import json
 import lzma
 from pathlib import Path
 
+import pyarrow.csv
 import pyarrow.feather
 import pyarrow.parquet
 import pytest
@@ -37,7 +38,10 @@ VALID_FILES = {
     "semicolon.csv": (CSV + ";\n").replace("\n", "\r\n").encode("utf-8-sig"),
     "tabs.tsv": CSV.replace(";", "\t").encode("utf-16"),
 }
+LFS_POINTER = b"version https://git-lfs.github.com/spec/v1\noid sha256:00\nsize 9\n"
 INVALID_FILES = {
+    **{f"lfs.{suffix}": (LFS_POINTER, "Git LFS") for suffix in ("txt", "txt.gz", "csv", "parquet")},
+    "annex.txt": (b"/annex/objects/SHA256E-s9--00.txt\n", "git-annex"),
     "field.jsonl": (b'\n{"body": "x"}', r"line 2: no field 'text'.*\['body'\] with --field"),
     "role.jsonl": (b'{"text": [{"role": " ", "content": "x"}]}', "'role' and 'content'"),
     "type.jsonl": (b'{"text": 3}', "line 1: field 'text' has type int"),
@@ -156,9 +160,9 @@ def test_hub_name_and_saved_data_set_yield_the_training_split(tmp_path, monkeypa
     write_json_lines(repository / "test.jsonl", [{"text": "testing", "editor": "private"}])
     load_dataset = datasets.load_dataset
 
-    def load_local_repository(name, *arguments, **options):
+    def load_local_repository(path, *arguments, **options):
         return load_dataset(
-            str(tmp_path / "hub" / name), *arguments, cache_dir=tmp_path / "cache", **options
+            str(tmp_path / "hub" / path), *arguments, cache_dir=tmp_path / "cache", **options
         )
 
     monkeypatch.setattr(datasets.config, "HF_HUB_OFFLINE", True)
@@ -169,3 +173,76 @@ def test_hub_name_and_saved_data_set_yield_the_training_split(tmp_path, monkeypa
         read_texts(Path("owner/name::other"))
     load_local_repository("owner/name").save_to_disk(tmp_path / "saved")
     assert read_texts(tmp_path / "saved") == ["training"]
+    (tmp_path / "parent").mkdir()
+    (tmp_path / "saved").rename(tmp_path / "parent/dev-set")
+    assert read_texts(tmp_path / "parent") == ["training"]
+
+    (tmp_path / "hub/owner/table").mkdir()
+    (tmp_path / "hub/owner/table/train.csv").write_text("index,text\n0,007\n1,None\n2,1.50\n")
+    assert read_texts(Path("owner/table")) == ["007", "None", "1.50"]
+
+
+def test_saved_data_set_yields_only_the_files_that_its_state_lists(tmp_path):
+    import datasets
+
+    datasets.Dataset.from_list([{"text": "stale"}] * 2).save_to_disk(tmp_path, num_shards=2)
+    datasets.Dataset.from_list(RECORDS).save_to_disk(tmp_path)
+    datasets.load_from_disk(tmp_path).map(lambda row: {"text": row["editor"]})
+    assert read_texts(tmp_path) == TEXTS
+    (tmp_path / "data-00000-of-00001.arrow").unlink()
+    with pytest.raises(HearthlineError, match=r"data-00000-of-00001\.arrow, which is missing"):
+        read_texts(tmp_path)
+    (tmp_path / "state.json").unlink()
+    assert read_texts(tmp_path) == ["stale", "stale"]
+
+
+@pytest.mark.parametrize("delimiter", ["\t", "|"])
+def test_literal_quotes_neither_merge_rows_nor_publish_another_column(tmp_path, delimiter):
+    def write_table(texts, last_line=""):
+        lines = [f"{text}{delimiter}private\n" for text in ("text", *texts)]
+        (tmp_path / "data.tsv").write_text("".join(lines) + last_line)
+
+    texts = ["first", "second", '"opening', "middle", 'length of 5"', "last"]
+    for expected in (texts, [*texts, '"Yes," she said']):
+        write_table(expected)
+        assert read_texts(tmp_path) == expected
+    write_table(texts, "incomplete row")
+    documents, report = load_documents(tmp_path)
+    assert [document.text for document in documents] == ["first", "second", "last"]
+    assert "quotes" in report.omissions[0].reason
+
+
+@pytest.mark.parametrize("name", ["data.jsonl", "data.csv", "data.parquet"])
+def test_rejected_completions_are_dropped_and_reported(tmp_path, name):
+    records = [
+        {"prompt": "question", "completion": answer, "label": answer == "correct"}
+        for answer in ("wrong", "wrong", "correct")
+    ]
+    if name == "data.jsonl":
+        write_json_lines(tmp_path / name, records)
+    else:
+        write_table = pyarrow.csv.write_csv if name == "data.csv" else pyarrow.parquet.write_table
+        write_table(pyarrow.Table.from_pylist(records), tmp_path / name)
+    (document,), report = load_documents(tmp_path)
+    assert "correct" in document.text
+    assert [(item.count, "'label' is false" in item.reason) for item in report.omissions] == [
+        (2, True)
+    ]
+
+
+def test_class_labels_and_integer_answers_are_kept(tmp_path):
+    write_json_lines(tmp_path / "a.jsonl", [{"text": "negative review", "label": False}])
+    write_json_lines(tmp_path / "b.jsonl", [{"prompt": "1 - 1", "completion": 0, "label": 0}])
+    (text, conversation), report = load_documents(tmp_path)
+    assert text.text == "negative review" and conversation.content == "1 - 1\n0"
+    assert "'label' is 0" in report.notes[0]
+
+
+def test_parquet_value_without_a_python_equivalent_drops_only_its_row(tmp_path):
+    texts = pyarrow.array([b"a", b"\xe9", b"b", b"c", b"d"]).view(pyarrow.string())
+    times = pyarrow.array([0, 0, 0, 2**62, 0], pyarrow.timestamp("us"))
+    table = pyarrow.table({"text": texts, "history": times})
+    pyarrow.parquet.write_table(table, tmp_path / "data.parquet")
+    documents, report = load_documents(tmp_path)
+    assert [document.text for document in documents] == ["a", "b", "d"]
+    assert report.omissions[0].count == 2

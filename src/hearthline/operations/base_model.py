@@ -8,6 +8,7 @@ from huggingface_hub import snapshot_download
 from safetensors import SafetensorError, safe_open
 
 from hearthline.client.assets import BASE_FILE_PATTERN
+from hearthline.model.corpus.sources import check_not_pointer
 from hearthline.model.hub import access_hub
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.pool.files import create_temporary_file, move_to_store
@@ -56,6 +57,7 @@ def store_base_files(directory: Path, public_directory: Path) -> dict[str, BlobR
     base_files = {}
     for path in sorted({path for pattern in _FILE_PATTERNS for path in directory.glob(pattern)}):
         if path.is_file() and BASE_FILE_PATTERN.fullmatch(path.name):
+            check_not_pointer(path)
             with create_temporary_file(public_directory) as temporary_path:
                 shutil.copyfile(path, temporary_path)
                 base_files[path.name] = move_to_store(temporary_path, public_directory)
@@ -66,6 +68,7 @@ def count_parameters(directory: Path) -> int:
     """Return the number of weights in the model `directory`, from the headers of its files."""
     count = 0
     for path in directory.glob(_WEIGHT_PATTERN):
+        check_not_pointer(path)
         try:
             with safe_open(path, "numpy") as file:
                 names = file.keys()

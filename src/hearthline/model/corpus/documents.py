@@ -21,6 +21,10 @@ class InvalidRecordError(Exception):
     """One record cannot be used. The message has none of its content, so equal causes add up."""
 
 
+class RejectedAnswerError(InvalidRecordError):
+    """A record of preference data is well-formed, but marks its answer as undesirable."""
+
+
 class DocumentKind(IntEnum):
     """Plain text is packed into sequences; a conversation has a sequence of its own."""
 

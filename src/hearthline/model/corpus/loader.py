@@ -12,6 +12,7 @@ from hearthline.model.corpus.documents import (
     MAX_UNSPLIT_LENGTH,
     Document,
     InvalidRecordError,
+    RejectedAnswerError,
     split_sections,
 )
 from hearthline.model.corpus.options import CorpusOptions, DataReport, TextUnit
@@ -21,6 +22,10 @@ from hearthline.model.corpus.sources import Source, explain_read_errors, open_te
 from hearthline.protocol.errors import HearthlineError
 
 _MAX_INITIAL_INVALID_COUNT = 10_000  # a large file with the wrong --field is refused early
+_ZERO_LABEL_NOTE = (
+    "Records whose field 'label' is 0 are kept, because it may be a class index; if it marks "
+    "rejected answers, save it as true and false"
+)
 
 
 def read_documents(
@@ -66,6 +71,9 @@ def _convert_records(
         record_count += 1
         try:
             documents = _convert_record(converter, record, chat)
+        except RejectedAnswerError as error:
+            report.record_omission(str(error), location)
+            continue
         except InvalidRecordError as error:
             invalid_count += 1
             first_problem = first_problem or f"{location}: {error}"
@@ -84,6 +92,8 @@ def _convert_records(
         )
     if not record_count:
         report.record_omission("file without records", str(source.path))
+    if converter.has_zero_label and _ZERO_LABEL_NOTE not in report.notes:
+        report.notes.append(_ZERO_LABEL_NOTE)
     report.fields = list(dict.fromkeys([*report.fields, *converter.used_fields]))
 
 

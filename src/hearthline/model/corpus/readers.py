@@ -17,11 +17,14 @@ from hearthline.protocol.errors import HearthlineError
 MAX_JSON_FILE_SIZE = 2**30  # of an array; JSON Lines are streamed
 
 _CSV_DELIMITERS = ",;\t|"
+_UNQUOTED_DELIMITERS = "\t|"  # no standard says whether a quote in such a file is syntax or text
+_MAX_HUB_COLUMN_COUNT = 1024
 _ROWS_PER_BATCH = 256
 _READ_SIZE = 2**20
 
 # A location such as "line 3", and the record there or the reason why it cannot be parsed.
 Records = Iterator[tuple[str, Any]]
+Rows = Iterator[dict[str, Any] | InvalidRecordError]
 ColumnFilter = Callable[[str], bool]
 
 
@@ -96,36 +99,69 @@ def _read_csv(path: Path) -> Records:
     header_line = next((line for line in read_lines(path) if line.strip()), "")
     delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + _CSV_DELIMITERS, key=header_line.count)
     has_padding = header_line.count(f"{delimiter} ") == header_line.count(delimiter) > 0
+    delimiter_count = header_line.count(delimiter)
+    may_be_unquoted = delimiter in _UNQUOTED_DELIMITERS and delimiter_count > 0
+    is_unquoted = may_be_unquoted and _has_literal_quotes(path, delimiter, delimiter_count)
+    delimiter_counts: list[int] = []  # of each line of the current row
+
+    def count_delimiters(line: str) -> str:
+        if line.strip():
+            delimiter_counts.append(line.count(delimiter))
+        return line
+
     reader = csv.reader(
-        read_lines(path), delimiter=delimiter, skipinitialspace=has_padding, strict=True
+        map(count_delimiters, read_lines(path)),
+        delimiter=delimiter,
+        skipinitialspace=has_padding,
+        quoting=csv.QUOTE_NONE if is_unquoted else csv.QUOTE_MINIMAL,
+        strict=True,
     )
     rows = (row for row in reader if any(map(str.strip, row)) and row != ["sep=", ""])
     try:
         names = next(rows, [])
         if repeated := [name for name in names if name and names.count(name) > 1]:
             raise HearthlineError(f"{path} has several columns named {repeated[0]!r:.40}")
+        delimiter_counts.clear()
         for row in rows:
-            if len(row) < len(names) or any(row[len(names) :]):
-                yield f"line {reader.line_num}", InvalidRecordError("not as many cells as columns")
+            location = f"line {reader.line_num}"
+            complete_line_count = delimiter_counts.count(delimiter_count)
+            if may_be_unquoted and complete_line_count > max(1, len(delimiter_counts) / 2):
+                yield location, InvalidRecordError("quotes enclose lines that may be separate rows")
+            elif len(row) < len(names) or any(row[len(names) :]):
+                yield location, InvalidRecordError("not as many cells as columns")
             elif row != names:  # concatenated files repeat the header
-                yield f"line {reader.line_num}", dict(zip(names, row, strict=False))
+                yield location, dict(zip(names, row, strict=False))
+            delimiter_counts.clear()
     except csv.Error as error:  # after a stray quote, cells of other columns could be selected
         raise HearthlineError(
             f"{path}, line {reader.line_num}: invalid CSV ({error}); check the quotes before it"
         ) from error
 
 
-def _read_parquet(path: Path, is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+def _has_literal_quotes(path: Path, delimiter: str, delimiter_count: int) -> bool:
+    """Return whether every line of `path` is a complete row, and one has invalid CSV quoting."""
+    has_invalid_quoting = False
+    for line in filter(str.strip, read_lines(path)):
+        if line.count(delimiter) != delimiter_count:
+            return False
+        try:
+            next(csv.reader([line], delimiter=delimiter, strict=True))
+        except csv.Error:
+            has_invalid_quoting = True
+    return has_invalid_quoting
+
+
+def _read_parquet(path: Path, is_column_needed: ColumnFilter) -> Rows:
     from pyarrow.parquet import ParquetFile
 
     with ParquetFile(path, buffer_size=_READ_SIZE, pre_buffer=False) as file:
         names = file.schema_arrow.names
         columns = list(filter(is_column_needed, names)) or names
         for batch in file.iter_batches(_ROWS_PER_BATCH, columns=columns):
-            yield from (dict.fromkeys(names) | row for row in batch.to_pylist())
+            yield from _convert_batch(batch, names)
 
 
-def _read_arrow(path: Path, is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+def _read_arrow(path: Path, is_column_needed: ColumnFilter) -> Rows:
     with pyarrow.OSFile(str(path)) as file:
         if file.read_at(6, 0) == b"ARROW1":
             reader = pyarrow.ipc.open_file(file)
@@ -136,31 +172,49 @@ def _read_arrow(path: Path, is_column_needed: ColumnFilter) -> Iterator[dict[str
         yield from _list_rows(batches, is_column_needed)
 
 
-def _read_hub(name: str, is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
     """Stream the data set `name`, which is OWNER/NAME[:CONFIGURATION[:SPLIT]]."""
     repository, configuration, split = [*name.split(":"), "", ""][:3]
     with access_hub(f"data path {name} does not exist, and reading it as a hub data set failed"):
         import datasets  # takes 2 s
 
-        data_set = datasets.load_dataset(
-            repository, configuration or None, split=split or "train", streaming=True
-        )
+        options: dict[str, Any] = {
+            "name": configuration or None,
+            "split": split or "train",
+            "streaming": True,
+        }
+        data_set = datasets.load_dataset(repository, **options)
+        if data_set.info.builder_name == "csv":  # pandas would read "007" as 7 and "None" as null
+            options["converters"] = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)
+            data_set = datasets.load_dataset(repository, keep_default_na=False, **options)
         yield from _list_rows(data_set.with_format("arrow").iter(_ROWS_PER_BATCH), is_column_needed)
 
 
-def _list_rows(tables: Iterable[Any], is_column_needed: ColumnFilter) -> Iterator[dict[str, Any]]:
+def _list_rows(tables: Iterable[Any], is_column_needed: ColumnFilter) -> Rows:
     """Yield the rows of Arrow `tables`, with None in the columns that are not needed."""
     for table in tables:
         names = table.schema.names
         selection = table.select(list(filter(is_column_needed, names)) or names)
         for start in range(0, len(table), _ROWS_PER_BATCH):
-            for row in selection.slice(start, _ROWS_PER_BATCH).to_pylist():
-                yield dict.fromkeys(names) | row
+            yield from _convert_batch(selection.slice(start, _ROWS_PER_BATCH), names)
 
 
-def _number_rows(rows: Iterable[dict[str, Any]]) -> Records:
-    for number, row in enumerate(rows, 1):
-        yield f"row {number}", {name: _remove_nulls(value) for name, value in row.items()}
+def _convert_batch(batch: Any, names: list[str]) -> Rows:
+    """Yield the rows of `batch`. A value without a Python equivalent invalidates only its row."""
+    try:
+        rows = batch.to_pylist()
+    except (ValueError, OverflowError):
+        if len(batch) == 1:
+            yield InvalidRecordError("a value is not UTF-8 text, or a date is out of range")
+        else:
+            for index in range(len(batch)):
+                yield from _convert_batch(batch.slice(index, 1), names)
+    else:
+        yield from (dict.fromkeys(names) | _remove_nulls(row) for row in rows)
+
+
+def _number_rows(rows: Rows) -> Records:
+    return ((f"row {number}", row) for number, row in enumerate(rows, 1))
 
 
 def _remove_nulls(value: Any) -> Any:

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from hearthline.model.corpus.documents import InvalidRecordError
+from hearthline.model.corpus.documents import InvalidRecordError, RejectedAnswerError
 from hearthline.model.corpus.options import CorpusOptions
 
 Message = dict[str, Any]
@@ -24,6 +24,7 @@ _CONVERSATION_LAYOUTS = (
 _OPTIONAL_FIELDS = frozenset({"input", "context"})
 _ANSWER_FIELDS = frozenset(layout[-1] for layout in _CONVERSATION_LAYOUTS if len(layout) > 1)
 _CONTEXT_FIELDS = ("system", "system_prompt", "history", "tools")
+_LABEL_FIELDS = ("label", "kto_tag")  # of unpaired preference data in TRL and LLaMA-Factory
 _ROLE_ALIASES = {
     **dict.fromkeys(("gpt", "chatgpt", "bot", "model", "ai"), "assistant"),
     **dict.fromkeys(("observation", "function", "function_response"), "tool"),
@@ -70,6 +71,7 @@ class RecordConverter:
 
     def __init__(self, options: CorpusOptions) -> None:
         self.used_fields: dict[str, None] = {}
+        self.has_zero_label = False
         self._layout = _build_layout(options.fields) if options.fields else None
         if answer := options.answer_field:
             self._layout = Layout(
@@ -79,7 +81,8 @@ class RecordConverter:
     def is_column_needed(self, name: str) -> bool:
         """Return whether `convert_record` may read the field `name`."""
         fields = self._layout.fields if self._layout else sum(_CONVERSATION_LAYOUTS, ("text",))
-        return _normalize_name(name) in (*map(_normalize_name, fields), *_CONTEXT_FIELDS)
+        needed_names = (*map(_normalize_name, fields), *_CONTEXT_FIELDS, *_LABEL_FIELDS)
+        return _normalize_name(name) in needed_names
 
     def convert_record(self, record: Any) -> str | Conversation:
         """Return the content of `record`, or raise InvalidRecordError."""
@@ -87,6 +90,13 @@ class RecordConverter:
             raise record
         if not isinstance(record, dict):
             raise InvalidRecordError(f"expected an object, got {type(record).__name__}")
+        content = self.extract_content(record)
+        if isinstance(content, Conversation):
+            self._check_labels(record)
+        return content
+
+    def extract_content(self, record: dict[str, Any]) -> str | Conversation:
+        """Return the content of the selected fields of `record`, whatever its label is."""
         layout = self._layout = self._layout or _detect_layout(record)
         values = [self._read_selected_field(record, field) for field in layout.fields]
         needs_template = any(isinstance(value, list) for value in values)
@@ -97,6 +107,14 @@ class RecordConverter:
         else:
             messages = _build_prompt(values)
         return self._add_context(record, messages, needs_template)
+
+    def _check_labels(self, record: dict[str, Any]) -> None:
+        for field in _LABEL_FIELDS:
+            if name := _find_field(record, field):
+                label = _normalize_name(str(record[name]))  # a CSV cell is always text
+                self.has_zero_label |= label in ("0", "0.0")
+                if label == "false":
+                    raise RejectedAnswerError(f"field {field!r} is false, which rejects the answer")
 
     def _read_field(self, record: dict[str, Any], field: str) -> Any:
         name = _find_field(record, field)
@@ -111,6 +129,8 @@ class RecordConverter:
             raise _build_field_error(record, repr(field))
         if isinstance(value, str) and _ENCODED_MESSAGES_PATTERN.match(value):
             value = _decode_json(value, f"field {field!r}")
+        if type(value) is int and self._layout and self._layout.has_answer:
+            return str(value)  # such as the answer to an arithmetic question
         if not isinstance(value, str | list):
             raise InvalidRecordError(
                 f"field {field!r} has type {type(value).__name__}, expected text or messages"
@@ -143,7 +163,7 @@ def _detect_layout(record: dict[str, Any]) -> Layout:
         if all(_find_field(record, field) for field in set(fields) - _OPTIONAL_FIELDS):
             if not isinstance(text, str):
                 return _build_layout(fields)
-            content = RecordConverter(CorpusOptions(fields=fields)).convert_record(record)
+            content = RecordConverter(CorpusOptions(fields=fields)).extract_content(record)
             if not isinstance(content, str) and content.messages[-1]["content"].strip() in text:
                 return _build_layout(fields)
     if text_field is None:

@@ -5,7 +5,6 @@ import gzip
 import io
 import json
 import lzma
-import os
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -14,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TextIO
 
+import msgspec
 import pyarrow
 
 from hearthline.model.corpus.options import CorpusOptions, DataReport
@@ -43,6 +43,8 @@ _UNSUPPORTED_SUFFIXES = (".xlsx", ".xls", ".docx", ".pdf", ".zip", ".tar", ".tgz
 _METADATA_PATTERN = re.compile(
     r"(readme|licen[cs]e)(\.\w+)?|(dataset_infos?|dataset_dict|state)\.json", re.IGNORECASE
 )
+_CACHE_FILE_PATTERN = re.compile(r"cache-[0-9a-f]{16}.*\.arrow")  # results of `Dataset.map`
+_POINTER_PATTERN = re.compile(rb"version https://git-lfs\.github\.com/spec/|/annex/objects/")
 _EVALUATION_SPLIT_PATTERN = re.compile(r"(^|[/_.-])(test|validation|valid|val|dev|eval)[/_.\d-]")
 _JSON_START_PATTERN = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
 _HUB_NAME_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*(:[\w.-]*){0,2}")
@@ -55,6 +57,26 @@ class Source(NamedTuple):
 
     path: Path
     format: Format
+
+
+class _SavedFile(msgspec.Struct):
+    filename: str
+
+
+class _SavedState(msgspec.Struct):
+    """The state.json that `Dataset.save_to_disk` writes."""
+
+    data_files: list[_SavedFile] = msgspec.field(name="_data_files")
+
+
+def check_not_pointer(path: Path) -> None:
+    """Raise if `path` is the placeholder that Git LFS or git-annex leaves for an absent file."""
+    with explain_read_errors(path), path.open("rb") as file:
+        if _POINTER_PATTERN.match(file.read(_HEAD_LENGTH)):
+            raise HearthlineError(
+                f"{path} is a Git LFS or git-annex pointer; download its content with "
+                "`git lfs pull` or `git annex get`"
+            )
 
 
 def get_suffix(path: Path) -> str:
@@ -109,6 +131,9 @@ def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataRepo
             report.notes.append(f"Unless its access is restricted, {path} {PUBLIC_CORPUS_NOTE}")
         else:
             raise HearthlineError(f"data path {path} does not exist")
+    for source in sources:
+        if source.format != "hub":
+            check_not_pointer(source.path)
     text_paths = [source.path for source in sources if source.format == "text"]
     for path in text_paths if options.fields and not options.text_unit else ():
         if len(text_paths) == len(sources) or get_suffix(path) not in _PROSE_SUFFIXES:
@@ -136,6 +161,7 @@ def _detect_format(path: Path, options: CorpusOptions) -> Format:
         return _RECORD_FORMATS[suffix]
     if options.text_unit and not options.fields:
         return "text"
+    check_not_pointer(path)
     with explain_read_errors(path), open_text(path, errors="replace") as file:
         return "json" if _JSON_START_PATTERN.match(file.read(_HEAD_LENGTH)) else "text"
 
@@ -143,10 +169,15 @@ def _detect_format(path: Path, options: CorpusOptions) -> Format:
 def _list_directory(directory: Path, options: CorpusOptions, report: DataReport) -> list[Source]:
     found = [
         Source(path, _detect_format(path, options))
-        for path in sorted(_walk_files(directory, set()))
+        for path in sorted(_walk_files(directory, set(), report))
     ]
     has_records = any(source.format != "text" for source in found)
-    has_splits = has_records and _has_data_set_metadata(directory)
+    parents = {parent for source in found for parent in source.path.parents}
+    data_set_roots = {
+        parent
+        for parent in parents
+        if has_records and parent.is_relative_to(directory) and _has_data_set_metadata(parent)
+    }
     sources = []
     for source in found:
         path = source.path
@@ -155,7 +186,10 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
             report.record_omission("file with metadata of a data set", str(path))
         elif has_records and is_unknown and not options.text_unit:
             report.record_omission("file without records; --text-unit includes it", str(path))
-        elif has_splits and _EVALUATION_SPLIT_PATTERN.search(os.path.relpath(path, directory)):
+        elif any(
+            _EVALUATION_SPLIT_PATTERN.search(path.relative_to(root).as_posix())
+            for root in data_set_roots.intersection(path.parents)
+        ):
             report.record_omission("file of a test or validation split", str(path))
         else:
             sources.append(source)
@@ -165,21 +199,42 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
 
 
 def _has_data_set_metadata(directory: Path) -> bool:
-    """Return whether `directory` is from `save_to_disk` or has a hub data set's YAML card."""
+    """Return whether `directory` was written by `datasets` or has a hub data set's YAML card."""
     card_path = directory / "README.md"
     has_card = card_path.is_file() and card_path.read_bytes().startswith(b"---")
-    return has_card or (directory / "dataset_dict.json").is_file()
+    names = ("dataset_dict.json", "dataset_info.json")
+    return has_card or any((directory / name).is_file() for name in names)
 
 
-def _walk_files(directory: Path, visited: set[Path]) -> Iterator[Path]:
+def _list_saved_files(directory: Path) -> set[Path] | None:
+    """Return the files that `load_from_disk` reads in `directory`; None if it is no data set."""
+    state_path = directory / "state.json"
+    if not (state_path.is_file() and (directory / "dataset_info.json").is_file()):
+        return None
+    try:
+        state = msgspec.json.decode(state_path.read_bytes(), type=_SavedState)
+    except msgspec.DecodeError as error:
+        raise HearthlineError(f"{state_path}: {error}; save the data set again") from error
+    paths = {directory / file.filename for file in state.data_files}
+    if missing_paths := [path for path in paths if not (path.is_file() and path.stat().st_size)]:
+        raise HearthlineError(f"{state_path} lists {min(missing_paths)}, which is missing or empty")
+    return paths
+
+
+def _walk_files(directory: Path, visited: set[Path], report: DataReport) -> Iterator[Path]:
     """Yield the files that are neither hidden nor empty, following each symbolic link once."""
     visited.add(directory.resolve())
+    saved_paths = _list_saved_files(directory)
     for path in sorted(directory.iterdir()):
         if path.name.startswith("."):
             continue
         if not path.exists():
             raise HearthlineError(f"data path {path} is a broken symbolic link")
-        if path.is_dir() and path.resolve() not in visited:
-            yield from _walk_files(path, visited)
+        if _CACHE_FILE_PATTERN.fullmatch(path.name):
+            report.record_omission("cache file of the datasets library", str(path))
+        elif saved_paths is not None and path not in saved_paths:
+            report.record_omission("file that state.json does not list as data", str(path))
+        elif path.is_dir() and path.resolve() not in visited:
+            yield from _walk_files(path, visited, report)
         elif path.is_file() and path.stat().st_size:
             yield path
