@@ -33,12 +33,17 @@ def test_init_records_the_options_and_keeps_private_files_private(tmp_path, mode
         *("--storage=https://a.example:7500", "--ca-file=tls/ca.pem"),
         *("--validators=1", "--validator-key", "A" * 64, "--reference-key", "b" * 64),
         *("--set=evaluation_time_ms=1000", "--set=scoring.mode=exact"),
+        *("--set=shard_sequence_count=24", "--set=training.training_batch_size=2"),
+        "--set=update_rms=0.003",
     )
     pool = PoolDirectory(tmp_path / "pool")
     genesis, spec, parameters = pool.genesis, pool.genesis.model, pool.config.parameters
     assert (summary["pool_id"], summary["model"]) == (pool.pool_id, "my-model")
     assert (spec.rank, spec.alpha, spec.target_modules) == (4, 4, ("down_proj", "v_proj"))
     assert parameters == genesis.configuration.parameters
+    training = parameters.training
+    assert (training.shard_sequence_count, training.training_batch_size) == (24, 2)
+    assert (training.learning_rate, training.update_rms) == (0.001, 0.003)
     assert (parameters.evaluation_time_ms, parameters.reference_workers) == (1000, ("b" * 64,))
     assert (parameters.quorum_size, parameters.scoring.gradient_batch_count) == (2, 1)
     assert parameters.full_reward_worker_count == parameters.replays_per_validator
@@ -83,6 +88,12 @@ def test_remote_pool_needs_tls_and_private_data(tmp_path, scheme, options, messa
     result = invoke_command("init", tmp_path / "pool", "--model=tiny", *urls, *options)
     assert result.exit_code == 2 and message in result.output
     assert not any(tmp_path.iterdir())
+
+
+def test_conflicting_values_of_one_setting_are_refused(tmp_path):
+    options = ("--learning-rate=0.001", "--set=learning_rate=0.002")
+    with pytest.raises(HearthlineError, match=r"learning_rate is set to both 0\.001 and 0\.002"):
+        invoke_command("init", tmp_path, "--model=tiny", *DATA_OPTIONS, *options)
 
 
 def test_coordinators_are_added_and_removed_but_never_down_to_one(tmp_path):
@@ -195,14 +206,15 @@ def test_hub_timeout_from_the_environment_fits_epoll(monkeypatch, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("window_ms", "training_time_ms", "expected_ms", "expected_line_count"),
-    [(420_000, 60_000, 420_000, 0), (420_000, 500_000, 1_500_000, 1), (9000, 60_000, 9000, 1)],
+    ("is_fixed", "training_time_ms", "expected_ms", "expected_line_count"),
+    [(False, 60_000, 420_000, 0), (False, 500_000, 1_500_000, 1), (True, 500_000, 420_000, 1)],
 )
 def test_only_the_default_commit_window_grows_for_a_slow_model(
-    window_ms, training_time_ms, expected_ms, expected_line_count
+    is_fixed, training_time_ms, expected_ms, expected_line_count
 ):
     lines = []
-    assert choose_commit_window_ms(window_ms, training_time_ms, lines.append) == expected_ms
+    chosen_ms = choose_commit_window_ms(420_000, is_fixed, training_time_ms, lines.append)
+    assert chosen_ms == expected_ms
     assert len(lines) == expected_line_count
 
 

@@ -125,5 +125,7 @@ def tune_training(
         training_batch_size=batch_size or choose_batch_size(shard_size),
         learning_rate=options.learning_rate or rate,
     )
+    if options.update_rms:
+        return replace(config, update_rms=options.update_rms)
     max_rms = UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
     return replace(config, update_rms=float(f"{min(estimate_update_rms(config), max_rms):.3g}"))

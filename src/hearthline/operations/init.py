@@ -27,6 +27,7 @@ from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.parameters import Parameters
 
@@ -95,6 +96,7 @@ def create_pool(
             model_options = asdict(model_options)
         defaults = get_default_options(model, count_parameters(model_directory))
         options = ModelOptions(**{**asdict(defaults), **(model_options or {})})
+        options = _merge_training_options(options, parameters, fixed_parameters)
         builder = _GenesisBuilder(path, secret, name, model_directory, report_progress)
 
         report_progress(f"Tokenizing {len(sources):,} data file(s)")
@@ -128,6 +130,18 @@ def _list_changed_names(parameters: Parameters) -> list[str]:
     return [name for name, value in values.items() if value != defaults[name]]
 
 
+def _merge_training_options(
+    options: ModelOptions, parameters: Parameters, fixed_names: Collection[str]
+) -> ModelOptions:
+    """Return `options` with the training parameters in `fixed_names`, which tuning then keeps."""
+    for name, value in asdict(parameters.training).items():
+        if name in fixed_names and name in options.__struct_fields__:
+            if (option_value := getattr(options, name)) not in (None, value):
+                raise HearthlineError(f"{name} is set to both {option_value} and {value}")
+            options = replace(options, **{name: value})
+    return options
+
+
 def fit_quorum_size(
     parameters: Parameters, validator_count: int, report_line: Callable[[str], None]
 ) -> Parameters:
@@ -137,7 +151,7 @@ def fit_quorum_size(
         return parameters
     report_line(
         f"quorum_size is {majority}, a majority of the {validator_count} validator(s); "
-        f"raise it to {parameters.quorum_size} before others join"
+        f"raise it toward {parameters.quorum_size} as others join"
     )
     return replace(parameters, quorum_size=majority)
 
@@ -171,15 +185,15 @@ def fit_gradient_batch_count(
 
 
 def choose_commit_window_ms(
-    window_ms: int, training_time_ms: int, report_line: Callable[[str], None]
+    window_ms: int, is_fixed: bool, training_time_ms: int, report_line: Callable[[str], None]
 ) -> int:
-    """Return `window_ms`, lengthened if no shard fits in it and the operator has not chosen it.
+    """Return `window_ms`, lengthened if no shard fits in it, unless it `is_fixed`.
 
     The pool's limits follow only reference workers that train their whole shard.
     """
     estimate = f"A shard takes about {format_duration(training_time_ms / 1000)} on one core here"
     required_ms = EVALUATION_TIME_FACTOR * training_time_ms
-    if window_ms == Parameters().commit_window_ms and window_ms < training_time_ms:
+    if not is_fixed and window_ms < training_time_ms:
         report_line(f"{estimate}, so commit_window_ms is raised to {required_ms}")
         return required_ms
     if window_ms < training_time_ms:
@@ -266,7 +280,10 @@ class _GenesisBuilder:
             )
             parameters = replace(parameters, evaluation_time_ms=time_ms)
         window_ms = choose_commit_window_ms(
-            parameters.commit_window_ms, result.training_time_ms, self._report_progress
+            parameters.commit_window_ms,
+            "commit_window_ms" in fixed_names,
+            result.training_time_ms,
+            self._report_progress,
         )
         parameters = replace(parameters, commit_window_ms=window_ms)
         genesis = Genesis(

@@ -20,6 +20,7 @@ class ModelOptions(msgspec.Struct, frozen=True, kw_only=True):
     shard_sequence_count: int | None = None
     training_batch_size: int | None = None
     learning_rate: float | None = None
+    update_rms: float | None = None
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
