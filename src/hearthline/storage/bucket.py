@@ -5,24 +5,34 @@ two rounds are separate objects, so deleting one round never affects another. Th
 `rounds/<round number>/<digest>` lists an update for that deletion.
 """
 
+import asyncio
 import contextlib
 import os
 from collections.abc import AsyncGenerator, Iterator
 from datetime import timedelta
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
 
+if TYPE_CHECKING:
+    from obstore.store import S3Config
+
+_ENDPOINT_VARIABLES = ("AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
 _CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 _REQUEST_TIMEOUT = timedelta(minutes=10)  # includes the body, which a slow reader paces
+_RESPONSE_TIMEOUT = timedelta(seconds=30)  # without a byte of the response; includes sending a part
+_READ_SIZE = 2**18
+_MIN_PART_SIZE = 5 * 2**20  # this and the next are limits of S3
+_MAX_PART_COUNT = 10_000
+_CONCURRENT_DELETIONS = 32
 
 
 class Bucket:
@@ -38,10 +48,13 @@ class Bucket:
         self._store = S3Store(
             config.bucket,
             prefix=pool_id,
-            config={"endpoint": config.endpoint} if config.endpoint else {},
-            region=config.region,
-            client_options={"allow_http": True, "timeout": _REQUEST_TIMEOUT},
-            retry_config={"max_retries": 2},
+            config=_build_store_config(config),
+            client_options={
+                "allow_http": True,
+                "timeout": _REQUEST_TIMEOUT,
+                "read_timeout": _RESPONSE_TIMEOUT,
+            },
+            retry_config={"max_retries": 2, "retry_timeout": _RESPONSE_TIMEOUT},
         )
 
     async def upload_blob(self, path: Path, digest: Digest, round_number: int) -> None:
@@ -49,7 +62,10 @@ class Bucket:
         with _convert_errors():
             if round_number:
                 await self._store.put_async(f"rounds/{round_number}/{digest}", b"")
-            await self._store.put_async(f"blobs/{digest}/{round_number}", path, max_concurrency=2)
+            part_size = max(_MIN_PART_SIZE, path.stat().st_size // _MAX_PART_COUNT + 1)
+            await self._store.put_async(
+                f"blobs/{digest}/{round_number}", path, chunk_size=part_size, max_concurrency=2
+            )
 
     async def has_blob(self, blob: BlobRef, round_number: int) -> bool:
         """Return whether the bucket holds `blob` for `round_number`."""
@@ -62,6 +78,7 @@ class Bucket:
         """Return the key and size of the latest object that holds `digest`, if there is one."""
         with _convert_errors():
             items = await obstore.list(self._store, f"blobs/{digest}").collect_async()
+        items = [item for item in items if _parse_round_number(item["path"]) is not None]
         latest = max(items, key=lambda item: item["last_modified"], default=None)
         return (latest["path"], latest["size"]) if latest else None
 
@@ -69,25 +86,54 @@ class Bucket:
         """Yield the bytes from `offset` to `end` of the object `key`."""
         with _convert_errors():
             response = await self._store.get_async(key, options={"range": (offset, end)})
-            async for chunk in response.stream(CHUNK_SIZE):
+            async for chunk in response.stream(_READ_SIZE):
                 yield bytes(chunk)
 
     async def list_round_numbers(self) -> list[int]:
         """Return the rounds of which the bucket holds updates."""
         with _convert_errors():
             result = await self._store.list_with_delimiter_async("rounds")
-        return [int(prefix.rpartition("/")[2]) for prefix in result["common_prefixes"]]
+        numbers = map(_parse_round_number, result["common_prefixes"])
+        return [number for number in numbers if number is not None]
 
     async def delete_round(self, round_number: int) -> None:
         """Delete the updates of `round_number`."""
+
+        async def delete_update(marker: str) -> None:
+            for key in (f"blobs/{marker.rpartition('/')[2]}/{round_number}", marker):
+                with contextlib.suppress(FileNotFoundError):  # Amazon answers 204, others 404
+                    await self._store.delete_async(key)
+
         with _convert_errors():
-            async for page in obstore.list(self._store, f"rounds/{round_number}", chunk_size=1000):
-                markers = [item["path"] for item in page]
-                digests = (marker.rpartition("/")[2] for marker in markers)
-                await self._store.delete_async(
-                    [f"blobs/{digest}/{round_number}" for digest in digests]
-                )
-                await self._store.delete_async(markers)
+            prefix = f"rounds/{round_number}"
+            async for page in obstore.list(self._store, prefix, chunk_size=_CONCURRENT_DELETIONS):
+                await asyncio.gather(*(delete_update(item["path"]) for item in page))
+
+
+def _build_store_config(config: ObjectStoreConfig) -> "S3Config":
+    """Set each option that selects the server, since obstore reads the rest from `os.environ`."""
+    options: S3Config = {
+        "region": config.region,
+        "unsigned_payload": False,
+        "disable_bulk_delete": True,  # some servers lack DeleteObjects
+    }
+    if config.endpoint:
+        return options | {
+            "aws_endpoint_url_s3": config.endpoint,  # takes precedence over `endpoint`
+            "virtual_hosted_style_request": False,
+        }
+    if names := [name for name in _ENDPOINT_VARIABLES if name in os.environ]:
+        raise HearthlineError(
+            f"[object_store] has no endpoint, which selects Amazon S3, but {names[0]} is set; "
+            "move its value to endpoint in pool.toml, or unset it"
+        )
+    return options
+
+
+def _parse_round_number(key: str) -> int | None:
+    """Return the round that ends `key`; None for a directory marker or another program's key."""
+    suffix = key.rpartition("/")[2]
+    return int(suffix) if suffix.isdecimal() else None
 
 
 @contextlib.contextmanager
