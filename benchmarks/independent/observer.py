@@ -28,8 +28,8 @@ class Observer:
     async def fetch_blob(self, blob):
         return await self.recorder.fetch_blob(self.storage_urls, blob["digest"])
 
-    async def post_body(self, identity, domain, resource, body, **labels):
-        message = identity.sign_body(domain, self.pool_id, body)
+    async def post_body(self, identity, domain, resource, body, unsigned_fields=None, **labels):
+        message = identity.sign_body(domain, self.pool_id, body) | (unsigned_fields or {})
         return await self.recorder.retry_request(
             self.coordinator_urls, f"/v1/{resource}", "POST", message, **labels
         )
@@ -101,6 +101,7 @@ class Observer:
 
         report = sign_fields("report/2", task_id=0, subject="0" * 64, values="", token_count=0)
         commit = sign_fields("commit/2", commitment="0" * 64, sequence_count=8)
+        commit["declarations"] = ""
         feed_path = f"/v1/rounds/{number}/feeds/{validator['key']}?cursor=0"
         feed_headers = {"Hearthline-Signature": sign_fields("feed")["signature"]}
         held_out_path = f"/v1/blobs/{opening['data'][0]['held_out_digest']}"

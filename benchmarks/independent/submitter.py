@@ -1,6 +1,7 @@
 """One round's reservations, commits and reveals, timely or not."""
 
 import asyncio
+import base64
 import secrets
 
 from benchmarks.independent.wire import PHASES, compute_digest, hash_tagged, solve_ticket
@@ -63,14 +64,23 @@ class Submitter:
         """Return the `Reveal` if its commitment was acknowledged."""
         reveal = {"round_number": self._number, "digest": compute_digest(data), "size": len(data)}
         reveal["salt"] = secrets.token_hex(32)
+        declarations = data[-4 * len(update.row_gains) :]
+        reveal["declarations_digest"] = compute_digest(declarations)
         scope = self._observer.pool_id, self._opening["model"]["digest"], identity.key
         body = {
             "round_number": self._number,
             "commitment": hash_tagged("commitment", *scope, reveal),
             "sequence_count": len(update.row_gains),
+            "declarations_digest": reveal["declarations_digest"],
         }
+        fields = {"declarations": base64.b64encode(declarations).decode()}
         event = await self._observer.post_body(
-            identity, "commit/2", "commits", body, must_fail=identity.behavior == "late-committer"
+            identity,
+            "commit/2",
+            "commits",
+            body,
+            fields,
+            must_fail=identity.behavior == "late-committer",
         )
         return reveal if event["status"] == 200 else None
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from hearthline.client.assets import AssetCache
 from hearthline.client.reservations import reserve_slot
+from hearthline.client.wire import CommitRequest
 from hearthline.model.network import Network
 from hearthline.model.training import Trainer
 from hearthline.model.updates import build_update_file
@@ -102,8 +103,10 @@ class ScriptedRound:
             self.refusals[label] = error.refusal
         self.refusals.setdefault(label, None)
 
-    async def send_commit(self, name, message=None):
-        request = message or self.messages[name].commit_request
+    async def send_commit(self, name, message=None, declarations=None):
+        message = message or self.messages[name].commit
+        declarations = declarations or self.messages[name].declarations
+        request = CommitRequest(message.body, message.key, message.signature, declarations)
         client = self.connection.coordinator  # which redirects the commit to a storage node
         await self.send_request(name, client.send_request("/v1/commits", dict, request))
 

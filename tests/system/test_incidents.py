@@ -108,7 +108,9 @@ async def run_first_round(round_, live_pool, directory):
     await round_.reserve_slot("commitment-copier")
     stolen = round_.messages["original"]
     await round_.send_commit(
-        "commitment-copier", sign_with_key(round_, "commitment-copier", stolen.commit)
+        "commitment-copier",
+        sign_with_key(round_, "commitment-copier", stolen.commit),
+        stolen.declarations,
     )
     await round_.send_commit("original")
     await asyncio.gather(*map(round_.send_commit, round_.files))
@@ -140,7 +142,7 @@ async def run_noise_round(round_, first_round):
         for message in (old.commit, old.reveal)
     )
     await round_.send_commit("zeros-then-noise")
-    await round_.send_commit("original", commit)
+    await round_.send_commit("original", commit, old.declarations)
     await round_.connection.wait_for_commit_close(round_.number)
     await round_.send_reveal("zeros-then-noise")
     await round_.send_reveal("original", reveal, first_round.files["original"])

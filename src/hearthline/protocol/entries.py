@@ -26,6 +26,7 @@ class CommitEntry(LogEntry, frozen=True):
     """A worker's commit."""
 
     message: Signed[Commit]
+    holders: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # of its fsynced declarations
 
 
 class RevealEntry(LogEntry, frozen=True):

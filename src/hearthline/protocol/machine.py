@@ -300,7 +300,7 @@ class StateMachine:
             case entries.ReservationEntry():
                 return self._round.submissions.add_reservation(entry.message)
             case entries.CommitEntry():
-                return self._round.submissions.add_commit(entry.message)
+                return self._round.submissions.add_commit(entry)
             case entries.RevealEntry():
                 if len(entry.sketch) != SKETCH_SIZE:
                     return Refusal(ErrorCode.MALFORMED, f"sketch must have {SKETCH_SIZE} bytes")

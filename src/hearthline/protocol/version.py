@@ -11,6 +11,8 @@ MIN_PROTOCOL_VERSION = 2  # the oldest that the state machine applies
 class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     """One flag for each rule that version 3 has and version 2 lacks."""
 
+    commits_declarations: bool  # a commit names its row gains, which storage nodes hold
+
 
 @functools.cache
 def get_rules(protocol_version: int) -> ProtocolRules:

@@ -5,6 +5,7 @@ from aiohttp import web
 from hearthline import service
 from hearthline.client.wire import CommitRequest
 from hearthline.protocol.crypto import Signed, compute_digest
+from hearthline.protocol.entries import CommitEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Commit, Receipt, Reservation
 from hearthline.storage.context import NodeContext
@@ -55,4 +56,5 @@ class HomeService:
             file.append(declarations)
             blob = await store.add_file(file, location)
         blob = await self._replicator.store_copies(blob, location)
-        return await self._context.coordinator.submit_commit(message, blob.holders)
+        entry, path = CommitEntry(message, blob.holders), "/internal/v1/commits"
+        return await self._context.coordinator.send_request(path, Signed[Receipt], entry)

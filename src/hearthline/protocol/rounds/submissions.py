@@ -5,9 +5,9 @@ from typing import Literal
 
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed
-from hearthline.protocol.entries import RevealEntry
+from hearthline.protocol.entries import CommitEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import (
     Commit,
     Receipt,
@@ -35,6 +35,7 @@ class Submissions:
         self.admission = admission
         self.commits: list[Signed[Commit]] = []
         self.shards: list[Shard] = []
+        self.declarations: list[BlobRef] = []  # by update index; empty in version 2
         self.indexes: dict[PublicKey, int] = {}
         self.reveals: dict[int, RevealEntry] = {}
         self.are_commits_closed = False
@@ -74,6 +75,8 @@ class Submissions:
                 ErrorCode.MALFORMED,
                 f"sequence_count is {commit.sequence_count}, expected 1 to {shard_size}",
             )
+        if self._opening.protocol_rules.commits_declarations and not commit.declarations_digest:
+            return Refusal(ErrorCode.MALFORMED, "the commit has no declarations_digest")
         if not self.admission.has_slot(message.key):
             return Refusal(
                 ErrorCode.NO_RESERVATION,
@@ -81,8 +84,12 @@ class Submissions:
             )
         return None
 
-    def add_commit(self, message: Signed[Commit]) -> Receipt:
+    def add_commit(self, entry: CommitEntry) -> Receipt:
         """Record a commit that `check_commit` passed."""
+        message = entry.message
+        if digest := message.body.declarations_digest:
+            size = 4 * message.body.sequence_count
+            self.declarations.append(BlobRef(digest, size, entry.holders or ()))
         shard_seed = derive_shard_seed(self._round_seed, message.key)
         self.shards.append(Shard(message.key, shard_seed, message.body.sequence_count))
         self.indexes[message.key] = len(self.commits)
