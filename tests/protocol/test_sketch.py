@@ -7,6 +7,7 @@ from hearthline.protocol.arithmetic.merge import combine_checksums, compute_weig
 from hearthline.protocol.arithmetic.sketch import (
     BLOCK_LENGTH,
     CHECKSUM_MODULUS,
+    ChecksumAndSketchBuilder,
     ChecksumBuilder,
     SketchBuilder,
     compute_checksum,
@@ -104,3 +105,14 @@ def test_checksum_detects_structured_differences(changes):
     difference = np.zeros(LENGTH, np.int64)
     difference[list(changes)] = list(changes.values())
     assert compute_checksum(SEED, difference) != 0
+
+
+@pytest.mark.parametrize("length", [1, BLOCK_LENGTH, LENGTH])
+@pytest.mark.parametrize(("low", "high"), [(-32768, 32767), (-32768, -32768)])
+def test_combined_builder_equals_the_separate_functions(length, low, high):
+    values = np.random.default_rng(0).integers(low, high, length, np.int16, endpoint=True)
+    builder = ChecksumAndSketchBuilder(*SEEDS[:2])
+    for part in np.split(values, [2 * BLOCK_LENGTH]):
+        builder.add_values(part)
+    expected = (compute_checksum(SEEDS[0], values), compute_sketch(SEEDS[1], values))
+    assert builder.compute_results() == expected

@@ -1,4 +1,5 @@
 import asyncio
+import io
 import resource
 import shutil
 
@@ -7,7 +8,8 @@ import pytest
 from hearthline.pool.config import build_local_config
 from hearthline.protocol import entries
 from hearthline.protocol.errors import RefusedError
-from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
+from hearthline.storage.store import BlobKind
+from tests.support.storage_cluster import PARAMETERS, read_raw_response, run_cluster, wait_until
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
@@ -156,3 +158,27 @@ async def test_coordinator_that_lost_its_log_cannot_reissue_a_round(
         lambda status: "write quorum" in (status.waiting_for or "")
     )
     assert status.round_number == 1
+
+
+@pytest.mark.parametrize("has_replica", [False, True])
+async def test_upload_that_the_disk_corrupts_is_refused_and_can_be_repeated(tmp_path, has_replica):
+    """With an intact replica, as after a failover, the copies succeed and detect nothing."""
+    async with run_cluster(tmp_path, storage_count=1, value_count=2_000_000) as cluster:
+        (submission,) = await cluster.open_reveal_window()
+        data, peer = submission.data, await cluster.create_operator_client()
+        if has_replica:
+            query = f"kind={BlobKind.UPDATE.value}&round_number={cluster.round_number}"
+            route = f"/internal/v1/replicas/{submission.blob.digest}?{query}"
+            await peer.send_request("storage-0", "PUT", route, type(None), data=io.BytesIO(data))
+        reader, writer = await cluster.send_prefix(submission, len(data) - 1)
+        directory = cluster.pool.get_node_directory("storage-0") / "partial"
+        path = directory / str(max(int(item.name) for item in directory.glob("[0-9]*")))
+        with path.open("r+b") as file:
+            assert file.read(5000) == data[:5000]
+            file.write(bytes([data[5000] ^ 1]))
+        writer.write(data[-1:])
+        assert (await read_raw_response(reader))["code"] == "unavailable"
+        writer.close()
+        assert (await cluster.coordinator.get_status()).reveal_count == 0
+        await cluster.upload_reveals([submission])
+        assert cluster.list_holders(submission.blob) == {"storage-0"}

@@ -6,7 +6,6 @@ for a peer or for another upload.
 
 import asyncio
 import contextlib
-import itertools
 
 from aiohttp import web
 
@@ -25,7 +24,7 @@ from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
-from hearthline.storage.upload import Upload
+from hearthline.storage.upload import UpdateDescription, Upload
 
 MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
@@ -211,12 +210,8 @@ class RevealReceiver:
         # Outbound copies would delay the TCP acknowledgements of the last uploads.
         await asyncio.sleep(self._ingress.get_priority_s(_COPY_PAUSE_TRANSFER_COUNT))
         async with self._copy_slots:
-            blob, preview, (checksum, sketch) = await asyncio.gather(
-                self._replicator.store_copies(blob, location),
-                self._store_preview(upload, seeds),
-                context.store.disk.run_computation(
-                    lambda: upload.compute_checksum_and_sketch(seeds)
-                ),
+            blob, ((checksum, sketch), preview) = await asyncio.gather(
+                self._replicator.store_copies(blob, location), self._describe_upload(upload, seeds)
             )
         arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
         entry = RevealEntry(upload.message, arrival_ms, blob.holders, checksum, sketch, preview)
@@ -224,20 +219,18 @@ class RevealReceiver:
         outcome.raise_refusal()
         return outcome.receipt
 
-    async def _store_preview(self, upload: Upload, seeds: RoundSeeds) -> BlobRef | None:
+    async def _describe_upload(
+        self, upload: Upload, seeds: RoundSeeds
+    ) -> tuple[UpdateDescription, BlobRef | None]:
+        """Return the description of `upload`, and its durable preview if the pool has previews."""
         context, store = self._context, self._context.store
         if not has_previews(context.parameters, context.genesis.model.value_count):
-            return None
+            return await upload.describe_file(seeds, None), None
         location = Location(BlobKind.SUM, upload.message.body.round_number)
-        parts = upload.iterate_preview(seeds)
         with store.disk.create_partial_file(0) as file:
-            while data := await store.disk.run_computation(
-                lambda: b"".join(itertools.islice(parts, 4))
-            ):
-                file.append(data)
-                await file.drain()
-            blob = await store.add_file(file, location)
-        return await self._replicator.store_copies(blob, location)
+            description = await upload.describe_file(seeds, file)
+            preview = await store.add_file(file, location)
+        return description, await self._replicator.store_copies(preview, location)
 
 
 def _is_sealed(status: Status, round_number: int) -> bool:

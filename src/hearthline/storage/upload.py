@@ -2,39 +2,31 @@
 
 import asyncio
 import contextlib
-import os
-from collections.abc import AsyncIterator, Iterator
-from typing import BinaryIO
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
-from numpy.typing import NDArray
 
-from hearthline.protocol.arithmetic.previews import encode_preview
-from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, ChecksumBuilder, SketchBuilder
+from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH, PreviewEncoder
+from hearthline.protocol.arithmetic.sketch import ChecksumAndSketchBuilder
 from hearthline.protocol.arithmetic.tensors import find_update_header
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
+from hearthline.storage.disk import PartialFile
 
-_VALUES_PER_READ = 2 * BLOCK_LENGTH
+_VALUES_PER_STEP = 8 * CHUNK_LENGTH  # their part of the preview is in memory at once
 
 
-class _FileValues:
-    """The `count` values at `offset` of `file`. A memory map would turn disk errors into SIGBUS."""
+class UpdateDescription(NamedTuple):
+    """What a node derives from the verified bytes of an update."""
 
-    def __init__(self, file: BinaryIO, offset: int, count: int) -> None:
-        self._file, self._offset, self._count = file, offset, count
-
-    def __len__(self) -> int:
-        return self._count
-
-    def __getitem__(self, indexes: slice) -> NDArray[np.int16]:
-        start, end, _ = indexes.indices(self._count)
-        data = os.pread(self._file.fileno(), 2 * (end - start), self._offset + 2 * start)
-        return np.frombuffer(data, "<i2", end - start)
+    checksum: int
+    sketch: bytes
 
 
 class Upload:
@@ -47,6 +39,7 @@ class Upload:
         self.message = message
         self.key = (message.body.round_number, message.key)
         self.file = context.store.disk.create_partial_file(size)
+        self._disk = context.store.disk
         self._header = header
         self._value_count = spec.value_count
         self._row_gains_hasher = blake3()
@@ -84,24 +77,40 @@ class Upload:
         if self._row_gains_hasher.hexdigest() != self.message.body.declarations_digest:
             raise RefusedError(ErrorCode.REVEAL_MISMATCH, "row_gains are not the committed ones")
 
-    def compute_checksum_and_sketch(self, seeds: RoundSeeds) -> tuple[int, bytes]:
-        """Read the values of the complete, flushed file. This blocks."""
-        checksum_builder = ChecksumBuilder(seeds.checksum)
-        sketch_builder = SketchBuilder(seeds.challenge)
-        with self.file.path.open("rb") as file:
-            all_values = _FileValues(file, len(self._header), self._value_count)
-            for start in range(0, self._value_count, _VALUES_PER_READ):
-                values = all_values[start : start + _VALUES_PER_READ]
-                checksum_builder.add_values(values)
-                sketch_builder.add_values(values)
-        return checksum_builder.checksum, sketch_builder.compute_sketch()
+    async def describe_file(
+        self, seeds: RoundSeeds, preview_file: PartialFile | None
+    ) -> UpdateDescription:
+        """Read the complete, flushed file once, and append its preview to `preview_file`.
 
-    def iterate_preview(self, seeds: RoundSeeds) -> Iterator[bytes]:
-        """Yield the parts of the preview of the complete, flushed file. Each step blocks."""
-        with self.file.path.open("rb") as file:
-            values = _FileValues(file, len(self._header), self._value_count)
-            file.seek(len(self._header) + 2 * self._value_count)
-            yield from encode_preview(seeds.challenge, values, np.frombuffer(file.read(), "<i4"))
+        The bytes are hashed again, since the disk may not return those that were received.
+        """
+        hasher, encoder = blake3(self._header), PreviewEncoder(seeds.challenge)
+        builder, row_gains = ChecksumAndSketchBuilder(seeds.checksum, seeds.challenge), bytearray()
+
+        def read_values(start: int, end: int) -> list[bytes]:
+            preview_parts, buffer = [], np.empty(CHUNK_LENGTH, "<i2")
+            with self.file.path.open("rb") as file:
+                file.seek(len(self._header) + 2 * start)
+                for index in range(start, end, CHUNK_LENGTH):
+                    values = buffer[: end - index]
+                    data = values.data.cast("B")
+                    hasher.update(data[: file.readinto(data)])
+                    builder.add_values(values)
+                    preview_parts += [encoder.encode_chunk(values)] if preview_file else []
+                row_gains.extend(file.read() if end == self._value_count else b"")
+            return preview_parts
+
+        for start in range(0, self._value_count, _VALUES_PER_STEP):
+            end = min(start + _VALUES_PER_STEP, self._value_count)
+            preview_parts = await self._disk.run_computation(partial(read_values, start, end))
+            if preview_file is not None:
+                preview_file.append(b"".join(preview_parts))
+                await preview_file.drain()
+        if hasher.update(row_gains).hexdigest() != self.message.body.digest:
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the node's disk corrupted the upload")
+        if preview_file is not None:
+            preview_file.append(encoder.encode_trailer(bytes(row_gains)))
+        return UpdateDescription(*builder.compute_results())
 
     async def _append_chunks(self, chunks: AsyncIterator[bytes], offset: int) -> None:
         scope, file = self._request_scope, self.file
