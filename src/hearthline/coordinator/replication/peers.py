@@ -119,7 +119,8 @@ class PeerGroup:
         url = get_listen_url(self.own.supervisor_url)
         try:
             try:
-                await web.TCPSite(runner, url.host, url.port, ssl_context=context).start()
+                host = None if url.host == "0.0.0.0" else url.host  # IPv4 and IPv6, as in etcd
+                await web.TCPSite(runner, host, url.port, ssl_context=context).start()
             except OSError as error:
                 raise HearthlineError(f"cannot listen on supervisor_url {url}: {error}") from error
             yield

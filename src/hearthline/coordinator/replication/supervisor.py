@@ -29,6 +29,7 @@ from hearthline.coordinator.replication.peers import (
     PeerState,
     Stage,
 )
+from hearthline.coordinator.replication.placeholders import replace_unresolvable_urls
 from hearthline.coordinator.replication.wal import EMPTY_POSITION
 from hearthline.pool.files import write_atomically
 
@@ -85,7 +86,8 @@ class MemberSupervisor:
         if contact_name := membership.choose_contact(self._peers, states):
             await self._join_quorum(contact_name, states)
         elif bootstrap := recovery.find_bootstrap(self._peers, states):
-            await self._start_empty_voter(bootstrap)
+            source_name = next(name for name in states if states[name].bootstrap is bootstrap)
+            await self._start_empty_voter(bootstrap, source_name)
         elif self._peers.state.position is None:
             await self._read_disk()
         elif recovery.choose_source(self._peers, states) == self._peers.own.name:
@@ -103,7 +105,7 @@ class MemberSupervisor:
         _logger.info("joining the etcd cluster as a learner through %s", serving_name)
         # A quorum without this member committed the change, so it holds every acknowledged write.
         await self._delete_directories(keep=None)
-        await self._run_empty_member(membership.get_peer_urls(self._peers, members), "existing")
+        await self._join_cluster(membership.get_peer_urls(self._peers, members), serving_name)
 
     async def _read_disk(self) -> None:
         disks = [
@@ -129,17 +131,24 @@ class MemberSupervisor:
             urls = {name: item.etcd_peer_url for name, item in self._peers.coordinators.items()}
             state.reserved_by = state.attempt_id
             state.bootstrap = BootstrapConfig(list(urls), urls, is_new_cluster=True)
-            await self._start_empty_voter(state.bootstrap)
+            await self._start_empty_voter(state.bootstrap, self._peers.own.name)
         else:
             _logger.info("recovering the etcd cluster from this log at %s", state.position)
             bootstrap = recovery.build_bootstrap(self._peers, self._best_disk.members)
             await self._run_member(self._best_disk.directory, {}, bootstrap)
 
-    async def _start_empty_voter(self, bootstrap: BootstrapConfig) -> None:
+    async def _start_empty_voter(self, bootstrap: BootstrapConfig, source_name: str) -> None:
         self._peers.state.stage = Stage.JOINING
         cluster_state = "new" if bootstrap.is_new_cluster else "existing"
         _logger.info("starting an empty voter of the %s etcd cluster", cluster_state)
-        await self._run_empty_member(bootstrap.peer_urls, cluster_state)
+        if bootstrap.is_new_cluster:
+            await self._run_empty_member(bootstrap.peer_urls, cluster_state)
+        else:
+            await self._join_cluster(bootstrap.peer_urls, source_name)
+
+    async def _join_cluster(self, peer_urls: dict[str, str], contact_name: str) -> None:
+        async with replace_unresolvable_urls(self._peers, peer_urls, contact_name) as urls:
+            await self._run_empty_member(urls, "existing")
 
     async def _run_empty_member(self, peer_urls: dict[str, str], cluster_state: str) -> None:
         directory = self._directory / f"etcd-{self._peers.state.attempt_id}"
