@@ -1,5 +1,6 @@
 import os
 import signal
+import sys
 
 import psutil
 import pytest
@@ -35,6 +36,16 @@ def test_kill_ends_the_node_and_its_child_without_cleanup(group, child, tmp_path
     assert group.get_exit_codes() == {"node": -signal.SIGKILL}
     assert not is_process_alive(child)
     assert not (tmp_path / "cancelled").exists()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has subreapers")
+def test_fork_server_adopts_and_reaps_the_child_of_a_crashed_node(group, child):
+    node, fork_server = child.parents()[:2]
+    node.kill()
+    wait_until(lambda: child.ppid() != node.pid)
+    assert child.ppid() == fork_server.pid
+    wait_until(lambda: group.get_exit_codes() and not child.is_running())
+    assert group.get_exit_codes() == {"node": -signal.SIGKILL}
 
 
 def test_stop_cancels_the_node_and_ends_its_child(group, child, tmp_path):

@@ -5,6 +5,7 @@ closes, for example because the owner was killed, the server kills every group a
 """
 
 import contextlib
+import ctypes
 import gc
 import importlib
 import inspect
@@ -25,6 +26,7 @@ from hearthline.local.signals import run_until_signal
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service.logs import configure_logging
 
+_PR_SET_CHILD_SUBREAPER = 36
 # Thread pools do not survive a fork, so the server must not create any.
 _SINGLE_THREAD_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
@@ -104,6 +106,8 @@ def serve_requests(file_descriptor: int) -> NoReturn:
     for module in connection.recv():
         importlib.import_module(module)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    if sys.platform == "linux":  # PID 1 of a container may never reap a killed node's children
+        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
     pids: set[int] = set()
     try:
         with contextlib.suppress(EOFError, ConnectionError):
@@ -124,13 +128,15 @@ def serve_requests(file_descriptor: int) -> NoReturn:
 
 def _reap_nodes(pids: set[int]) -> dict[int, int]:
     exit_codes = {}
-    while pids:
-        pid, wait_status = os.waitpid(-1, os.WNOHANG)
-        if pid == 0:
-            break
-        pids.discard(pid)
-        signal_group(pid, signal.SIGKILL)
-        exit_codes[pid] = os.waitstatus_to_exitcode(wait_status)
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            pid, wait_status = os.waitpid(-1, os.WNOHANG)
+            if pid == 0:
+                break
+            if pid in pids:  # otherwise, an orphaned child of a node
+                pids.remove(pid)
+                signal_group(pid, signal.SIGKILL)
+                exit_codes[pid] = os.waitstatus_to_exitcode(wait_status)
     return exit_codes
 
 

@@ -120,7 +120,8 @@ class ProcessGroup:
     def get_exit_codes(self) -> dict[str, int]:
         """Return the exit code of each node that is not running; -N means signal N."""
         exit_codes: dict[int, int] = {}
-        for server in {self._specs[name][0] for name in self._pids}:
+        used_servers = {server for server, _ in self._specs.values()}  # others may be importing
+        for server in used_servers.intersection(self._servers.values()):
             exit_codes |= server.collect_exit_codes()
         for name in [name for name, pid in self._pids.items() if pid in exit_codes]:
             self._exit_codes[name] = exit_codes[self._pids.pop(name)]
