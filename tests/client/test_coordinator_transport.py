@@ -99,6 +99,17 @@ async def test_proxy_variables(start_server, monkeypatch, variable, no_proxy, to
         assert await client.send_request("/", str) == expected
 
 
+async def test_socks_proxy_is_refused_and_not_bypassed(start_server, monkeypatch):
+    proxy_url = await start_server(build_handler("proxy"))
+    monkeypatch.setenv("all_proxy", proxy_url.replace("http://", "socks5h://user:secret@"))
+    for variable in ("http_proxy", "no_proxy"):
+        monkeypatch.setenv(variable, "")
+    async with CoordinatorClient(await start_server(build_handler("node"))) as client:
+        with pytest.raises(HearthlineError, match="all_proxy has the unsupported scheme") as error:
+            await client.send_request("/", str)
+    assert "secret" not in str(error.value)
+
+
 async def test_timeout_names_the_urls():
     with socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))

@@ -89,7 +89,7 @@ def test_edits_keep_comments_and_other_settings(path):
     config_editing.write_parameters(path, assignments)
     parameters = config_editing.override_parameters(original.parameters, assignments)
     assert (parameters.jury_size, parameters.step_candidates) == (9, (1, 2))
-    assert (node.url, node.listen) == ("https://storage.example:7500", "0.0.0.0:7500")
+    assert (node.url, node.listen) == ("https://storage.example:7500", "*:7500")
     assert read_config(path) == msgspec.structs.replace(
         original, storage=(original.storage[1], node), parameters=parameters
     )
@@ -129,3 +129,18 @@ def test_cleartext_url_beyond_loopback_needs_allow_cleartext(path, host):
     path.write_text(path.read_text().replace("allow_cleartext = false", "allow_cleartext = true"))
     config_editing.add_node(path, node)
     assert read_config(path).remote_urls == [node.url]
+
+
+@pytest.mark.parametrize(
+    ("url", "expected_listen", "expected_peer_url"),
+    [
+        ("https://a.example:8000", "*:8000", "https://a.example:8002"),
+        ("https://a.example/pool", "*:443", "https://a.example:7402"),
+        ("http://[::1]", "[::1]:80", "https://[::1]:7402"),
+    ],
+)
+def test_addresses_follow_from_a_url_with_or_without_a_port(
+    url, expected_listen, expected_peer_url
+):
+    node = config_editing.build_coordinator_config("name", url, is_replicated=True)
+    assert (node.url, node.listen, node.etcd_peer_url) == (url, expected_listen, expected_peer_url)

@@ -1,9 +1,17 @@
+import errno
+import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hearthline.pool.files import fill_empty_directory, lock_directory
+from hearthline.client.assets import link_base_files
+from hearthline.pool.files import (
+    fill_empty_directory,
+    lock_directory,
+    write_atomically,
+    write_to_store,
+)
 from hearthline.pool.keys import load_or_create_key, pin_pool_id
 from hearthline.protocol.errors import HearthlineError
 
@@ -14,7 +22,7 @@ def test_concurrent_callers_get_one_private_key(tmp_path):
         keys = set(map(bytes, executor.map(load_or_create_key, [path] * 8)))
     assert len(keys) == 1
     assert path.stat().st_mode & 0o777 == 0o600
-    assert list(path.parent.iterdir()) == [path]
+    assert not any(path.parent.glob("*.partial"))
 
 
 def test_invalid_key_file_is_not_replaced(tmp_path):
@@ -59,3 +67,32 @@ def test_interrupt_removes_the_new_directory(tmp_path):
         (tmp_path / "new" / "a" / "b").mkdir(parents=True)
         raise KeyboardInterrupt
     assert not any(tmp_path.iterdir())
+
+
+def inject_error(monkeypatch, function_name, error_number):
+    def raise_error(*arguments, **options):
+        raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr(function_name, raise_error)
+
+
+def test_worker_files_need_no_links(tmp_path, monkeypatch):
+    inject_error(monkeypatch, "os.symlink", errno.EOPNOTSUPP)
+    inject_error(monkeypatch, "os.link", errno.EOPNOTSUPP)
+    assert load_or_create_key(tmp_path / "key") == load_or_create_key(tmp_path / "key")
+    model_directory = link_base_files({"config.json": write_to_store(b"{}", tmp_path)}, tmp_path)
+    assert (model_directory / "config.json").read_bytes() == b"{}"
+
+
+@pytest.mark.parametrize(
+    ("function_name", "error_number"),
+    [
+        ("fcntl.flock", errno.ENOLCK),
+        ("os.fsync", errno.EIO),
+        ("pathlib.Path.write_bytes", errno.ENOSPC),
+    ],
+)
+def test_file_system_error_names_the_path(tmp_path, monkeypatch, function_name, error_number):
+    inject_error(monkeypatch, function_name, error_number)
+    with pytest.raises(OSError, match=re.escape(str(tmp_path))), lock_directory(tmp_path):
+        write_atomically(tmp_path / "file", b"")

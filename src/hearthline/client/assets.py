@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import shutil
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
@@ -13,7 +14,12 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from hearthline.client.storage import StorageClient
-from hearthline.pool.files import compute_blob_ref, lock_file, replace_durably
+from hearthline.pool.files import (
+    compute_blob_ref,
+    create_temporary_file,
+    lock_file,
+    replace_durably,
+)
 from hearthline.pool.row_tree import NODE_SIZE, compute_root, list_proof_nodes
 from hearthline.pool.training_set import TrainingSet, locate_rows, map_training_tokens
 from hearthline.protocol.arithmetic.tensors import (
@@ -63,8 +69,13 @@ def _link_file(path: Path, target: Path) -> None:
         path.symlink_to(os.path.relpath(target, path.parent))
     except OSError:  # it exists, or symbolic links need a privilege, as on Windows
         if target.exists() and not (path.exists() and path.samefile(target)):
-            path.unlink(missing_ok=True)
-            path.hardlink_to(target)
+            with create_temporary_file(path.parent) as temporary_path:
+                temporary_path.unlink()
+                try:
+                    temporary_path.hardlink_to(target)
+                except OSError:  # exFAT and many network file systems have no links at all
+                    shutil.copyfile(target, temporary_path)
+                temporary_path.replace(path)
 
 
 def _is_file_valid(path: Path, blob: BlobRef) -> bool:

@@ -23,6 +23,7 @@ ResultT = TypeVar("ResultT")
 # What a request to a faulty node can raise.
 REQUEST_ERRORS = (RefusedError, aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError)
 
+_DATE_AND_NAME_VERIFY_CODES = (9, 10, 62, 64)  # OpenSSL: not yet valid, expired, wrong host or IP
 _FIRST_BACKOFF_S = 0.05
 _SUSPICION_S = 3.0
 _MAX_HEDGE_TOKENS = 8.0
@@ -263,6 +264,8 @@ def describe_error(error: Exception) -> str:
     """Return the cause of a failed request, with its usual remedy."""
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
         remedy = "for a private authority, set SSL_CERT_FILE to its certificate"
+        if getattr(error.certificate_error, "verify_code", 0) in _DATE_AND_NAME_VERIFY_CODES:
+            remedy = "the node needs a new certificate, unless this machine's clock or URL is wrong"
         return f"{error.certificate_error}; {remedy}"
     if isinstance(error, aiohttp.ServerDisconnectedError):
         return f"{error}; if it uses TLS, use https://"

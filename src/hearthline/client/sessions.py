@@ -2,7 +2,6 @@
 
 import logging
 import socket
-import ssl
 import sys
 import urllib.request
 from functools import lru_cache
@@ -14,7 +13,8 @@ import msgspec
 from yarl import URL
 
 from hearthline.pool.config import is_loopback_url
-from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.pool.tls import create_client_context
+from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
 
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
@@ -37,7 +37,7 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
 
     It uses the proxies that `http_proxy`, `https_proxy`, `all_proxy` and `no_proxy` select.
     """
-    context = ssl.create_default_context(cafile=ca_file) if ca_file else True
+    context = create_client_context(ca_file) if ca_file else True
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(
             limit=0, ssl=context, socket_factory=_create_socket, keepalive_timeout=_IDLE_TIMEOUT_S
@@ -60,7 +60,13 @@ def _create_request_class(proxies: dict[str, str]) -> type[aiohttp.ClientRequest
         if has_token and (origin.scheme == "http" or is_loopback_url(str(origin))):
             return None  # the proxy would see the token, or cannot reach the node
         proxy = URL(address if "://" in address else f"http://{address}")
-        return proxy if proxy.scheme in ("http", "https") else None
+        if proxy.scheme not in ("http", "https"):
+            variable = f"{origin.scheme if origin.scheme in proxies else 'all'}_proxy"
+            raise HearthlineError(
+                f"{variable} has the unsupported scheme {proxy.scheme}; set {origin.scheme}_proxy "
+                f"to an HTTP proxy, or add {origin.host} to no_proxy to connect directly"
+            )
+        return proxy
 
     class ProxiedRequest(aiohttp.ClientRequest):
         def __init__(self, method: str, url: URL, **options: Any) -> None:

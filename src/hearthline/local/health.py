@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import aiohttp
 
+from hearthline.client.hedging import describe_error
 from hearthline.client.sessions import read_response
 from hearthline.protocol.errors import RefusedError
 
@@ -23,6 +24,8 @@ async def check_health(session: aiohttp.ClientSession, urls: Iterable[str]) -> d
             return url, error.refusal.message
         except TimeoutError:
             return url, f"no response within {_TIMEOUT_S:g} s"
+        except aiohttp.ClientConnectorCertificateError as error:
+            return url, describe_error(error)
         except aiohttp.ClientError as error:
             return url, f"unreachable ({type(error).__name__})"
         return url, HEALTHY

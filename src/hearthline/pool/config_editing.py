@@ -24,31 +24,37 @@ from hearthline.pool.toml_file import build_table, convert_table, read_table
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 
+_STANDARD_PORTS = {"http": 80, "https": 443}
+_DEFAULT_COORDINATOR_PORT = 7400
+
 
 def _split_url(url: str) -> tuple[str, int]:
     """Return the host, with the brackets of an IPv6 address, and the port of `url`."""
     try:
         parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not (parts.hostname and parts.port):
+        if parts.scheme not in _STANDARD_PORTS or not parts.hostname or parts.port == 0:
             raise ValueError("a part is missing")
     except ValueError as error:
         raise HearthlineError(
-            f"invalid node URL {url!r}; expected https://HOST:PORT or http://HOST:PORT"
+            f"invalid node URL {url!r}; expected https://HOST[:PORT] or http://HOST[:PORT]"
         ) from error
-    return parts.netloc.rpartition(":")[0], parts.port
+    host = f"[{parts.hostname}]" if ":" in parts.hostname else parts.hostname
+    return host, parts.port or _STANDARD_PORTS[parts.scheme]
 
 
 def build_storage_config(name: str, url: str) -> StorageConfig:
     """Return a node that listens on the port of `url`: on all interfaces, or only on loopback."""
     host, port = _split_url(url)
     if not is_loopback_url(url):
-        host = "[::]" if host.startswith("[") else "0.0.0.0"
+        host = "*"  # IPv4 and IPv6, since a host name can have either kind of address
     return StorageConfig(name, url.rstrip("/"), f"{host}:{port}")
 
 
 def build_coordinator_config(name: str, url: str, *, is_replicated: bool) -> CoordinatorConfig:
     """Return a coordinator at `url`: etcd gets the next three ports, and validators the fourth."""
     host, port = _split_url(url)
+    if port in _STANDARD_PORTS.values():  # the ports after these belong to other services
+        port = _DEFAULT_COORDINATOR_PORT
     etcd_urls = [f"https://{host}:{port + offset}" if is_replicated else "" for offset in (1, 2, 3)]
     public = build_storage_config(name, url)
     internal = build_storage_config(name, f"{urlsplit(url).scheme}://{host}:{port + 4}")

@@ -1,6 +1,7 @@
 """Durable file writes and file digests."""
 
 import asyncio
+import errno
 import os
 import shutil
 import sys
@@ -19,6 +20,26 @@ from hearthline.protocol.genesis import BlobRef
 
 _LOCK_POLL_INTERVAL_S = 0.05
 _READ_SIZE = 2**20
+# Calls on a descriptor raise these without a file name. Sockets never raise them.
+_FILE_ERROR_NUMBERS = (
+    errno.ENOSPC,
+    errno.EDQUOT,
+    errno.EFBIG,
+    errno.EIO,
+    errno.EROFS,
+    errno.ESTALE,
+    errno.ENOLCK,
+)
+
+
+@contextmanager
+def _add_path_to_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.filename is None and error.errno in _FILE_ERROR_NUMBERS:
+            error.filename = str(path)
+        raise
 
 
 def sync_path(path: Path) -> None:
@@ -28,7 +49,11 @@ def sync_path(path: Path) -> None:
         return
     descriptor = os.open(path, os.O_RDWR if is_windows else os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        with _add_path_to_errors(path):
+            os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL or not path.is_dir():  # SMB cannot sync a directory
+            raise
     finally:
         os.close(descriptor)
 
@@ -40,7 +65,8 @@ def create_temporary_file(directory: Path) -> Iterator[Path]:
     descriptor, name = tempfile.mkstemp(prefix=".", suffix=".partial", dir=directory)
     os.close(descriptor)
     try:
-        yield Path(name)
+        with _add_path_to_errors(directory):
+            yield Path(name)
     finally:
         Path(name).unlink(missing_ok=True)
 
@@ -58,9 +84,15 @@ def lock_directory(directory: Path) -> Iterator[None]:
 def _try_lock(path: Path) -> AbstractContextManager[object] | None:
     """Lock `path` and return the context that releases it, or None if it is already locked."""
     try:
-        return filelock.FileLock(path, thread_local=False).acquire(blocking=False)
+        return acquire_lock(path, is_blocking=False)
     except filelock.Timeout:
         return None
+
+
+def acquire_lock(path: Path, *, is_blocking: bool = True) -> AbstractContextManager[object]:
+    """Lock the file at `path` exclusively, and return the context that releases it."""
+    with _add_path_to_errors(path):
+        return filelock.FileLock(path, thread_local=False).acquire(blocking=is_blocking)
 
 
 def replace_durably(source: Path, path: Path, mode: int = 0o644) -> None:
@@ -81,7 +113,7 @@ def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
 def compute_file_digest(path: Path) -> Digest:
     """Return the BLAKE3 digest of the file at `path`, in constant memory."""
     hasher = blake3()
-    with path.open("rb", buffering=0) as file:
+    with _add_path_to_errors(path), path.open("rb", buffering=0) as file:
         while chunk := file.read(_READ_SIZE):
             hasher.update(chunk)
     return hasher.hexdigest()

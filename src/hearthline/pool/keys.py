@@ -1,7 +1,5 @@
 """Key files: Ed25519 private keys in PEM, which nobody can mistake for a hexadecimal public key."""
 
-import os
-from contextlib import suppress
 from pathlib import Path
 
 from cryptography.exceptions import UnsupportedAlgorithm
@@ -9,7 +7,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nacl.signing import SigningKey
 
-from hearthline.pool.files import create_temporary_file, sync_path, write_atomically
+from hearthline.pool.files import acquire_lock, write_atomically
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 
@@ -43,13 +41,10 @@ def load_key(path: Path) -> SigningKey:
 def load_or_create_key(path: Path) -> SigningKey:
     """Read the key file at `path`, first creating it with mode 0600 if it does not exist."""
     if not path.exists():
-        with create_temporary_file(path.parent) as temporary_path:
-            temporary_path.write_bytes(encode_key(SigningKey.generate()))
-            sync_path(temporary_path)
-            # Unlike a rename, a link never replaces a key that another process just created.
-            with suppress(FileExistsError):
-                os.link(temporary_path, path)
-        sync_path(path.parent)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with acquire_lock(path.with_name(f".{path.name}.lock")):
+            if not path.exists():  # another process may have created it meanwhile
+                write_atomically(path, encode_key(SigningKey.generate()), 0o600)
     return load_key(path)
 
 

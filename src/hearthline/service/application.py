@@ -21,6 +21,7 @@ from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from hearthline.pool.config import TlsConfig
+from hearthline.pool.tls import check_validity_period
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.listening import listen_on_port
@@ -150,7 +151,7 @@ async def serve_application(
             if not port.isdecimal() or int(port) > 65535:
                 raise HearthlineError(f"listen address {address!r} must have the form host:port")
             priority = Priority.ROUND if bound_ports else Priority.IDLE
-            host = host.strip("[]") or "127.0.0.1"
+            host = "" if host == "*" else host.strip("[]") or "127.0.0.1"  # "": IPv4 and IPv6
             port_name = "internal" if bound_ports else "public"
             counter = application[_ACCEPTED_CONNECTIONS].labels(port_name)
             listener = listen_on_port(
@@ -173,4 +174,5 @@ def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:
             f"cannot load certificate_file {tls.certificate_file} with key_file {tls.key_file}: "
             f"{error}"
         ) from error
+    check_validity_period(tls.certificate_file)
     return context
