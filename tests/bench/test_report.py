@@ -136,3 +136,16 @@ def test_report_keeps_the_last_warnings_of_each_log(tmp_path):
     report = build_report(History(history.plan, history.events + warnings))
     expected = {f"storage-0: line {index + 1}" for index in range(MAX_WARNINGS_PER_NODE)}
     assert {line.split(" ", 1)[1] for line in report["node_warnings"]} == expected
+
+
+def test_unfinished_round_has_its_timeline_connections_and_loop_load():
+    loop_cpu_ms = [100] * 10 + [1000] * 2 + [100] * 8
+    recorded = [
+        events.ServerSample(9, "coordinator-1", index - 15, 1000, cpu_ms, {"public": 2})
+        for index, cpu_ms in enumerate(loop_cpu_ms)
+    ]
+    recorded += [events.StageSeen(9, "score", 900), events.StageSeen(9, "score", 700)]
+    (summary,) = build_report(History(build_plan(), recorded))["unfinished_rounds"]
+    assert summary["client_timeline_ms"] == {"score": 700}
+    assert summary["new_connections"] == {"coordinator": {"public": 30}}
+    assert summary["max_loop_percent"] == {"coordinator-1": 46, "storage": 0}

@@ -65,9 +65,11 @@ def build_header(round_number, previous_digest):
 def generate_round(header):
     number = header.round_number
     yield events.FinalRound(header, 1500, elapsed_ms=1400)
-    yield events.FinalRound(header, 1500, elapsed_ms=1700)
+    yield events.FinalRound(
+        header, 1500, elapsed_ms=1700, timeline_ms={"reveal_deadline": 2000, "final": 2800}
+    )
     yield events.HeaderRead("coordinator-1", number, shorten_digest(compute_header_digest(header)))
-    yield events.Verification(number, [], {"reveal_deadline": 2000, "final": 2800})
+    yield events.Verification(number, [])
     yield events.Recomputation(number, 4, 0.01, [])
     yield events.FaultInjected(number, "pause", "validator-2", 1900)
     for index in range(8):

@@ -100,6 +100,15 @@ class FinalRound(_Event, frozen=True):
     published_deadline_ms: int  # the reveal deadline in the opening
     elapsed_ms: int
     has_shard_test: bool = True  # `ScoringRules.min_excess` was set
+    timeline_ms: dict[str, int] = {}  # `RoundDiagnostics.timeline_ms`
+
+
+class StageSeen(_Event, frozen=True):
+    """A probe first saw `stage` of an open round `elapsed_ms` after the published deadline."""
+
+    round_number: int
+    stage: str
+    elapsed_ms: int
 
 
 class RoundFetch(_Event, frozen=True):
@@ -143,11 +152,10 @@ class ValidatorUsage(_Event, frozen=True):
 
 
 class Verification(_Event, frozen=True):
-    """The outcome of recomputing a round from its public record, and the record's timeline."""
+    """The outcome of recomputing a round from its public record."""
 
     round_number: int
     errors: list[str]
-    timeline_ms: dict[str, int]
 
 
 class Recomputation(_Event, frozen=True):
@@ -192,6 +200,18 @@ class MachineSample(_Event, frozen=True):
     cpu_percent: int
     sent_kib: int
     received_kib: int
+    role_cpu_ms: dict[str, int]
+
+
+class ServerSample(_Event, frozen=True):
+    """A coordinator's or storage node's load since its previous sample."""
+
+    round_number: int
+    node: str
+    deadline_offset_s: int
+    duration_ms: int
+    loop_cpu_ms: int
+    connection_counts: dict[str, int]  # accepted, by port
 
 
 class RoleUsage(_Event, frozen=True):
@@ -212,6 +232,7 @@ Event = (
     | StatusRead
     | HeaderRead
     | FinalRound
+    | StageSeen
     | RoundFetch
     | ReadLatency
     | ValidatorOutcome
@@ -222,6 +243,7 @@ Event = (
     | Failure
     | LoggedWarning
     | MachineSample
+    | ServerSample
     | RoleUsage
 )
 EventT = TypeVar("EventT", bound=_Event)

@@ -25,7 +25,7 @@ OUTPUT_FILE = "history.json.xz"
 class MachineOutput(msgspec.Struct, frozen=True, kw_only=True):
     """The content of one machine's output file."""
 
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3
     plan: RunPlan
     machine_index: int
     events: list[Event]

@@ -14,7 +14,8 @@ from hearthline.bench.history import Recorder
 from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.outputs import read_last_warnings, read_tail, write_history, write_log_tails
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.resources import ResourceSampler
+from hearthline.bench.resources import SAMPLE_INTERVAL_S, ResourceSampler
+from hearthline.bench.server_metrics import sample_server
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.local.pool import bypass_proxies
 from hearthline.local.signals import run_until_signal
@@ -24,7 +25,6 @@ from hearthline.protocol.records import Phase, RoundHeader, Status
 from hearthline.service.connections import raise_open_file_limit
 
 _POLL_INTERVAL_S = 0.2
-_SAMPLE_INTERVAL_S = 1.0
 _CLIENT_ROLES = ("generator", "probe", "verifier")
 _VALIDATOR_READY_TEXT = b"self-test passed"
 
@@ -164,6 +164,15 @@ class _Machine:
             if fault.round_number > resumed_round_number
         ]
         coroutines += [self._replace_colluders(watcher), self._report_rounds(watcher)]
+        config = self._context.pool.config
+        coroutines += [
+            sample_server(self._context, watcher, nodes[index].name, nodes[index].url)
+            for nodes, indexes in (
+                (config.coordinators, self._share.coordinators),
+                (config.storage, self._share.storage_nodes),
+            )
+            for index in indexes
+        ]
         if self._share.has_operator:
             coroutines.append(control.operate_pool(start_time_s))
         async with asyncio.TaskGroup() as task_group:
@@ -256,7 +265,7 @@ class _Machine:
         timeout_s = self._plan.scenario.stall_timeout_s
         position, progress_time_s = None, time.monotonic()
         while True:
-            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._check_processes()
             self._sampler.sample_processes()
             waiting_for: str | None = "a coordinator to answer"

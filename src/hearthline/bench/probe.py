@@ -5,8 +5,16 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 import aiohttp
+import msgspec
 
-from hearthline.bench.events import BalanceRead, FinalRound, HeaderRead, ReadLatency, StatusRead
+from hearthline.bench.events import (
+    BalanceRead,
+    FinalRound,
+    HeaderRead,
+    ReadLatency,
+    StageSeen,
+    StatusRead,
+)
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import fetch_result, summarize_statement
@@ -16,10 +24,20 @@ from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import Phase, Status, compute_header_digest
+from hearthline.protocol.records import (
+    Phase,
+    RoundDiagnostics,
+    RoundOpening,
+    Status,
+    compute_header_digest,
+)
 
 _READ_INTERVAL_S = 0.1
 _READ_TIMEOUT_S = 5.0
+
+
+class _Summary(msgspec.Struct):
+    diagnostics: RoundDiagnostics
 
 
 async def run_probe(context: MachineContext, probe_index: int) -> None:
@@ -38,7 +56,7 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
         reader_tasks = [tasks.create_task(reader.read_repeatedly()) for reader in readers]
         models = ModelFollower(watcher.storage, context.pool.genesis.model)
         for round_number in range(1, context.plan.scenario.rounds + 1):
-            recorder.record_event(await _measure_finality(watcher, models, round_number))
+            recorder.record_event(await _measure_finality(watcher, recorder, models, round_number))
             for index, key in enumerate(references):
                 statement = await watcher.coordinator.wait_for_statement(round_number, key)
                 recorder.record_event(summarize_statement(round_number, ~index, statement))
@@ -51,14 +69,14 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
 
 
 async def _measure_finality(
-    watcher: PoolWatcher, models: ModelFollower, round_number: int
+    watcher: PoolWatcher, recorder: Recorder, models: ModelFollower, round_number: int
 ) -> FinalRound:
     """Time the wait from the reveal deadline until this client holds the model and a reward."""
     await watcher.wait_for_phase(round_number, Phase.COMMIT)
     opening = await watcher.coordinator.get_opening(round_number)
     await models.fetch_adapter(opening.model)
     models.start_prefetch(opening)
-    await watcher.wait_for_phase(round_number, Phase.FINAL)
+    await _record_stages(watcher, recorder, opening)
     header = await watcher.coordinator.get_header(round_number)
     await asyncio.gather(
         models.fetch_adapter(header.model, header.step),
@@ -67,7 +85,26 @@ async def _measure_finality(
     elapsed_ms = watcher.measure_since_deadline_ms(opening)
     rules = (await watcher.coordinator.get_challenge(round_number)).rules
     deadline_ms = opening.deadlines.reveal_deadline_ms
-    return FinalRound(header, deadline_ms, elapsed_ms, rules.min_excess is not None)
+    summary = await watcher.coordinator.send_request(f"/v1/rounds/{round_number}/summary", _Summary)
+    has_shard_test, timeline_ms = rules.min_excess is not None, summary.diagnostics.timeline_ms
+    return FinalRound(header, deadline_ms, elapsed_ms, has_shard_test, timeline_ms)
+
+
+async def _record_stages(watcher: PoolWatcher, recorder: Recorder, opening: RoundOpening) -> None:
+    """Record each stage of the round until it is final, so that a stopped run has a timeline."""
+    number, seen_stages = opening.round_number, set[str]()
+
+    def record_new_stages() -> bool:
+        if watcher.has_reached(number, Phase.FINAL):
+            return True
+        outputs = [name for name in ("gradient", "mean", "recipe") if getattr(watcher.status, name)]
+        for stage in {watcher.status.phase.value, *outputs} - seen_stages:
+            seen_stages.add(stage)
+            elapsed_ms = watcher.measure_since_deadline_ms(opening)
+            recorder.record_event(StageSeen(number, stage, elapsed_ms))
+        return False
+
+    await watcher.wait_until(record_new_stages)
 
 
 @dataclass

@@ -40,7 +40,7 @@ async def run_verifier(context: MachineContext, round_number: int) -> None:
             _recompute_measurements(context, watcher, record.body),
         )
         problems = verification.problems[:_MAX_PROBLEM_COUNT]
-        recorder.record_event(Verification(round_number, problems, record.diagnostics.timeline_ms))
+        recorder.record_event(Verification(round_number, problems))
         recorder.record_event(recomputation)
 
 

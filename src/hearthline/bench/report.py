@@ -5,7 +5,6 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from statistics import fmean
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -17,36 +16,39 @@ from hearthline.bench.events import (
     FaultInjected,
     FinalRound,
     LoggedWarning,
-    MachineSample,
     ReadLatency,
     Recomputation,
     ResultRead,
     RevealAttempt,
-    RoleUsage,
     RoundFetch,
+    StageSeen,
     ValidatorOutcome,
     ValidatorUsage,
-    Verification,
 )
 from hearthline.bench.history import History
+from hearthline.bench.load_report import Report, summarize_load, summarize_machines
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import HONEST, UNPAID_LABELS
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
-Report = dict[str, Any]
 MAX_VIOLATIONS_PER_RULE = 20
 
 
 def build_report(history: History) -> Report:
     """Check `history` and summarize it."""
     rounds = [_summarize_round(history, final) for final in history.final_rounds.values()]
+    seen_numbers = {event.round_number for event in history.select_events(StageSeen)}
     return {
         "format_version": 1,
         "violations": list(_format_violations(check_history(history))),
         "warnings": [warning for summary in rounds for warning in _find_warnings(summary)],
         "rounds": rounds,
-        "machines": _summarize_machines(history),
+        "unfinished_rounds": [
+            summarize_load(history, number)
+            for number in sorted(seen_numbers - history.final_rounds.keys())
+        ],
+        "machines": summarize_machines(history),
         "node_warnings": sorted(
             f"{event.time} {event.node}: {event.message}"
             for event in history.select_events(LoggedWarning)
@@ -106,11 +108,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "extension_ms": header.extension_ms,
         "extensions": msgspec.to_builtins(header.extensions),
         "original_deadline_to_final_s": elapsed_ms[-1] / 1000,
-        "timeline_ms": {
-            name: time_ms - deadline_ms
-            for verification in history.select_events(Verification, number)
-            for name, time_ms in verification.timeline_ms.items()
-        },
+        "timeline_ms": {name: time_ms - deadline_ms for name, time_ms in final.timeline_ms.items()},
         "held_out_loss_drop": (losses.get(0, 0) - losses.get(header.step, 0)) / LOSS_SCALE,
         "evaluation_loss": header.evaluation_loss and header.evaluation_loss / LOSS_SCALE,
         "step": header.step,
@@ -140,7 +138,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
             }
             for fault in history.select_events(FaultInjected, number)
         ],
-        "load": _summarize_load(history.select_events(MachineSample, number)),
+        **summarize_load(history, number),
     }
 
 
@@ -296,43 +294,3 @@ def _summarize_status_reads(latencies: Sequence[ReadLatency]) -> Report:
         for phase, group in groups.items()
         if group
     }
-
-
-def _summarize_load(samples: Sequence[MachineSample]) -> list[Report]:
-    """Report the machines' load for each second from 30 s before the deadline."""
-    groups = defaultdict(list)
-    for sample in samples:
-        if sample.deadline_offset_s >= -30:
-            groups[sample.deadline_offset_s].append(sample)
-    return [
-        {
-            "deadline_offset_s": offset_s,
-            "mean_cpu_percent": round(fmean(sample.cpu_percent for sample in group)),
-            "max_cpu_percent": max(sample.cpu_percent for sample in group),
-            "mean_link_bytes_per_s": round(fmean(map(_compute_link_rate, group))),
-            "max_link_bytes_per_s": max(map(_compute_link_rate, group)),
-        }
-        for offset_s, group in sorted(groups.items())
-    ]
-
-
-def _compute_link_rate(sample: MachineSample) -> int:
-    """Return the bytes per second in the busier direction."""
-    return max(sample.sent_kib, sample.received_kib) * 1024 * 1000 // sample.duration_ms
-
-
-def _summarize_machines(history: History) -> list[Report]:
-    machines: list[Report] = [
-        {"host": share.host, "sent_bytes": 0, "received_bytes": 0, "roles": {}}
-        for share in history.plan.machines
-    ]
-    for sample in history.select_events(MachineSample):
-        machines[sample.machine_index]["sent_bytes"] += sample.sent_kib * 1024
-        machines[sample.machine_index]["received_bytes"] += sample.received_kib * 1024
-    for usage in history.select_events(RoleUsage):
-        machines[usage.machine_index]["roles"][usage.role] = {
-            "process_count": usage.process_count,
-            "cpu_s": usage.cpu_s,
-            "peak_rss_bytes": usage.peak_rss_bytes,
-        }
-    return machines

@@ -2,7 +2,7 @@
 
 import socket
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -11,6 +11,8 @@ import psutil
 
 from hearthline.bench.events import MachineSample, RoleUsage
 from hearthline.local.processes import ProcessGroup
+
+SAMPLE_INTERVAL_S = 1.0
 
 
 @dataclass
@@ -27,6 +29,7 @@ class ResourceSampler:
         self._group = group
         self._interface = _find_interface(peer_host)
         self._usage: dict[str, dict[int, _ProcessUsage]] = defaultdict(dict)  # by role and PID
+        self._role_cpu_ms = Counter[str]()  # since the last machine sample
         self._sample_time_s = time.monotonic()
         self._network_kib = self._read_network_kib()
         psutil.cpu_percent()
@@ -35,6 +38,7 @@ class ResourceSampler:
         """Return the machine's load since the previous call."""
         previous_time_s, self._sample_time_s = self._sample_time_s, time.monotonic()
         previous_kib, self._network_kib = self._network_kib, self._read_network_kib()
+        role_cpu_ms, self._role_cpu_ms = dict(self._role_cpu_ms), Counter()
         return MachineSample(
             self._machine_index,
             round_number,
@@ -43,6 +47,7 @@ class ResourceSampler:
             cpu_percent=round(psutil.cpu_percent()),
             sent_kib=self._network_kib[0] - previous_kib[0],
             received_kib=self._network_kib[1] - previous_kib[1],
+            role_cpu_ms=role_cpu_ms,
         )
 
     def sample_processes(self) -> None:
@@ -65,7 +70,8 @@ class ResourceSampler:
     def _sample_process(self, role: str, process: psutil.Process) -> None:
         usage = self._usage[role].setdefault(process.pid, _ProcessUsage())
         times = process.cpu_times()
-        usage.cpu_s = times.user + times.system
+        previous_cpu_s, usage.cpu_s = usage.cpu_s, times.user + times.system
+        self._role_cpu_ms[role] += round((usage.cpu_s - previous_cpu_s) * 1000)
         usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
 
     def _read_network_kib(self) -> tuple[int, int]:

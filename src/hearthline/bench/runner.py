@@ -4,9 +4,10 @@ import tempfile
 from pathlib import Path
 
 from hearthline.bench.history import read_history
+from hearthline.bench.load_report import Report
 from hearthline.bench.machine import ProgressCallback, RunProgress, run_machine
 from hearthline.bench.prepare import prepare_run
-from hearthline.bench.report import Report, build_report
+from hearthline.bench.report import build_report
 from hearthline.bench.scenario import Scenario
 from hearthline.protocol.errors import HearthlineError
 

@@ -12,8 +12,8 @@ from hearthline.cli.progress import open_progress_line
 from hearthline.cli.status import describe_progress
 
 if TYPE_CHECKING:
+    from hearthline.bench.load_report import Report
     from hearthline.bench.machine import RunProgress
-    from hearthline.bench.report import Report
 
 HONEST_COUNT = 2  # beside the pool's three reference workers
 ATTACKERS = ("noise", "sign-flip", "replay-disguised", "backdoor", "stolen-commitment")
