@@ -170,7 +170,7 @@ class StorageCluster:
         self.session = session
         self.round_number = 0
         self.proxies = {}
-        self.names = [node.name for node in pool.config.storage]
+        self.names = [node.name for node in pool.config.storage_nodes]
         self.coordinator = CoordinatorClient(
             processes.urls, operator_token=pool.operator_token, session=session
         )

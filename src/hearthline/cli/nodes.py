@@ -1,6 +1,7 @@
 """Commands that run one node: coordinator, storage, validator and worker."""
 
 import logging
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -61,13 +62,14 @@ def start_coordinator(
 def start_storage(
     pool_path: PoolArgument, name: NameArgument, data_directory: DataDirectoryOption = None
 ) -> None:
-    """Run one storage node."""
-    from hearthline.local.signals import run_until_signal
+    """Run one storage node, with its process_count processes."""
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # before numpy loads; threads slow small products
+
+    from hearthline.local.storage import run_storage_processes
     from hearthline.pool.directory import PoolDirectory
-    from hearthline.storage.node import run_storage
 
     _configure_logging("storage")
-    run_until_signal(run_storage(PoolDirectory(pool_path), name, data_directory))
+    run_storage_processes(PoolDirectory(pool_path), name, data_directory)
 
 
 def start_validator(

@@ -25,25 +25,42 @@ app = typer.Typer()
 
 @app.command("add-storage")
 def add_storage_node(
-    pool_path: PoolArgument, name: NameArgument, url: NodeUrlArgument, as_json: JsonOption = False
+    pool_path: PoolArgument,
+    name: NameArgument,
+    url: NodeUrlArgument,
+    host: Annotated[str, typer.Option(help="Its machine.  [default: the host of URL]")] = "",
+    site: Annotated[str, typer.Option(help="Its data center.")] = "",
+    processes: Annotated[
+        int, typer.Option(min=1, max=256, help="One per core; each uses the next port.")
+    ] = 1,
+    as_json: JsonOption = False,
 ) -> None:
     """Add a storage node to the pool and to pool.toml."""
     from msgspec.structs import replace
 
     from hearthline.operations.administration import apply_storage_nodes
     from hearthline.operations.storage_tokens import fetch_unused_token_version
+    from hearthline.pool.config import get_configured_name, read_config
     from hearthline.pool.config_editing import add_node, build_storage_config
-    from hearthline.protocol.genesis import StorageNode
 
-    config = build_storage_config(name, url)
+    try:
+        config = replace(
+            build_storage_config(name, url), host=host, site=site, process_count=processes
+        )
+    except ValueError as error:
+        raise HearthlineError(str(error)) from error
 
     async def register_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
         versions = {node.name: node.token_version for node in pool.config.storage}
         version = versions.get(name, await fetch_unused_token_version(connection))
         add_node(pool.config_path, replace(config, token_version=version))
-        others = [node for node in connection.info.storage_nodes if node.name != name]
-        node = StorageNode(name, config.url, version)
-        return await apply_storage_nodes(connection, [*others, node])
+        nodes = {node.name: node for node in connection.info.storage_nodes}
+        for node in read_config(pool.config_path).storage_nodes:
+            if get_configured_name(node) == name:
+                nodes[node.name] = node
+            elif node.name in nodes:  # its host may now be shared, or no longer the only one
+                nodes[node.name] = replace(nodes[node.name], host=node.host)
+        return await apply_storage_nodes(connection, list(nodes.values()))
 
     print_changes(run_as_operator(pool_path, register_node), as_json)
 
@@ -54,10 +71,13 @@ def remove_storage_node(
 ) -> None:
     """Remove a storage node from the pool and pool.toml."""
     from hearthline.operations.administration import apply_storage_nodes
+    from hearthline.pool.config import get_configured_name
     from hearthline.pool.config_editing import remove_node
 
     async def unregister_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
-        others = [node for node in connection.info.storage_nodes if node.name != name]
+        others = [
+            node for node in connection.info.storage_nodes if get_configured_name(node) != name
+        ]
         changes = await apply_storage_nodes(connection, others)
         if not changes or any(node.name == name for node in pool.config.storage):
             remove_node(pool.config_path, "storage", name)

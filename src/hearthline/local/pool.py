@@ -81,7 +81,7 @@ class LocalPool(ProcessGroup):
         """Start every coordinator and storage node of the configuration."""
         for coordinator in self.pool.config.coordinators:
             self.start_coordinator(coordinator.name)
-        for storage_node in self.pool.config.storage:
+        for storage_node in self.pool.config.storage_processes:
             self.start_storage(storage_node.name)
 
     def start_coordinator(self, name: str, **options: object) -> None:

@@ -136,12 +136,19 @@ async def apply_storage_nodes(
     await storage.follow_status(await coordinator.get_status(), coordinator)
     urls = {node.name: node.url for node in nodes}
     changes = list(list_changes("storage", storage.urls, urls))
-    old = {node.name: node.token_version for node in (await coordinator.get_pool()).storage_nodes}
+    old_nodes = (await coordinator.get_pool()).storage_nodes
+    for field_name in ("host", "site"):
+        values = (
+            {node.name: getattr(node, field_name) or None for node in version}
+            for version in (old_nodes, nodes)
+        )
+        changes += list_changes(field_name, *values)
+    old = {node.name: node.token_version for node in old_nodes}
     versions = {node.name: max(node.token_version, old.get(node.name, 0)) for node in nodes}
     nodes = [msgspec.structs.replace(node, token_version=versions[node.name]) for node in nodes]
     changes += list_changes("token_version", versions | old, old | versions)
     if removed_names := storage.urls.keys() - urls.keys():
-        await _check_removal(storage, await coordinator.get_parameters(), removed_names)
+        await _check_removal(storage, await coordinator.get_parameters(), old_nodes, removed_names)
     if changes and not is_dry_run:
         await connection.append_entry(entries.SetStorageNodes(tuple(nodes)))
     return changes
@@ -157,14 +164,18 @@ def list_changes(name: str, old: Any, new: Any) -> Iterator[Change]:
 
 
 async def _check_removal(
-    storage: StorageClient, parameters: Parameters, removed_names: set[str]
+    storage: StorageClient,
+    parameters: Parameters,
+    nodes: Sequence[StorageNode],
+    removed_names: set[str],
 ) -> None:
     """Raise if running nodes among `removed_names` may hold the only copies of a blob."""
     reports = await fetch_storage_reports(storage, storage.urls)
     if removed_names.isdisjoint(reports):
         return
-    quorum = compute_write_quorum(parameters.replica_count, len(storage.urls))
-    if len(removed_names) >= quorum:
+    hosts = {node.name: node.host or node.name for node in nodes}
+    quorum = compute_write_quorum(parameters.replica_count, len(set(hosts.values())))
+    if len({hosts.get(name, name) for name in removed_names}) >= quorum:
         raise HearthlineError(
             f"removing {', '.join(sorted(removed_names))} could lose a blob that has only {quorum} "
             "acknowledged copies; add the new nodes first, then remove one node at a time"

@@ -8,6 +8,7 @@ from hearthline.operations.administration import apply_storage_nodes
 from hearthline.operations.backup import STORE_PATTERN, copy_file
 from hearthline.operations.connection import Connection
 from hearthline.pool import directory as layout
+from hearthline.pool.config import get_configured_name
 from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
@@ -18,7 +19,6 @@ from hearthline.protocol.errors import HearthlineError
 def write_storage_files(pool: PoolDirectory, name: str, path: Path) -> None:
     """Create or update, at `path`, the pool directory of the machine of storage node `name`."""
     node = pool.config.get_storage_config(name)
-    token = derive_storage_token(pool.secret, name, node.token_version)
     if (path / layout.SECRET_FILE).exists():
         raise HearthlineError(f"{path} holds a pool secret; choose another directory")
     if (path / layout.GENESIS_FILE).exists() and PoolDirectory(path).pool_id != pool.pool_id:
@@ -26,7 +26,11 @@ def write_storage_files(pool: PoolDirectory, name: str, path: Path) -> None:
     for source in pool.public_directory.glob(STORE_PATTERN):
         if not (target := path / layout.PUBLIC_DIRECTORY / source.name).exists():
             copy_file(source, target)
-    write_atomically(path / layout.TOKENS_DIRECTORY / name, f"{token}\n".encode(), 0o600)
+    for process in node.list_processes():
+        token = derive_storage_token(pool.secret, process.name, node.token_version)
+        write_atomically(
+            path / layout.TOKENS_DIRECTORY / process.name, f"{token}\n".encode(), 0o600
+        )
     for file_name in (layout.CONFIG_FILE, layout.GENESIS_FILE):
         copy_file(pool.path / file_name, path / file_name)
 
@@ -34,11 +38,13 @@ def write_storage_files(pool: PoolDirectory, name: str, path: Path) -> None:
 async def rotate_storage_token(connection: Connection, pool: PoolDirectory, name: str) -> int:
     """Revoke the token of storage node `name`, and return the version of its new one."""
     nodes = {node.name: node for node in connection.info.storage_nodes}
-    if name not in nodes:
-        raise HearthlineError(f"the pool has no storage node {name!r}; it has {', '.join(nodes)}")
+    if name not in (names := dict.fromkeys(map(get_configured_name, nodes.values()))):
+        raise HearthlineError(f"the pool has no storage node {name!r}; it has {', '.join(names)}")
     version = max(nodes[name].token_version + 1, await fetch_unused_token_version(connection))
     write_token_version(pool.config_path, name, version)
-    nodes[name] = replace(nodes[name], token_version=version)
+    for node in connection.info.storage_nodes:
+        if get_configured_name(node) == name:
+            nodes[node.name] = replace(node, token_version=version)
     await apply_storage_nodes(connection, list(nodes.values()))
     return version
 

@@ -64,9 +64,46 @@ class StorageConfig(_Section, frozen=True):
     token_version: Annotated[
         int, Meta(description="Raised by `pool rotate-token` to revoke its token.", ge=0, le=2**53)
     ] = 0
+    host: Annotated[
+        str, Meta(description="Its machine, which holds one copy of a blob; empty: that of url.")
+    ] = ""
+    site: Annotated[str, Meta(description="Its data center; copies span the sites.")] = ""
+    process_count: Annotated[
+        int, Meta(description="One per core; each uses the next port.", ge=1, le=256)
+    ] = 1
 
     def __post_init__(self) -> None:
         _check_addresses(self.url, self.listen)
+        if self.process_count > 1:
+            ports = (urlsplit(self.url).port, int(self.listen.rpartition(":")[2]))
+            if not all(port and port + self.process_count <= 2**16 for port in ports):
+                raise ValueError(
+                    f"process_count is {self.process_count}, so url and listen each need an "
+                    f"explicit port of at most {2**16 - self.process_count}"
+                )
+
+    def list_processes(self) -> list["StorageConfig"]:
+        """Return one node per process: NAME, NAME@1, NAME@2 and so on, on consecutive ports."""
+        first, url = msgspec.structs.replace(self, process_count=1), urlsplit(self.url)
+        return [first] + [
+            msgspec.structs.replace(
+                first,
+                name=f"{self.name}@{index}",
+                url=url._replace(netloc=_add_to_port(url.netloc, index)).geturl(),
+                listen=_add_to_port(self.listen, index),
+            )
+            for index in range(1, self.process_count)
+        ]
+
+
+def get_configured_name(node: StorageNode) -> str:
+    """Return the name of the [[storage]] table of which `node` is a process."""
+    return node.name.partition("@")[0]
+
+
+def _add_to_port(address: str, offset: int) -> str:
+    host, _, port = address.rpartition(":")
+    return f"{host}:{int(port) + offset}"
 
 
 class CoordinatorConfig(_Section, frozen=True):
@@ -180,13 +217,33 @@ class PoolConfig(_Section, frozen=True):
         return self.tls.ca_file if self.tls else None
 
     @property
+    def storage_processes(self) -> list[StorageConfig]:
+        """The storage nodes, with one for each process."""
+        return [process for node in self.storage for process in node.list_processes()]
+
+    @property
     def storage_nodes(self) -> tuple[StorageNode, ...]:
-        """The storage nodes as the log records them."""
-        return tuple(StorageNode(node.name, node.url, node.token_version) for node in self.storage)
+        """The storage nodes as the log records them.
+
+        Only a shared host is recorded. On the only host, the nodes keep copies for each other.
+        """
+        nodes = self.storage_processes
+        hosts = [node.host or urlsplit(node.url).hostname or "" for node in nodes]
+        node_counts = Counter(hosts)
+        return tuple(
+            StorageNode(
+                node.name,
+                node.url,
+                node.token_version,
+                host if 1 < node_counts[host] < len(nodes) else msgspec.UNSET,
+                node.site or msgspec.UNSET,
+            )
+            for node, host in zip(nodes, hosts, strict=True)
+        )
 
     def get_storage_config(self, name: str) -> StorageConfig:
-        """Return the storage node `name`."""
-        for node in self.storage:
+        """Return the storage node `name`, or one of its further processes."""
+        for node in (*self.storage, *self.storage_processes):
             if node.name == name:
                 return node
         names = ", ".join(node.name for node in self.storage)

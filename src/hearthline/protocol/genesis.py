@@ -81,6 +81,8 @@ class StorageNode(msgspec.Struct, frozen=True):
     name: str
     url: str
     token_version: Count = 0  # raising it revokes the node's token
+    host: str | msgspec.UnsetType = msgspec.UNSET  # unset: the node fails independently of others
+    site: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class Configuration(msgspec.Struct, frozen=True, kw_only=True):

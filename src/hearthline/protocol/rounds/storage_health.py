@@ -1,5 +1,7 @@
 """Which storage nodes are up, as far as the log shows."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from hearthline.protocol.entries import HeartbeatEntry
@@ -13,6 +15,7 @@ class HeartbeatState(msgspec.Struct):
     drained_ms: int = 0
     heartbeat_ms: int = 0  # the pool time at which it was logged
     lost_upload_count: int = 0  # heartbeats that reported a restart or a failed write
+    host: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class StorageHealth(msgspec.Struct):
@@ -23,6 +26,12 @@ class StorageHealth(msgspec.Struct):
     def set_nodes(self, nodes: tuple[StorageNode, ...]) -> None:
         """Track exactly `nodes`."""
         self.nodes = {node.name: self.nodes.get(node.name, HeartbeatState()) for node in nodes}
+        for node in nodes:
+            self.nodes[node.name].host = node.host
+
+    def count_hosts(self, names: Iterable[str]) -> int:
+        """Return on how many hosts the nodes `names` run."""
+        return len({self.nodes[name].host or name for name in names})
 
     def add_elapsed_time(self, elapsed_ms: int) -> None:
         """Age every heartbeat by `elapsed_ms`, during which the log accepted entries."""

@@ -149,13 +149,14 @@ class Windows:
             if name in down_nodes
             and self._storage.nodes[name].heartbeat_ms > deadlines.commit_deadline_ms
         ]
-        is_correlated = len(recently_down) >= self._parameters.replica_count
+        is_correlated = self._storage.count_hosts(recently_down) >= self._parameters.replica_count
         return live_nodes + recently_down if is_correlated else live_nodes
 
     def _get_down_nodes(self) -> tuple[str, ...]:
         return self._storage.get_down_nodes(self._parameters.storage_timeout_ms)
 
     def _count_missing_nodes(self) -> int:
-        node_count = len(self._storage.nodes)
-        quorum = compute_write_quorum(self._parameters.replica_count, node_count)
-        return max(0, quorum - node_count + len(self._get_down_nodes()))
+        storage = self._storage
+        host_count = storage.count_hosts(storage.nodes)
+        live_count = storage.count_hosts(storage.nodes.keys() - self._get_down_nodes())
+        return max(0, compute_write_quorum(self._parameters.replica_count, host_count) - live_count)
