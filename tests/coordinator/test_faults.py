@@ -6,7 +6,6 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.coordinator import CoordinatorClient
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.restore import rebase_database
 from hearthline.coordinator.snapshots import compute_trim_index
@@ -238,16 +237,3 @@ async def test_clients_move_away_from_the_writer(replicated_cluster):
             await client.send_request("/internal/v1/durable-index", int)
             preferred_urls.add(client.urls[0])
     assert preferred_urls == set(cluster.urls.values()) - {cluster.urls[writer]}
-
-
-async def test_long_polls_leave_a_paused_coordinator(replicated_cluster):
-    cluster, key = replicated_cluster, replicated_cluster.validator_keys[0]
-    client = CoordinatorClient(cluster.urls.values(), session=cluster.session, role="validator")
-    await client.get_pool()
-    version = (await client.get_status()).version
-    configs = cluster.pool.config.coordinators
-    paused = next(item for item in configs if item.internal_url == client.urls[0])
-    cluster.processes.pause_node(paused.name)
-    feed, status = await asyncio.gather(client.get_feed(1, key, 0), client.get_status(version))
-    assert (feed.events, status.version) == ([], version)
-    assert client.urls[0] != paused.internal_url

@@ -1,20 +1,17 @@
 """Workers that wait at storage nodes, which run only the relay here."""
 
 import asyncio
-import dataclasses
 from contextlib import AsyncExitStack
-from functools import partial
 
 import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from hearthline.client import coordinator_transport
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.protocol.entries import SetPaused, SkipRounds
 from hearthline.service import create_application, relay, serve_application
 from tests.support.refusals import get_refusal_code
-from tests.support.synthetic_pool import HOUR_MS, build_submission
+from tests.support.synthetic_pool import HOUR_MS
 
 
 @pytest.fixture
@@ -96,32 +93,3 @@ async def test_statements_of_earlier_and_skipped_rounds(cluster, start_relay):
     poll = asyncio.create_task(worker.wait_for_statement(number, "0" * 64))
     await cluster.client.append_entries([SkipRounds(number + 1)])
     assert await get_refusal_code(poll) == "not_found"
-
-
-async def test_worker_of_a_large_pool_spreads_its_requests_and_keeps_a_queued_connection(
-    cluster, start_relay
-):
-    @web.middleware
-    async def delay_commit(request, handler):
-        if request.path != "/v1/commits":
-            return await handler(request)
-        requests.append(request)
-        await asyncio.sleep(0.6 if len(requests) == 1 else 0)
-        return web.json_response({"code": "commit_late", "message": ""}, status=409)
-
-    requests = []
-    await start_relay(middleware=delay_commit)
-    await cluster.change_parameters(max_workers=20_000)
-    opening = await cluster.open_round(commit_window_ms=420_000)
-    (node,) = (await cluster.client.get_pool()).storage_nodes
-    worker = await create_worker_client(
-        cluster, coordinator_urls=(node.url,), storage_nodes=(node,) * 200
-    )
-    deadline_ms = (await worker.get_status()).commit_deadline_ms
-    assert 40 < max(worker.choose_spread_s(deadline_ms) for _ in range(200)) <= 50
-
-    policy = dataclasses.replace(coordinator_transport._POLICY, abandon_timeout_s=0.2)
-    worker._transport.send_request = partial(worker._transport.send_request, policy=policy)
-    commit = build_submission(cluster.pool.pool_id, opening, 0).commit
-    assert await get_refusal_code(worker.submit_commit(commit)) == "commit_late"
-    assert len(requests) == 1

@@ -1,18 +1,12 @@
 """Several reports in one request."""
 
-import asyncio
-
 import msgspec
 
 from devtools.simulation.validator import ScriptedValidator
-from hearthline.client.coordinator import MAX_BATCHED_REPORT_SIZE, CoordinatorClient
 from hearthline.client.wire import MAX_REPORTS_PER_REQUEST
-from hearthline.coordinator.submission_api import MAX_REPORT_SIZE
-from hearthline.protocol.committees.messages import Report
 from hearthline.protocol.committees.tasks import EvaluationTask
 from hearthline.protocol.crypto import get_public_key, sign_message
 from tests.support.refusals import get_refusal_code
-from tests.support.synthetic_pool import derive_key
 
 
 async def test_valid_report_is_logged_once_beside_a_refused_one(cluster):
@@ -34,21 +28,3 @@ async def test_valid_report_is_logged_once_beside_a_refused_one(cluster):
     assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 1
     request = cluster.client.submit_reports([valid] * (MAX_REPORTS_PER_REQUEST + 1))
     assert await get_refusal_code(request) == "malformed"
-
-
-async def test_concurrent_reports_share_requests_within_the_body_limit():
-    requests, limit = [], MAX_REPORTS_PER_REQUEST
-
-    class RecordingClient(CoordinatorClient):
-        async def submit_reports(self, messages):
-            assert len(msgspec.json.encode(messages)) <= MAX_REPORT_SIZE
-            requests.append([message.body.task_id for message in messages])
-
-    reports = [
-        Report(1, task_id, "0" * 64, bytes(MAX_BATCHED_REPORT_SIZE + (task_id == 0)), 0)
-        for task_id in range(limit + 2)
-    ]
-    async with RecordingClient("http://127.0.0.1") as client:
-        messages = [sign_message(derive_key("validator"), "0" * 64, item) for item in reports]
-        await asyncio.gather(*map(client.submit_report, messages))
-    assert requests == [[0], list(range(1, limit + 1)), [limit + 1]]

@@ -87,6 +87,18 @@ async def test_round_with_a_resumed_upload_passes_the_proxy(tmp_path, monkeypatc
         assert await cluster.client.fetch_blob(header.model, is_popular=True)
 
 
+@pytest.mark.parametrize("omitted_line", [None, "proxy_set_header Upgrade $http_upgrade;"])
+async def test_storage_node_uses_a_stream_if_the_proxy_passes_it(
+    tmp_path, monkeypatch, omitted_line
+):
+    async with run_behind_nginx(tmp_path, monkeypatch, omitted_line) as cluster:
+        await cluster.reveal_before_seal(1)
+        assert (await cluster.finish_round()).reveal_count == 1
+        async with cluster.session.get(f"{cluster.processes.urls[0]}/metrics") as response:
+            has_stream = 'streams_total{role="storage"} 1.0' in await response.text()
+        assert has_stream == (omitted_line is None)
+
+
 async def test_default_body_limit_of_the_proxy_is_named_in_the_log(tmp_path, monkeypatch, caplog):
     async with run_behind_nginx(tmp_path, monkeypatch, "client_max_body_size 0;") as cluster:
         upload = asyncio.create_task(cluster.upload_reveals(await cluster.open_reveal_window()))

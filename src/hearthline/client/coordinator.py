@@ -3,13 +3,12 @@
 import asyncio
 import secrets
 from collections.abc import Sequence
-from functools import cached_property, lru_cache, partial
+from functools import lru_cache
 from pathlib import Path
 
 import msgspec
 from nacl.signing import SigningKey
 
-from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator_transport import Request
 from hearthline.client.pool_time import get_monotonic_ms
 from hearthline.client.status_client import (
@@ -19,9 +18,9 @@ from hearthline.client.status_client import (
     create_decoder,
 )
 from hearthline.client.wire import (
+    CREDENTIAL_HEADER,
     MAX_ENTRIES_PER_REQUEST,
     MAX_PAGE_SIZE,
-    MAX_REPORTS_PER_REQUEST,
     SIGNATURE_HEADER,
     Accepted,
     BatchPurpose,
@@ -60,10 +59,6 @@ from hearthline.protocol.records import (
 
 __all__ = ["STATEMENT_POLLS_PER_S", "STATUS_POLLS_PER_S", "CoordinatorClient", "Outcome"]
 
-MAX_BATCHED_REPORT_SIZE = 2**14  # of `Report.values`, which keeps a full batch under the body limit
-
-_MAX_CONCURRENT_BATCHES = 2
-
 
 class Outcome(msgspec.Struct, frozen=True):
     """The result of an entry or a precheck. Without a refusal, it is (or would be) accepted."""
@@ -83,20 +78,9 @@ class CoordinatorClient(StatusClient):
 
     Retryable errors are retried until the call is cancelled or, if set, `timeout_s` expires.
     A refusal or an expired timeout raises `RefusedError`. `operator_token` may also be a storage
-    node's token. Once it has `pool`, from the argument or from `get_pool`, a worker's client waits
-    at storage nodes, and a client of a validator or with a token prefers the internal ports.
+    node's token. Requests travel on streams from the first `get_pool` of the `role` "storage", and
+    from the first `get_feed` of a "validator", unless a proxy does not pass WebSockets.
     """
-
-    @cached_property
-    def _reveal_checks(self) -> RequestBatcher[Signed[Reveal], Outcome]:
-        send_batch = partial(self.send_request, "/internal/v1/reveal-checks", list[Outcome])
-        return RequestBatcher(send_batch, _MAX_CONCURRENT_BATCHES, MAX_ENTRIES_PER_REQUEST)
-
-    @cached_property
-    def _reports(self) -> RequestBatcher[Signed[Report], None]:
-        return RequestBatcher(
-            self._send_report_batch, _MAX_CONCURRENT_BATCHES, MAX_REPORTS_PER_REQUEST
-        )
 
     async def get_opening(self, round_number: int) -> RoundOpening:
         """Return what was fixed when the round opened. The round may be open or final."""
@@ -156,6 +140,19 @@ class CoordinatorClient(StatusClient):
         request = Request(f"/v1/rounds/{round_number}/updates/{key}")
         return await self._transport.send_request(request, views.decode_update_result)
 
+    async def wait_for_worker_results(
+        self, round_number: int, keys: Sequence[PublicKey]
+    ) -> list[msgspec.Raw]:
+        """Wait until the round is final, and return each key's `WorkerResult`. Needs a token."""
+        results: list[msgspec.Raw] = []
+        while page := keys[len(results) : len(results) + MAX_ENTRIES_PER_REQUEST]:
+            wait_ms = self.choose_wait_ms()
+            path = f"/internal/v1/rounds/{round_number}/worker-results?wait_ms={wait_ms}"
+            request = Request(path, msgspec.json.encode(page), wait_ms=wait_ms)
+            decoder = create_decoder(list[msgspec.Raw] | None)
+            results += await self._transport.send_request(request, decoder.decode) or ()
+        return results
+
     async def get_validator_result(self, round_number: int, key: PublicKey) -> ValidatorResult:
         """Return a validator's statement for a final round; `not_found` if it was not drawn."""
         request = Request(f"/v1/rounds/{round_number}/validators/{key}")
@@ -163,8 +160,11 @@ class CoordinatorClient(StatusClient):
 
     async def get_feed(self, round_number: int, signing_key: SigningKey, cursor: int) -> Feed:
         """Wait briefly for the validator's events after `cursor`. The result may have none."""
-        pool_id, wait_ms = (self._pool or await self.get_pool()).pool_id, self.choose_wait_ms()
-        credential = _sign_feed_request(signing_key, pool_id, round_number)
+        pool, wait_ms = self._pool or await self.get_pool(), self.choose_wait_ms()
+        credential = _sign_feed_request(signing_key, pool.pool_id, round_number)
+        if self._role == "validator" and self._transport.streams is None:
+            headers = {CREDENTIAL_HEADER: msgspec.json.encode(credential).decode()}
+            self._transport.open_streams(pool, headers)
         path = f"/v1/rounds/{round_number}/feeds/{credential.key}?cursor={cursor}&wait_ms={wait_ms}"
         request = Request(path, headers={SIGNATURE_HEADER: credential.signature}, wait_ms=wait_ms)
         feed: Feed = await self._transport.send_request(request, create_decoder(Feed).decode)
@@ -234,19 +234,12 @@ class CoordinatorClient(StatusClient):
         self, message: Signed[Commit], holders: tuple[str, ...] = ()
     ) -> Signed[Receipt]:
         """Log a commit whose declarations are fsynced on `holders`. Needs a token."""
-        entry = CommitEntry(message)
+        entry = CommitEntry(message, holders)
         return await self.send_request("/internal/v1/commits", Signed[Receipt], entry)
 
     async def submit_report(self, message: Signed[Report]) -> None:
-        """Log a report. It shares its request, and any refusal, with concurrent small reports."""
-        if len(message.body.values) > MAX_BATCHED_REPORT_SIZE:
-            await self.submit_reports([message])
-        else:
-            await self._reports.submit_item(message)
-
-    async def _send_report_batch(self, messages: list[Signed[Report]]) -> list[None]:
-        await self.submit_reports(messages)
-        return [None] * len(messages)
+        """Log one report."""
+        await self.submit_reports([message])
 
     async def submit_reports(self, messages: list[Signed[Report]]) -> None:
         """Log a validator's reports. One for a closed or already answered task is ignored."""
@@ -282,7 +275,7 @@ class CoordinatorClient(StatusClient):
 
     async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
         """Return whether a reveal is logged, refused or acceptable. Needs a token."""
-        return await self._reveal_checks.submit_item(message)
+        return (await self.send_request("/internal/v1/reveal-checks", list[Outcome], [message]))[0]
 
     async def check_sum(self, message: Signed[SumClaim]) -> Outcome:
         """Return whether a sum claim is acceptable. Needs a token."""

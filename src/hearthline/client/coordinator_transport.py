@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from itertools import zip_longest
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -21,9 +22,11 @@ from hearthline.client.hedging import (
     compute_backoff_s,
 )
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
-from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
+from hearthline.client.stream import StreamGroup
+from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, SIGNATURE_HEADER, WRITER_HEADER
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.records import PoolInfo
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
@@ -79,12 +82,15 @@ class CoordinatorTransport:
         self._owns_session = session is None
         self._timeout_s = timeout_s
         self._health = NodeHealth()
+        self.streams: StreamGroup | None = None
         self.add_urls(urls)
         if not self.urls:
             raise HearthlineError("at least one coordinator URL is required")
 
     async def close(self) -> None:
-        """Close the HTTP session, unless the caller supplied it."""
+        """Close the streams, and the HTTP session unless the caller supplied it."""
+        if self.streams is not None:
+            await self.streams.close()
         if self._owns_session and self._session is not None:
             await self._session.close()
 
@@ -98,10 +104,28 @@ class CoordinatorTransport:
         self._internal_urls.update(internal_urls)
         self._sort_urls()
 
+    def open_streams(self, pool: PoolInfo, headers: Mapping[str, str]) -> None:
+        """Keep a stream to each coordinator of `pool`. The first call's `headers` apply."""
+        if self.streams is None:
+            self.streams = StreamGroup(self._get_session(), {**self._headers, **headers})
+        for urls in zip_longest(pool.internal_urls, pool.coordinator_urls):
+            self.streams.add_coordinator(list(filter(None, urls)))
+
     async def send_request(
         self, request: Request, decode: Callable[[bytes], T], policy: HedgePolicy = _POLICY
     ) -> T:
         """Return the first response that `decode` accepts, or raise the first final refusal."""
+        retry_count = 0
+        while self.streams is not None and self.streams.is_accepted and not request.is_bulk:
+            signature = request.headers.get(SIGNATURE_HEADER, "")
+            try:
+                return decode(await self.streams.send_call(request.path, request.body, signature))
+            except RefusedError as error:
+                if not error.code.is_retryable:
+                    raise
+                if (retry_count := retry_count + 1) % _RETRIES_PER_WARNING == 0:
+                    _logger.warning("retrying: %s", error)
+            await asyncio.sleep(compute_backoff_s(retry_count - 1, policy.max_backoff_s))
         if self.pool_id is None and len(self.urls) > 1:
             await asyncio.gather(*map(self._check_identity, self.urls))
         urls, subject = self._health.sort_nodes(self.urls), request.path.partition("?")[0]

@@ -7,6 +7,7 @@ from typing import Any, Literal, Self, TypeVar
 
 import aiohttp
 import msgspec
+from msgspec import Raw
 
 from hearthline.client.coordinator_transport import CoordinatorTransport, Request
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
@@ -43,7 +44,7 @@ _SPREAD_DIVISOR = 4  # a spread takes at most this share of the commit window
 _SHORT_WAIT_MS = 400  # bounds the time that a long poll can spend on a paused node
 _IDLE_WAIT_DIVISOR = 20  # a poll may last this share of the time until the next deadline
 _MAX_IDLE_WAIT_MS = 4000
-_VALIDATOR_STATUS_WAIT_MS = 2000
+_STREAM_WAIT_MS = 2000  # keepalives detect a paused node; each expiry corrects the pool time
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 # `msgspec.json.decode` analyzes a type other than a Struct again in every call.
@@ -66,7 +67,7 @@ class StatusClient:
         urls = [urls] if isinstance(urls, str) else urls
         self.latest_status: Status | None = None
         self._transport = CoordinatorTransport(urls, operator_token, session, timeout_s)
-        self._role = "operator" if operator_token else role
+        self._role = role or ("operator" if operator_token else None)
         self._pool: PoolInfo | None = None
         self._relay_urls: dict[str, str] = {}  # by storage node, in random order
         self._clock = PoolTimeEstimate()
@@ -90,6 +91,12 @@ class StatusClient:
         """The known coordinator URLs, the preferred one first."""
         return tuple(self._transport.urls)
 
+    @property
+    def is_connected(self) -> bool:
+        """False once no coordinator with a quorum has answered the streams for a few seconds."""
+        streams = self._transport.streams
+        return streams is None or not streams.is_accepted or streams.is_connected
+
     def replace_urls(self, urls: Iterable[str]) -> None:
         """Forget every coordinator URL except `urls`."""
         self._transport.urls = []
@@ -110,11 +117,13 @@ class StatusClient:
         """
         pool = await self.send_request(f"/v1/pool?nonce={nonce}" if nonce else "/v1/pool", PoolInfo)
         self._adopt_pool(pool)
+        if self._role == "storage" or self._transport.streams is not None:
+            self._transport.open_streams(pool, {})
         return pool
 
     def _adopt_pool(self, pool: PoolInfo) -> None:
         self._pool, self._transport.pool_id = pool, pool.pool_id
-        is_internal = self._role in ("operator", "validator")
+        is_internal = self._role in ("operator", "storage")
         self._transport.add_urls(pool.coordinator_urls, pool.internal_urls if is_internal else ())
         if self._role == "worker":
             nodes = random.Random().sample(pool.storage_nodes, len(pool.storage_nodes))
@@ -125,8 +134,6 @@ class StatusClient:
         query, wait_ms = "", 0
         if after_version is not None and after_version >= 0:
             wait_ms = self.choose_wait_ms()
-            if self._role == "validator":  # its feed, not the status, is on the critical path
-                wait_ms = max(wait_ms, _VALIDATOR_STATUS_WAIT_MS)
             query = f"?after_version={after_version}&wait_ms={wait_ms}"
         if self._relay_urls:
             await self._fetch_publication(query, wait_ms)
@@ -138,6 +145,24 @@ class StatusClient:
             send_ms += wait_ms  # the long poll expired before the coordinator read its clock
         self._clock.observe_clock(status.now_ms, send_ms)
         return self._adopt_status(status)
+
+    async def wait_for_publication(self, after_version: int | None) -> tuple[Publication, Raw]:
+        """Return the publication, decoded and as the pool signed it.
+
+        With `after_version`, wait briefly for a greater version first, and return no lower one.
+        """
+        while True:
+            wait_ms = 0 if after_version is None else self.choose_wait_ms()
+            path = f"/v1/publication?after_version={after_version or 0}&wait_ms={wait_ms}"
+            send_ms = get_monotonic_ms()
+            response = await self.send_request(
+                path, PublicationResponse[Raw, None], wait_ms=wait_ms
+            )
+            publication = create_decoder(Signed[Publication]).decode(response.publication).body
+            if (version := publication.status.version) >= (after_version or 0):
+                send_ms += wait_ms if version == after_version else 0  # as in `get_status`
+                self._clock.observe_clock(response.now_ms, send_ms)
+                return publication, response.publication
 
     async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:
         """Wait until the round is final; `not_found` if a restore skipped it.
@@ -216,6 +241,8 @@ class StatusClient:
 
     def choose_wait_ms(self, polls_per_s: int = STATUS_POLLS_PER_S) -> int:
         """Return a long poll's duration. All workers together then send at most `polls_per_s`."""
+        if self._transport.streams is not None and self._transport.streams.is_accepted:
+            return _STREAM_WAIT_MS
         wait_ms = self._estimate_worker_count() * 1000 // polls_per_s
         if (status := self.latest_status) is not None and self._role is not None:
             is_commit = status.phase is Phase.COMMIT

@@ -1,10 +1,11 @@
 """The headers, limits and messages of the coordinators' HTTP API that are not in the log."""
 
-from typing import ClassVar, Generic, Literal, TypeVar
+from typing import Annotated, ClassVar, Generic, Literal, TypeVar
 
 import msgspec
 
 from hearthline.protocol.crypto import Signable, Signature, Signed
+from hearthline.protocol.errors import Refusal
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Commit
 from hearthline.protocol.records import RoundHeader, RoundOpening, Status, UpdateResult
@@ -18,6 +19,11 @@ PROTOCOL_HEADER = "Hearthline-Protocol"  # the sender's protocol version, in bot
 POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
 WRITER_HEADER = "Hearthline-Writer"  # every write waits for this coordinator, so prefer the others
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
+CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
+STREAM_PATH = "/v1/stream"
+STREAM_TIMEOUT_S = 30.0  # of silence, after which either side closes a stream
+FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size
+MAX_CALLS_PER_FRAME = 256
 MAX_PAGE_SIZE = 1000
 MAX_WAIT_MS = 30_000
 MAX_ENTRIES_PER_REQUEST = 500
@@ -32,6 +38,38 @@ class CommitRequest(Signed[Commit], frozen=True):
     """A signed commit, with the row gains whose digest it names."""
 
     declarations: bytes
+
+
+class Call(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A request on a stream: a GET of `path`, or a POST of the JSON `body`."""
+
+    id: int
+    path: Annotated[str, msgspec.Meta(max_length=1024)]  # with its query
+    body: bytes | None
+    signature: str  # the value of SIGNATURE_HEADER
+
+
+class Reply(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The JSON `body` or the `refusal` that answers the call `id`."""
+
+    id: int
+    body: bytes
+    refusal: Refusal | None = None
+
+
+class CallFrame(msgspec.Struct, frozen=True, array_like=True):
+    """One MessagePack message from a client. `is_keepalive` asks for an immediate frame."""
+
+    calls: Annotated[list[Call], msgspec.Meta(max_length=MAX_CALLS_PER_FRAME)]
+    is_keepalive: bool
+
+
+class ReplyFrame(msgspec.Struct, frozen=True, array_like=True):
+    """One MessagePack message from a coordinator."""
+
+    replies: list[Reply]
+    is_keepalive: bool  # it answers a keepalive
+    failure: str | None  # why the coordinator is unavailable, such as a lost quorum
 
 
 class CurrentUrls(Signable, frozen=True):

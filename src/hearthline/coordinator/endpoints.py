@@ -1,5 +1,6 @@
 """Typed endpoint declarations, from which the routes and the OpenAPI description derive."""
 
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -8,12 +9,13 @@ from typing import Any, Literal, TypeVar, get_type_hints
 
 from aiohttp import web
 
-from hearthline.client.wire import PROTOCOL_HEADER
+from hearthline.client.wire import PROTOCOL_HEADER, SIGNATURE_HEADER, Call
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.tokens import OPERATOR
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
-from hearthline.service import encode_response, read_message, read_parameters
+from hearthline.service import decode_message, encode_response, read_message, read_parameters
+from hearthline.service.requests import check_size, convert_parameters
 
 Function = Callable[..., Awaitable[Any]]
 FunctionT = TypeVar("FunctionT", bound=Function)
@@ -25,10 +27,11 @@ _IMMUTABLE = "public, max-age=0, s-maxage=60"
 
 @dataclass(frozen=True)
 class Endpoint:
-    """One route.
+    """One route, which is served over HTTP and over streams.
 
     `function` takes the coordinator and any of `parameters` (a Struct of path and query
-    parameters), `message` (the body), `request` and `principal` (whose token the request has).
+    parameters), `message` (the body), `request` (on a stream, its handshake), `principal` (whose
+    token the request has), `signature` (of a feed request) and `is_streamed`.
     It returns a message, or an asynchronous iterator over the JSON text of a large one.
     """
 
@@ -46,6 +49,11 @@ class Endpoint:
         """The annotations of `function`."""
         return get_type_hints(self.function, include_extras=True)
 
+    @cached_property
+    def path_pattern(self) -> re.Pattern[str]:
+        """Matches the paths of this endpoint, with one named group per parameter."""
+        return re.compile(re.sub(r"\{(\w+)\}", r"(?P<\1>[^/]+)", self.path))
+
     @property
     def is_internal(self) -> bool:
         """Whether the endpoint requires a token."""
@@ -57,8 +65,10 @@ class Endpoint:
         """Authorize and parse `request`, call `function` and encode its result."""
         self._check_protocol_version(request, coordinator.replica.machine.pool.protocol_version)
         principal, types = await self._authorize_request(coordinator, request), self.argument_types
-        context = {"request": request, "principal": principal}
-        arguments: dict[str, object] = {name: context[name] for name in context if name in types}
+        signature = request.headers.get(SIGNATURE_HEADER, "")
+        arguments = self._select_arguments(
+            request=request, principal=principal, signature=signature, is_streamed=False
+        )
         if "parameters" in types:
             arguments["parameters"] = read_parameters(request, types["parameters"])
         if principal is None and (queue := coordinator.admission_queues.get(self.caller)):
@@ -76,6 +86,27 @@ class Endpoint:
         response = encode_response(result)
         response.headers.update(headers)
         return response
+
+    async def handle_call(
+        self, coordinator: Coordinator, handshake: web.Request, call: Call, values: dict[str, str]
+    ) -> object:
+        """Return the result of `call`, which has the path and query parameters `values`."""
+        principal = await self._authorize_request(coordinator, handshake)
+        arguments = self._select_arguments(
+            request=handshake, principal=principal, signature=call.signature, is_streamed=True
+        )
+        if "parameters" in (types := self.argument_types):
+            arguments["parameters"] = convert_parameters(values, types["parameters"])
+        if call.body is not None:
+            check_size(len(call.body), self.max_size)
+            arguments["message"] = decode_message(call.body, types["message"])
+        result = await self.function(coordinator, **arguments)
+        if isinstance(result, web.StreamResponse | AsyncIterator):
+            raise RefusedError(ErrorCode.MALFORMED, f"{self.path} is only served over plain HTTP")
+        return result
+
+    def _select_arguments(self, **context: object) -> dict[str, object]:
+        return {name: context[name] for name in context if name in self.argument_types}
 
     def _check_protocol_version(self, request: web.Request, pool_version: int) -> None:
         """Refuse a client that would misread the response, and then retry forever.

@@ -13,8 +13,8 @@ from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.formats import Identifier, Proposal
+from hearthline.coordinator.pool_api import HeaderQuery, get_header
 from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
-from hearthline.coordinator.round_api import RoundQuery, get_final_outline
 from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.committees.messages import SumClaim
@@ -82,16 +82,17 @@ async def get_storage_keys(coordinator: Coordinator, request: web.Request) -> St
 @ENDPOINTS.add_endpoint(
     "POST",
     "/internal/v1/rounds/{round_number}/worker-results",
-    list[WorkerResult],
+    list[WorkerResult] | None,
     max_size=MAX_PROPOSAL_SIZE,
     caller="storage",
 )
 async def list_worker_results(
-    coordinator: Coordinator, parameters: RoundQuery, message: Keys
-) -> list[dict[str, object]]:
-    """Get the results and transfers of several keys in a final round."""
+    coordinator: Coordinator, parameters: HeaderQuery, message: Keys, is_streamed: bool
+) -> list[dict[str, object]] | None:
+    """Get several keys' results and transfers in a round; null if the long poll expires first."""
     number, archive = parameters.round_number, coordinator.replica.archive
-    await get_final_outline(coordinator, number)
+    if await get_header(coordinator, parameters, is_streamed) is None:
+        return None
     return [await archive.get_worker_result(number, key) for key in message]
 
 

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline.client.sessions import create_session
-from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, WRITER_HEADER
+from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, STREAM_PATH, WRITER_HEADER
 from hearthline.coordinator import (
     alerts,
     internal_api,
@@ -24,6 +24,7 @@ from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
+from hearthline.coordinator.endpoints import Endpoint
 from hearthline.coordinator.log_reader import RETRY_DELAY_S
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
@@ -32,6 +33,7 @@ from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
+from hearthline.coordinator.streams import StreamServer
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
@@ -116,7 +118,9 @@ def build_application(coordinator: Coordinator) -> web.Application:
 
     application = create_application("coordinator", partial(get_health, coordinator), get_priority)
     application.on_response_prepare.append(add_headers)
-    for endpoint in ENDPOINTS:
+    streams = StreamServer(coordinator, ENDPOINTS, application[METRICS_REGISTRY])
+    stream_endpoint = Endpoint("GET", STREAM_PATH, streams.serve_stream, bytes, caller="validator")
+    for endpoint in (*ENDPOINTS, stream_endpoint):
         handler = partial(endpoint.handle_request, coordinator)
         application.router.add_route(endpoint.method, endpoint.path, handler)
     application.router.add_get("/openapi.json", _send_openapi)

@@ -1,8 +1,10 @@
 """Public reads of the pool's current state, and the long polls that wait for it to change.
 
-Each of them follows a read barrier.
+Each of them follows a read barrier, except a long poll on a stream that finds its change: any
+committed state answers that, and its client ignores older versions.
 """
 
+import asyncio
 import time
 from functools import lru_cache, partial
 from typing import Annotated
@@ -57,11 +59,13 @@ class _StatusQuery(LongPollQuery):
     after_version: Count = 0
 
 
-class _HeaderQuery(LongPollQuery):
+class HeaderQuery(LongPollQuery):
+    """Waits for the end of round `round_number`."""
+
     round_number: Count
 
 
-class _StatementQuery(_HeaderQuery):
+class _StatementQuery(HeaderQuery):
     key: PublicKey
 
 
@@ -92,27 +96,25 @@ async def get_pool(coordinator: Coordinator, parameters: _PoolQuery) -> dict[str
 
 @ENDPOINTS.add_endpoint("GET", "/v1/status", Status, is_version_1=True)
 async def get_status(
-    coordinator: Coordinator, parameters: _StatusQuery, principal: str | None
+    coordinator: Coordinator, parameters: _StatusQuery, is_streamed: bool
 ) -> Status:
     """Get the latest round's status, waiting up to `wait_ms` for a version over `after_version`."""
     query = PublicationQuery(after_version=parameters.after_version, wait_ms=parameters.wait_ms)
-    return await _wait_for_status(coordinator, query, principal)
+    return await _wait_for_status(coordinator, query, is_streamed)
 
 
 @ENDPOINTS.add_endpoint(
     "GET", PUBLICATION_PATH, PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 )
 async def get_publication(
-    coordinator: Coordinator, parameters: PublicationQuery, principal: str | None
+    coordinator: Coordinator, parameters: PublicationQuery, is_streamed: bool
 ) -> PublicationResponse[Raw | None, object]:
     """Get the signed status, header and opening. Storage nodes serve this too: ask them first.
 
     With `round_number` and `key`, wait for that round's end and get the key's result.
     """
-    replica, status = (
-        coordinator.replica,
-        await _wait_for_status(coordinator, parameters, principal),
-    )
+    replica = coordinator.replica
+    status = await _wait_for_status(coordinator, parameters, is_streamed)
     if parameters.round_number is not None and not parameters.is_satisfied(status):
         return PublicationResponse(status.now_ms, None, None)
     opening, number = replica.machine.get_opening(), replica.machine.pool.final_round_number
@@ -146,14 +148,15 @@ _SIGNED_HEADER_DECODER = msgspec.json.Decoder(tuple[RoundHeader, Signature])
 
 
 async def _wait_for_status(
-    coordinator: Coordinator, query: PublicationQuery, principal: str | None
+    coordinator: Coordinator, query: PublicationQuery, is_streamed: bool
 ) -> Status:
     replica, reader, arrival_time = coordinator.replica, coordinator.reader, time.monotonic()
-    waiters = replica.public_waiters if principal is None else replica.waiters
-    await reader.wait_until(
+    waiters = replica.waiters if is_streamed else replica.public_waiters
+    has_changed = await reader.wait_until(
         lambda: query.is_satisfied(replica.get_status()), waiters, "status", query.wait_ms / 1000
     )
-    await reader.wait_for_barrier(arrival_time)
+    if not (is_streamed and query.wait_ms and has_changed):
+        await reader.wait_for_barrier(arrival_time)
     while not replica.is_status_confirmed(status := replica.get_status()):
         reader.require_available()
         await replica.waiters.wait_for_topic("applied")
@@ -189,11 +192,14 @@ async def get_tree(coordinator: Coordinator) -> Raw:
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}", RoundHeader | None)
-async def get_header(coordinator: Coordinator, parameters: _HeaderQuery) -> Raw | None:
+async def get_header(
+    coordinator: Coordinator, parameters: HeaderQuery, is_streamed: bool
+) -> Raw | None:
     """Get a final round's header. A long poll that expires first returns null."""
     replica, number, arrival_time = coordinator.replica, parameters.round_number, time.monotonic()
     is_over, timeout_s = partial(replica.is_round_over, number), parameters.wait_ms / 1000
-    if not await coordinator.reader.wait_until(is_over, replica.public_waiters, "final", timeout_s):
+    waiters = replica.waiters if is_streamed else replica.public_waiters
+    if not await coordinator.reader.wait_until(is_over, waiters, "final", timeout_s):
         await coordinator.reader.wait_for_barrier(arrival_time)
     if timeout_s and not is_over():
         return None
@@ -207,7 +213,7 @@ async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -
     """Wait up to `wait_ms` for a round's end; get its header, a result and the next opening."""
     replica, number = coordinator.replica, parameters.round_number
     query = PublicationQuery(round_number=number, wait_ms=parameters.wait_ms)
-    status = await _wait_for_status(coordinator, query, None)
+    status = await _wait_for_status(coordinator, query, is_streamed=False)
     statement = msgspec.structs.asdict(WorkerStatement(status))
     if replica.is_round_over(number):
         opening = replica.machine.get_opening()
@@ -220,14 +226,16 @@ async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed, caller="validator")
-async def get_feed(coordinator: Coordinator, parameters: _FeedQuery, request: web.Request) -> Feed:
+async def get_feed(
+    coordinator: Coordinator, parameters: _FeedQuery, request: web.Request, signature: str
+) -> Feed:
     """Get a validator's own events from index `cursor` on, waiting up to `wait_ms` for one.
 
     The header `Hearthline-Signature` must have the key's signature of the round's `FeedRequest`.
     """
     replica, number, key = coordinator.replica, parameters.round_number, parameters.key
-    signature, arrival_time = request.headers.get(SIGNATURE_HEADER, ""), time.monotonic()
-    _check_feed_signature(coordinator.pool.pool_id, number, key, signature)
+    arrival_time = time.monotonic()
+    check_feed_signature(coordinator.pool.pool_id, number, key, signature)
 
     def has_changed() -> bool:
         feed = replica.machine.get_feed(number, key, parameters.cursor)
@@ -246,16 +254,20 @@ async def get_feed(coordinator: Coordinator, parameters: _FeedQuery, request: we
     timeout_s = parameters.wait_ms / 1000
     if not await coordinator.reader.wait_until(has_changed, waiters, key, timeout_s):
         await coordinator.reader.wait_for_barrier(arrival_time)
-    elif replica.get_status().phase is Phase.REVEAL and (opening := replica.machine.get_opening()):
-        # Each reveal wakes a whole committee. Collect several per response, until the seal.
+    elif opening := replica.machine.get_opening():
+        # Each reveal wakes a whole committee. Collect several per response, until the deadline.
+        status = replica.get_status()
         interval_s = min(timeout_s, len(opening.validators) / REVEAL_FEEDS_PER_S)
-        if (delay_s := arrival_time + interval_s - time.monotonic()) > 0:
-            await waiters.wait_for_topic("status", delay_s)
+        remaining_s = (status.reveal_deadline_ms - status.now_ms) / 1000
+        delay_s = min(arrival_time + interval_s - time.monotonic(), remaining_s / 2)
+        if status.phase is Phase.REVEAL and delay_s > 0:
+            await asyncio.sleep(delay_s)
     return replica.machine.get_feed(number, key, parameters.cursor)
 
 
 @lru_cache(maxsize=2**14)  # an exception is not cached
-def _check_feed_signature(pool_id: Digest, round_number: int, key: PublicKey, text: str) -> None:
+def check_feed_signature(pool_id: Digest, round_number: int, key: PublicKey, text: str) -> None:
+    """Refuse unless `text` is the signature by `key` of the round's `FeedRequest`."""
     is_hexadecimal = len(text) == 128 and not text.strip("0123456789abcdef")
     message = Signed(FeedRequest(round_number), key, text)
     if not (is_hexadecimal and is_signature_valid(pool_id, message)):

@@ -37,7 +37,7 @@ def decode_message(data: bytes | bytearray | str, message_type: type[T]) -> T:
 
 async def read_message(request: web.Request, message_type: type[T], max_size: int = 4096) -> T:
     """Read a JSON body of at most `max_size` bytes within `BODY_TIMEOUT_S`."""
-    _check_size(request.content_length or 0, max_size)
+    check_size(request.content_length or 0, max_size)
     body = bytearray()
     try:
         if request.content.is_eof():  # the whole body is buffered, so no timer is needed
@@ -51,7 +51,7 @@ async def read_message(request: web.Request, message_type: type[T], max_size: in
         ) from None
     except (HttpProcessingError, web.RequestPayloadError, ConnectionError):
         raise RefusedError(ErrorCode.MALFORMED, "the body is truncated or badly framed") from None
-    _check_size(len(body), max_size)
+    check_size(len(body), max_size)
     return decode_message(body, message_type)
 
 
@@ -70,15 +70,20 @@ async def _read_chunks(request: web.Request, body: bytearray, max_size: int) -> 
         _buffered_size -= len(body)
 
 
-def _check_size(size: int, max_size: int) -> None:
+def check_size(size: int, max_size: int) -> None:
+    """Refuse a body of `size` bytes if that exceeds `max_size`."""
     if size > max_size:
         raise RefusedError(ErrorCode.TOO_LARGE, f"the body exceeds the limit of {max_size} bytes")
 
 
 def read_parameters(request: web.Request, parameter_type: type[T]) -> T:
     """Convert the path and query parameters to the Struct `parameter_type`."""
+    return convert_parameters({**request.query, **request.match_info}, parameter_type)
+
+
+def convert_parameters(values: dict[str, str], parameter_type: type[T]) -> T:
+    """Convert `values` to the Struct `parameter_type`, or refuse them as malformed."""
     try:
-        values = {**request.query, **request.match_info}
         return msgspec.convert(values, parameter_type, strict=False)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise RefusedError(

@@ -6,10 +6,8 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, NamedTuple, TypeVar
 
-from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator import CoordinatorClient, Outcome
 from hearthline.client.storage import StorageClient
-from hearthline.client.wire import MAX_ENTRIES_PER_REQUEST
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Seed, Signed, is_signature_valid
 from hearthline.protocol.entries import StorageEntry
@@ -20,8 +18,6 @@ from hearthline.protocol.records import Phase, Status, StorageKeys
 from hearthline.storage.store import BlobKind, BlobStore, Location
 
 ResultT = TypeVar("ResultT")
-
-_MAX_CONCURRENT_APPENDS = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -58,11 +54,6 @@ class NodeContext:
         self._status: Status | None = None
         self._status_changed = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._appender = RequestBatcher[StorageEntry, Outcome](
-            lambda entries: self.start_task(coordinator.append_entries(entries)),
-            _MAX_CONCURRENT_APPENDS,
-            MAX_ENTRIES_PER_REQUEST,
-        )
 
     @property
     def status(self) -> Status:
@@ -101,7 +92,7 @@ class NodeContext:
 
     async def append_entry(self, entry: StorageEntry) -> Outcome:
         """Return the outcome of `entry`, however long the coordinators are unavailable."""
-        return await self._appender.submit_item(entry)
+        return (await self.coordinator.append_entries([entry]))[0]
 
     async def wait_for_seeds(self, round_number: int) -> RoundSeeds:
         """Return the seeds of a round whose commits a coordinator has already closed."""
@@ -117,6 +108,7 @@ class NodeContext:
 
     async def follow_status(self) -> None:
         """Keep `status`, `parameters`, the secrets and the peers current, until cancelled."""
+        await self.coordinator.get_pool()  # opens the streams
         while True:
             previous = self._status
             status = await self.coordinator.get_status(previous.version if previous else None)

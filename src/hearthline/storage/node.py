@@ -291,7 +291,8 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         session = create_session(config.ca_file)
         await stack.enter_async_context(session)
         urls, nodes = config.coordinator_urls, config.storage_nodes
-        coordinator = CoordinatorClient(urls, operator_token=token, session=session)
+        coordinator = CoordinatorClient(urls, operator_token=token, session=session, role="storage")
+        stack.push_async_callback(coordinator.close)
         peers = StorageClient(nodes, session=session, timeout_s=0)
         context = NodeContext(pool, name, store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)

@@ -1,0 +1,257 @@
+"""The multiplexed WebSocket streams of a validator, a storage node or a peer to coordinators.
+
+A client has one stream to every coordinator, so that no failover needs a handshake. Its calls use
+one of the nearest, and the others stay idle. A slow call never closes a stream or starts a second
+attempt: calls move only if keepalives go unanswered while another coordinator answers them.
+"""
+
+import asyncio
+import itertools
+import math
+import random
+import time
+from collections import deque
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+import aiohttp
+import msgspec
+
+from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.wire import (
+    FRAME_SIZE,
+    MAX_CALLS_PER_FRAME,
+    STREAM_PATH,
+    STREAM_TIMEOUT_S,
+    Call,
+    CallFrame,
+    Reply,
+    ReplyFrame,
+)
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+
+KEEPALIVE_INTERVAL_S = 0.2  # of silence on a stream that is in use
+IDLE_INTERVAL_S = 5.0  # the same on an idle stream; also bounds a handshake and its backoff
+STALL_TIMEOUT_S = 0.6  # of silence, plus one round trip; about as long as an election
+NEAR_MARGIN_S = 0.02  # coordinators whose round trips differ by less share the clients
+
+_CHECK_INTERVAL_S = KEEPALIVE_INTERVAL_S / 2
+_SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_receive=STREAM_TIMEOUT_S, ws_close=0)
+_FRAME_DECODER = msgspec.msgpack.Decoder(ReplyFrame)
+
+
+class _Stream:
+    """The connection to one coordinator, which is reachable at any of `urls`."""
+
+    def __init__(self, urls: Sequence[str]) -> None:
+        self.urls = list(urls)
+        self.is_open = False
+        self.failure: str | None = "not connected"  # None while the coordinator has a quorum
+        self.calls: dict[int, Call] = {}  # unanswered, by ID
+        self.received_s = self.refused_s = -math.inf
+        self.round_trip_s = IDLE_INTERVAL_S  # the least observed
+        self.tiebreaker = random.SystemRandom().random()
+        self._keepalive_s: float | None = None  # when the unanswered keepalive was sent
+        self._unsent_calls: deque[Call] = deque()
+        self._is_frame_due = asyncio.Event()
+
+    def is_responsive(self, now_s: float) -> bool:
+        """Return whether the coordinator has just reported a quorum."""
+        timeout_s = STALL_TIMEOUT_S + self.round_trip_s
+        return self.failure is None and now_s - self.received_s < timeout_s
+
+    def is_healthy(self, now_s: float) -> bool:
+        """Return whether the coordinator is responsive and has not just asked for a retry."""
+        return self.is_responsive(now_s) and now_s - self.refused_s > STALL_TIMEOUT_S
+
+    def send_call(self, call: Call) -> None:
+        """Send `call` with the others of this event-loop iteration, unless it is under way."""
+        if call.id not in self.calls:
+            self.calls[call.id] = call
+            self._unsent_calls.append(call)
+            self._is_frame_due.set()
+
+    def send_keepalive(self) -> None:
+        """Ask for a frame, unless such a request is unanswered."""
+        if self.is_open and self._keepalive_s is None:
+            self._keepalive_s = time.monotonic()
+            self._is_frame_due.set()
+
+    def record_frame(self, frame: ReplyFrame) -> None:
+        """Update the coordinator's health."""
+        self.failure, self.received_s = frame.failure, time.monotonic()
+        if frame.is_keepalive and self._keepalive_s is not None:
+            self.round_trip_s = min(self.round_trip_s, self.received_s - self._keepalive_s)
+            self._keepalive_s = None
+
+    def record_close(self, reason: str) -> None:
+        """Forget the state of the lost connection, except its `calls`."""
+        self.is_open, self.failure, self._keepalive_s = False, reason, None
+        self._unsent_calls.clear()
+
+    async def send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        """Write to `socket` until it closes."""
+        sent_keepalive_s = None
+        with suppress(*REQUEST_ERRORS):
+            while True:
+                if not self._unsent_calls:
+                    await self._is_frame_due.wait()
+                self._is_frame_due.clear()
+                is_keepalive = self._keepalive_s not in (None, sent_keepalive_s)
+                sent_keepalive_s = self._keepalive_s
+                frame = CallFrame(self._take_calls(), is_keepalive)
+                await socket.send_bytes(msgspec.msgpack.encode(frame))
+
+    def _take_calls(self) -> list[Call]:
+        calls: list[Call] = []
+        size = 0
+        while self._unsent_calls and size < FRAME_SIZE and len(calls) < MAX_CALLS_PER_FRAME:
+            calls.append(self._unsent_calls.popleft())
+            size += len(calls[-1].path) + len(calls[-1].body or b"")
+        return calls
+
+
+class StreamGroup:
+    """Streams to equivalent coordinators. `headers` authenticate their handshakes."""
+
+    def __init__(self, session: aiohttp.ClientSession, headers: Mapping[str, str]) -> None:
+        # False until a stream opens, and while a proxy or the coordinators refuse the handshake.
+        self.is_accepted = False
+        self._session = session
+        self._headers = headers
+        self._streams: dict[str, _Stream] = {}
+        self._active = _Stream(())
+        self._call_ids = itertools.count()
+        self._futures: dict[int, asyncio.Future[Reply]] = {}
+        self._tasks = [asyncio.create_task(self._monitor_streams())]
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether a coordinator with a quorum answers keepalives."""
+        return self._active.is_responsive(time.monotonic() - IDLE_INTERVAL_S / 2)
+
+    def add_coordinator(self, urls: Sequence[str]) -> None:
+        """Keep a stream to the first reachable of `urls`, unless the last is already known."""
+        if urls[-1] not in self._streams:
+            self._streams[urls[-1]] = stream = _Stream(urls)
+            self._tasks.append(asyncio.create_task(self._maintain_stream(stream)))
+
+    async def close(self) -> None:
+        """Close all streams."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def send_call(self, path: str, body: bytes | None, signature: str = "") -> bytes:
+        """GET `path`, or POST `body` to it. Return the response's body, or raise its refusal."""
+        if (stream := self._active).failure is not None:
+            raise RefusedError(ErrorCode.UNAVAILABLE, stream.failure)
+        call = Call(next(self._call_ids), path, body, signature)
+        self._futures[call.id] = asyncio.get_running_loop().create_future()
+        stream.send_call(call)
+        try:
+            reply = await self._futures[call.id]
+        finally:
+            del self._futures[call.id]
+        if reply.refusal is not None:
+            raise RefusedError.from_refusal(reply.refusal)
+        return reply.body
+
+    async def _monitor_streams(self) -> None:
+        while not self._session.closed:
+            self._check_streams()
+            await asyncio.sleep(_CHECK_INTERVAL_S)
+
+    def _check_streams(self) -> None:
+        """Choose the active stream, repeat stalled calls on it, and send the due keepalives."""
+        now_s = time.monotonic()
+        if not (streams := [stream for stream in self._streams.values() if stream.is_open]):
+            return
+        near_s = min(stream.round_trip_s for stream in streams) + NEAR_MARGIN_S
+        streams.sort(key=lambda stream: (stream.round_trip_s > near_s, stream.tiebreaker))
+        self._active = active = max(
+            streams,
+            key=lambda stream: (
+                stream.is_healthy(now_s),
+                stream.is_responsive(now_s),
+                stream is self._active and not stream.is_healthy(now_s),
+                stream.failure is None,
+            ),
+        )
+        candidates = streams[: streams.index(active) + 1] if active.is_healthy(now_s) else streams
+        for stream in streams:
+            if active.is_responsive(now_s) and not stream.is_responsive(now_s):
+                self._repeat_calls(stream)
+            is_used = stream in candidates or stream.calls
+            if now_s - stream.received_s >= (KEEPALIVE_INTERVAL_S if is_used else IDLE_INTERVAL_S):
+                stream.send_keepalive()
+
+    def _repeat_calls(self, stream: _Stream) -> None:
+        """Send the calls of `stream` on the active one too. The first reply counts."""
+        for call in stream.calls.values():
+            if call.id in self._futures:
+                self._active.send_call(call)
+
+    async def _maintain_stream(self, stream: _Stream) -> None:
+        failure_count = 0
+        while not self._session.closed:
+            try:
+                await self._run_connection(stream)
+                reason, is_refused = "the coordinator closed the stream", False
+            except REQUEST_ERRORS as error:
+                reason = describe_error(error)
+                is_refused = isinstance(error, aiohttp.ClientResponseError) and error.status < 502
+            was_open = stream.is_open
+            self._release_calls(stream, f"{stream.urls[0]}: {reason}")
+            self.is_accepted &= self._active.is_open or not is_refused
+            failure_count = 0 if was_open else failure_count + 1
+            if not was_open:
+                stream.urls.append(stream.urls.pop(0))
+            if failure_count % len(stream.urls) == 0:
+                is_urgent = self.is_accepted and not self.is_connected
+                max_backoff_s = STALL_TIMEOUT_S if is_urgent else IDLE_INTERVAL_S
+                await asyncio.sleep(compute_backoff_s(failure_count, max_backoff_s))
+
+    async def _run_connection(self, stream: _Stream) -> None:
+        async with asyncio.timeout(IDLE_INTERVAL_S):
+            socket = await self._session.ws_connect(
+                stream.urls[0].rstrip("/") + STREAM_PATH,
+                headers=self._headers,
+                timeout=_SOCKET_TIMEOUT,
+                max_msg_size=0,
+            )
+        sender = asyncio.create_task(stream.send_frames(socket))
+        stream.is_open = True
+        stream.send_keepalive()
+        try:
+            while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+                self._process_frame(stream, _FRAME_DECODER.decode(message.data))
+        finally:
+            sender.cancel()
+            await socket.close()
+
+    def _process_frame(self, stream: _Stream, frame: ReplyFrame) -> None:
+        has_changed = frame.failure != stream.failure
+        stream.record_frame(frame)
+        for reply in frame.replies:
+            stream.calls.pop(reply.id, None)
+            if reply.refusal is not None and reply.refusal.code.is_retryable:
+                stream.refused_s = stream.received_s
+            self._resolve_call(reply)
+        if has_changed:
+            self.is_accepted = True
+            self._check_streams()
+
+    def _release_calls(self, stream: _Stream, reason: str) -> None:
+        stream.record_close(reason)
+        self._check_streams()
+        if self._active.is_open:
+            self._repeat_calls(stream)
+        else:
+            for call_id in stream.calls:
+                self._resolve_call(Reply(call_id, b"", Refusal(ErrorCode.UNAVAILABLE, reason)))
+        stream.calls.clear()
+
+    def _resolve_call(self, reply: Reply) -> None:
+        if (future := self._futures.get(reply.id)) and not future.done():
+            future.set_result(reply)

@@ -1,0 +1,185 @@
+"""Serves the endpoints over the WebSocket streams of validators, storage nodes and peers."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import lru_cache
+from urllib.parse import parse_qsl
+
+import msgspec
+import prometheus_client
+from aiohttp import WSMsgType, web
+
+from hearthline.client.wire import (
+    CREDENTIAL_HEADER,
+    FRAME_SIZE,
+    STREAM_TIMEOUT_S,
+    Call,
+    CallFrame,
+    Reply,
+    ReplyFrame,
+)
+from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.endpoints import Endpoint
+from hearthline.coordinator.pool_api import check_feed_signature
+from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
+from hearthline.coordinator.tokens import OPERATOR
+from hearthline.protocol.committees.messages import FeedRequest
+from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.service import Priority, decode_message
+from hearthline.service.connections import find_connection
+
+MAX_STREAMS_PER_KEY = 4  # those of a validator that lost power stay open until their timeout
+# With this many unanswered calls, a stream is not read. A storage node calls for its workers too.
+MAX_VALIDATOR_CALLS = 256
+MAX_TOKEN_CALLS = 2**16
+
+_FRAME_DECODER = msgspec.msgpack.Decoder(CallFrame)
+
+_logger = logging.getLogger(__name__)
+
+
+class StreamServer:
+    """Accepts streams that show a token or the signature of a staked key."""
+
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        endpoints: Sequence[Endpoint],
+        registry: prometheus_client.CollectorRegistry,
+    ) -> None:
+        self._coordinator = coordinator
+        self._endpoints = endpoints
+        self._stream_counts: Counter[str] = Counter()  # by key or principal
+        self._find_endpoint = lru_cache(maxsize=2**14)(self._match_path)
+        self._accepted_streams = prometheus_client.Counter(
+            "hearthline_accepted_streams", "Accepted streams.", ["role"], registry=registry
+        )
+
+    async def serve_stream(
+        self, coordinator: Coordinator, request: web.Request, principal: str | None
+    ) -> web.StreamResponse:
+        """Answer the calls of one stream until it closes."""
+        name = self._admit_validator(request) if principal is None else principal
+        role = {None: "validator", OPERATOR: "coordinator"}.get(principal, "storage")
+        socket = web.WebSocketResponse(
+            timeout=0,
+            receive_timeout=STREAM_TIMEOUT_S,
+            compress=False,
+            max_msg_size=MAX_RECORD_SIZE + 2 * FRAME_SIZE,
+        )
+        if not socket.can_prepare(request):
+            raise RefusedError(ErrorCode.MALFORMED, "this endpoint requires a WebSocket upgrade")
+        self._accepted_streams.labels(role).inc()
+        self._stream_counts[name] += 1
+        try:
+            with suppress(ConnectionError, TimeoutError, msgspec.DecodeError, UnicodeError):
+                await socket.prepare(request)
+                await _StreamSession(self, coordinator, request, socket, principal).read_frames()
+        finally:
+            self._stream_counts[name] -= 1
+        return socket if socket.prepared else web.Response()
+
+    async def answer_call(self, handshake: web.Request, call: Call) -> Reply:
+        """Return the reply to `call` on the stream that `handshake` opened."""
+        path, _, query = call.path.partition("?")
+        try:
+            endpoint, values = self._find_endpoint("GET" if call.body is None else "POST", path)
+            values = dict(parse_qsl(query)) | values if query else values
+            result = await endpoint.handle_call(self._coordinator, handshake, call, values)
+            return Reply(call.id, msgspec.json.encode(result))
+        except RefusedError as error:
+            return Reply(call.id, b"", error.refusal)
+        except Exception:
+            _logger.exception("the call of %a failed", path)
+            return Reply(call.id, b"", Refusal(ErrorCode.UNAVAILABLE, "internal server error"))
+
+    def _admit_validator(self, request: web.Request) -> str:
+        if CREDENTIAL_HEADER not in request.headers:
+            self._coordinator.reader.require_available()  # the token may not be applied here yet
+            message = f"a stream requires a token or the header {CREDENTIAL_HEADER}"
+            raise RefusedError(ErrorCode.UNAUTHORIZED, message)
+        credential = decode_message(request.headers[CREDENTIAL_HEADER], Signed[FeedRequest])
+        key, round_number = credential.key, credential.body.round_number
+        check_feed_signature(
+            self._coordinator.pool.pool_id, round_number, key, credential.signature
+        )
+        if key not in self._coordinator.replica.machine.pool.stakes:
+            self._coordinator.reader.require_available()
+            raise RefusedError(ErrorCode.UNAUTHORIZED, f"key {key} has no stake")
+        if self._stream_counts[key] >= MAX_STREAMS_PER_KEY:
+            raise RefusedError(ErrorCode.OVERLOADED, f"key {key} has {MAX_STREAMS_PER_KEY} streams")
+        if connection := find_connection(request.transport):
+            connection.set_priority(Priority.VALIDATOR)
+        return key
+
+    def _match_path(self, method: str, path: str) -> tuple[Endpoint, dict[str, str]]:
+        for endpoint in self._endpoints:
+            if endpoint.method == method and (match := endpoint.path_pattern.fullmatch(path)):
+                return endpoint, match.groupdict()
+        raise RefusedError(ErrorCode.NOT_FOUND, f"no endpoint matches {method} {path[:100]!a}")
+
+
+class _StreamSession:
+    """One stream. Its calls run concurrently, and finish even if the stream closes."""
+
+    def __init__(
+        self,
+        server: StreamServer,
+        coordinator: Coordinator,
+        handshake: web.Request,
+        socket: web.WebSocketResponse,
+        principal: str | None,
+    ) -> None:
+        self._server = server
+        self._handshake = handshake
+        self._socket = socket
+        self._coordinator = coordinator
+        self._principal = principal
+        max_calls = MAX_VALIDATOR_CALLS if principal is None else MAX_TOKEN_CALLS
+        self._slots = asyncio.Semaphore(max_calls)  # held until the reply is written
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._replies: list[Reply] = []
+        self._is_keepalive_due = False
+        self._is_frame_due = asyncio.Event()
+
+    async def read_frames(self) -> None:
+        """Start calls until the socket closes or its token is revoked."""
+        sender = asyncio.create_task(self._send_frames())
+        try:
+            while (message := await self._socket.receive()).type is WSMsgType.BINARY:
+                if self._coordinator.tokens.find_principal(self._handshake) != self._principal:
+                    return
+                frame = _FRAME_DECODER.decode(message.data)
+                if frame.is_keepalive:
+                    self._is_keepalive_due = True
+                    self._is_frame_due.set()
+                for call in frame.calls:
+                    await self._slots.acquire()
+                    self._tasks.add(task := asyncio.create_task(self._answer_call(call)))
+                    task.add_done_callback(self._tasks.discard)
+                    if self._principal is None:  # validators take turns, so none can delay the rest
+                        await asyncio.sleep(0)
+                if not frame.calls:
+                    await asyncio.sleep(0)
+        finally:
+            sender.cancel()
+
+    async def _answer_call(self, call: Call) -> None:
+        reply = await self._server.answer_call(self._handshake, call)
+        self._replies.append(reply)
+        self._is_frame_due.set()
+
+    async def _send_frames(self) -> None:
+        while await self._is_frame_due.wait():
+            self._is_frame_due.clear()
+            failure = self._coordinator.reader.failure
+            frame = ReplyFrame(self._replies, self._is_keepalive_due, failure)
+            self._replies, self._is_keepalive_due = [], False
+            with suppress(ConnectionError):
+                await self._socket.send_bytes(msgspec.msgpack.encode(frame))
+            for _ in frame.replies:
+                self._slots.release()

@@ -1,0 +1,156 @@
+"""The streams of storage nodes and validators, against real coordinators."""
+
+import asyncio
+import contextlib
+import re
+
+import aiohttp
+import msgspec
+import pytest
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.wire import CREDENTIAL_HEADER, STREAM_PATH, Call, CallFrame, ReplyFrame
+from hearthline.coordinator.streams import MAX_STREAMS_PER_KEY
+from hearthline.protocol.committees.messages import FeedRequest
+from hearthline.protocol.crypto import get_public_key, sign_message
+from hearthline.protocol.entries import HeartbeatEntry
+from tests.support.refusals import get_refusal_code
+from tests.support.storage_cluster import wait_until
+from tests.support.synthetic_pool import VERSION_HEADERS, derive_key
+
+NODE = "storage-0"
+
+
+def list_streams(client):
+    return list(client._transport.streams._streams.values())
+
+
+async def wait_for_streams(client):
+    await wait_until(lambda: all(stream.failure is None for stream in list_streams(client)))
+
+
+def get_active_name(cluster, client):
+    urls = client._transport.streams._active.urls
+    return next(name for name, url in cluster.urls.items() if url in urls)
+
+
+@contextlib.asynccontextmanager
+async def connect_storage_node(cluster):
+    token = cluster.pool.get_storage_token(NODE)
+    async with CoordinatorClient(
+        cluster.urls.values(), operator_token=token, role="storage"
+    ) as client:
+        await client.get_pool()
+        await wait_for_streams(client)
+        yield client
+
+
+async def count_connections(cluster, names):
+    """Return how many connections the internal ports of the coordinators `names` accepted."""
+    metric = 'hearthline_accepted_connections_total{port="internal"}'
+    return sum([await cluster.read_metric(metric, name) for name in names])
+
+
+def open_socket(cluster, key):
+    credential = msgspec.json.encode(sign_message(key, cluster.pool.pool_id, FeedRequest(1)))
+    headers = {**VERSION_HEADERS, CREDENTIAL_HEADER: credential.decode()}
+    return cluster.session.ws_connect(cluster.urls["coordinator-0"] + STREAM_PATH, headers=headers)
+
+
+async def test_timeouts_and_a_pause_of_all_coordinators_open_no_connection(cluster):
+    async with connect_storage_node(cluster) as client:
+        connection_count = await count_connections(cluster, cluster.urls)
+        entry_count = await cluster.read_metric("hearthline_log_entries_total")
+        cluster.processes.pause_node("coordinator-0")
+        calls = [
+            asyncio.create_task(client.append_entries([HeartbeatEntry(NODE, 0)]))
+            for _ in range(1000)
+        ]
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(client.get_status(), 3)
+        cluster.processes.resume_node("coordinator-0")
+        assert all(outcome.time_ms for (outcome,) in await asyncio.gather(*calls))
+        assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 1000
+        assert await count_connections(cluster, cluster.urls) == connection_count
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+async def test_calls_move_to_an_idle_stream_and_the_clock_stays_bounded(replicated_cluster, fault):
+    cluster = replicated_cluster
+    async with connect_storage_node(cluster) as client:
+        await client.append_entries([HeartbeatEntry(NODE, 0)])
+        others = cluster.urls.keys() - {name := get_active_name(cluster, client)}
+        getattr(cluster.processes, fault)(name)
+        results = await asyncio.gather(
+            *(client.append_entries([HeartbeatEntry(NODE, 0)]) for _ in range(100))
+        )
+        assert client.get_max_pool_time_ms() >= max(outcome.time_ms for (outcome,) in results)
+        assert get_active_name(cluster, client) in others
+        metric = 'hearthline_accepted_streams_total{role="storage"}'
+        assert [await cluster.read_metric(metric, other) for other in others] == [1, 1]
+        assert await count_connections(cluster, others) < 50
+
+
+async def test_feed_resumes_from_its_cursor_when_the_coordinator_pauses(replicated_cluster):
+    cluster, key, events = replicated_cluster, replicated_cluster.validator_keys[0], []
+    submissions, _ = await cluster.commit_round(3)
+    number = submissions[0].commit.body.round_number
+    async with CoordinatorClient(cluster.urls.values(), role="validator") as client:
+        events += (await client.get_feed(number, key, 0)).events
+        await wait_for_streams(client)
+        poll = asyncio.create_task(client.get_feed(number, key, len(events)))
+        cluster.processes.pause_node(get_active_name(cluster, client))
+        await cluster.client.append_entries([item.build_entry() for item in submissions])
+        expected = (await cluster.client.get_feed(number, key, 0)).events
+        assert len(expected) > len(events)
+        events += (await poll).events
+        while len(events) < len(expected):
+            events += (await client.get_feed(number, key, len(events))).events
+    assert events[: len(expected)] == expected
+
+
+async def test_worker_results_are_held_until_the_round_is_final(cluster):
+    submissions, _ = await cluster.commit_round(3)
+    number = submissions[0].commit.body.round_number
+    keys = [item.key for item in submissions] * 200 + ["0" * 64]
+    async with connect_storage_node(cluster) as client:
+        publication, _ = await client.wait_for_publication(None)
+        request = asyncio.create_task(client.wait_for_worker_results(number, keys))
+        await cluster.client.append_entries([item.build_entry() for item in submissions])
+        assert not request.done()
+        header = await cluster.finish_round()
+        *results, last = [msgspec.json.decode(item)["result"] for item in await request]
+        assert [result["commit"]["key"] for result in results] == keys[:-1] and last is None
+        publication, _ = await client.wait_for_publication(publication.status.version)
+        assert publication.header == header
+        assert await get_refusal_code(client.wait_for_worker_results(0, keys)) == "not_found"
+
+
+async def test_stream_needs_a_staked_key_and_each_key_has_few(cluster):
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(MAX_STREAMS_PER_KEY):
+            await stack.enter_async_context(open_socket(cluster, cluster.validator_keys[0]))
+        for key, status in ((derive_key("unstaked"), 401), (cluster.validator_keys[0], 429)):
+            with pytest.raises(aiohttp.WSServerHandshakeError, match=re.escape(f"{status},")):
+                await open_socket(cluster, key)
+
+
+async def test_validator_stream_grants_nothing_else_and_closes_on_a_malformed_frame(cluster):
+    own_key, other_key = cluster.validator_keys[:2]
+    signature = sign_message(own_key, cluster.pool.pool_id, FeedRequest(1)).signature
+    cases = [
+        ("/internal/v1/storage-keys", None, "unauthorized"),
+        ("/internal/v1/entries", b"[]", "unauthorized"),
+        (f"/v1/rounds/1/feeds/{get_public_key(other_key)}", None, "bad_signature"),
+        ("/v1/status?wait_ms=x", None, "malformed"),
+        ("/v1/leave-requests", b" " * 5000, "too_large"),
+        ("/v1/status", b"{}", "not_found"),
+    ]
+    async with open_socket(cluster, own_key) as socket:
+        for path, body, expected_code in cases:
+            frame = CallFrame([Call(7, path, body, signature)], False)
+            await socket.send_bytes(msgspec.msgpack.encode(frame))
+            (reply,) = msgspec.msgpack.decode(await socket.receive_bytes(), type=ReplyFrame).replies
+            assert (reply.id, reply.refusal.code) == (7, expected_code)
+        await socket.send_bytes(b"\xc1")
+        assert (await socket.receive()).type is aiohttp.WSMsgType.CLOSE
