@@ -12,6 +12,12 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     """One flag for each rule that version 3 has and version 2 lacks."""
 
     commits_declarations: bool  # a commit names its row gains, which storage nodes hold
+    locks_on_prefix: bool  # a leaf does not wait for the backups that its quorum does not need
+    omits_outages_from_grace: bool  # a wave's duration, which grace repeats, omits long silences
+    has_range_merge: bool  # storage joins range sums, and only finality waits for the seal
+    slashes_only_exact_errors: bool  # floating-point conflicts get a review, and suspend nobody
+    has_gradient_row_checks: bool  # a row check costs a gradient, which the evidence plan covers
+    has_graded_credit: bool  # divergence reduces credit, and the shard test is rarely off
 
 
 @functools.cache
