@@ -63,6 +63,7 @@ class ResultRead(_Event, frozen=True):
     reward: int = 0
     vested: int = 0  # of the rewards of this and earlier rounds
     forfeited: int = 0
+    refunded: int = 0
 
 
 class BalanceRead(_Event, frozen=True):

@@ -18,6 +18,13 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     slashes_only_exact_errors: bool  # floating-point conflicts get a review, and suspend nobody
     has_gradient_row_checks: bool  # a row check costs a gradient, which the evidence plan covers
     has_graded_credit: bool  # divergence reduces credit, and the shard test is rarely off
+    refunds_diluted_awards: bool  # forfeits go to the keys whose awards they had diluted
+    samples_held_amounts: bool  # a held amount takes part in the draw of its key's next audit
+    keeps_audit_tolerances: bool  # an audit has the `audit_tolerance` of the audited round
+    defers_stalled_audits: bool  # an audit that nobody answers is retried with a backoff
+    pays_partial_shards_by_median: bool  # of the full shards' credits
+    renews_only_vested_slots: bool  # in a full round
+    counts_lost_payouts: bool  # exports of rounds that a restore lost count as spent
 
 
 @functools.cache
