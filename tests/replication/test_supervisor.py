@@ -1,11 +1,16 @@
+import asyncio
 import shlex
+import ssl
 import subprocess
 import time
 
+import aiohttp
 import msgspec
 import psutil
 import pytest
 
+from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.coordinator.replication.etcd_client import EtcdClient, request_json
 from hearthline.coordinator.replication.etcd_process import find_binary
 from hearthline.coordinator.replication.inspection import SERVED_MARKER
 from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
@@ -14,7 +19,7 @@ from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import EtcdConfig, build_local_config
 from hearthline.pool.files import write_atomically
 from tests.support.liveness import wait_until
-from tests.support.log_cluster import LogCluster
+from tests.support.log_cluster import SECRET, LogCluster
 
 # The URL of a learner has a user name. etcd 3.5 has the delay by itself.
 SLOW_VOTER_SCRIPT = """#!/bin/sh
@@ -201,6 +206,36 @@ def test_destroyed_member_is_replaced_at_a_new_address(cluster):
     cluster.kill_members(cluster.member_names)
     cluster.start_members(names, msgspec.structs.replace(cluster.config, coordinators=coordinators))
     cluster.wait_for_appends(names)
+
+
+async def make_host_name_unresolvable(cluster, name, contact):
+    """A label of over 63 characters fails in every resolver without a query."""
+    credentials = write_credentials(SECRET, {"127.0.0.1"}, cluster.directory)
+    connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
+    async with aiohttp.ClientSession(connector=connector) as session:
+        url = contact.etcd_client_url
+        members = await EtcdClient(session, url).list_members()
+        (member_id,) = (member.id for member in members if member.name == name)
+        body = {"ID": member_id, "peerURLs": [f"https://{'x' * 64}.invalid:7402"]}
+        await request_json(session, f"{url}/v3/cluster/member/update", body, object, 60)
+
+
+def test_destroyed_member_is_replaced_after_its_host_name_stops_resolving(cluster):
+    destroyed, *remaining = cluster.config.coordinators
+    cluster.kill_node(destroyed.name)
+    cluster.wait_for_appends(cluster.member_names[1:])
+    asyncio.run(make_host_name_unresolvable(cluster, destroyed.name, remaining[0]))
+    cluster.wait_for_appends(cluster.member_names[1:])
+    cluster.kill_members(cluster.member_names[1:])
+    coordinators = (*remaining, build_local_config(4).coordinators[3])
+    names = [coordinator.name for coordinator in coordinators]
+    cluster.start_members(names, msgspec.structs.replace(cluster.config, coordinators=coordinators))
+    cluster.wait_for_appends(names)
+    assert "does not resolve" in cluster.get_log_path(names[-1]).read_text()
+    log_paths = list(map(cluster.get_log_path, names))
+    wait_until(lambda: any("removed etcd member" in path.read_text() for path in log_paths))
+    cluster.kill_node(names[0])
+    cluster.wait_for_appends(names[1:])
 
 
 def test_wal_state_equals_the_state_with_which_raft_restarts(cluster, tmp_path):
