@@ -64,12 +64,18 @@ def test_parameters_and_validators_change_at_a_round_boundary(nodes):
     assert invoke_json(*command, key) == deposit | {"is_new": False}
     stake = invoke_json(*command, key, "--amount=5", "--deposit-id=transfer-1")["stake"]
     assert stake["amount"] == pool.config.parameters.minimum_stake + 5
-    with pytest.raises(HearthlineError, match="another key"):
-        invoke_json(*command, "d" * 64, "--deposit-id=transfer-1")
     while (opening := run_round(pool).body.opening).round_number < stake["first_round"]:
         assert key not in opening.validators
     assert key in opening.validators
     assert opening.parameters == read_config(pool.config_path).parameters
+
+    assert deposit["advised_quorum_size"] == 2
+    with pytest.raises(HearthlineError, match="pool set POOL quorum_size=2"):
+        invoke_json(*command, "d" * 64)
+    invoke_json("pool", "set", pool.path, "quorum_size=2")
+    with pytest.raises(HearthlineError, match="another key"):
+        invoke_json(*command, "d" * 64, "--deposit-id=transfer-1")
+    invoke_json("pool", "set", pool.path, "quorum_size=1")
 
     retired = invoke_json("pool", "retire-validator", pool.path, key)
     assert invoke_json("pool", "validators", pool.path)[key] == retired

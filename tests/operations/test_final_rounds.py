@@ -84,6 +84,16 @@ def test_status_shows_the_budget_and_why_training_stopped(trained):
     assert "raise total_budget to continue" in output and " of 1,000; " in output
 
 
+def test_status_shows_the_loss_on_the_evaluation_set_and_probes_storage(trained):
+    output = invoke_command("status", trained.url).stdout
+    loss, number = re.search(r"Evaluation loss +([\d.]+) before round (\d+)", output).groups()
+    header = call_pool(
+        trained.pool, lambda connection: connection.coordinator.get_header(int(number))
+    )
+    assert loss == f"{header.evaluation_loss / 1e9:.4f}"
+    assert invoke_json("status", trained.url)["storage"]["storage-0"] == "healthy"
+
+
 def test_nodes_serve_every_metric_of_the_example_alerts_and_dashboard(trained):
     directory = Path(__file__).parents[2] / "examples" / "monitoring"
     dashboard = json.loads((directory / "grafana" / "dashboards" / "hearthline.json").read_text())

@@ -4,14 +4,18 @@ from ipaddress import ip_address
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from hearthline.client.sessions import create_session
 from hearthline.local.health import check_health
-from hearthline.pool.config import TlsConfig
+from hearthline.operations.storage_tokens import write_storage_files
+from hearthline.pool.config import TlsConfig, read_config, write_config
+from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.keys import encode_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service import create_application, serve_application
+from tests.support.fixtures import extract_fixture
 
 
 def write_certificate(directory, age_days):
@@ -49,3 +53,13 @@ async def test_health_names_a_certificate_that_expired_after_startup(tmp_path, m
 async def test_missing_authority_file_is_named(tmp_path):
     with pytest.raises(HearthlineError, match=r"ca_file .*ca\.pem"):
         create_session(tmp_path / "ca.pem")
+
+
+def test_storage_files_include_the_authority_but_no_private_key(tmp_path):
+    pool = PoolDirectory(extract_fixture("pool-0.1.0", tmp_path) / "pool")
+    write_certificate(pool.path, age_days=1)
+    tls = TlsConfig("certificate.pem", "key.pem", "node.pem")
+    write_config(pool.config_path, replace(read_config(pool.config_path), tls=tls))
+    write_storage_files(pool, "storage-0", tmp_path / "host")
+    content = (tmp_path / "host/node.pem").read_text()
+    assert "BEGIN CERTIFICATE" in content and "PRIVATE KEY" not in content

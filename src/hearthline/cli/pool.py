@@ -203,6 +203,8 @@ def register_deposit(
     text = f"Stake: {describe_stake(deposit.stake)}"
     if not deposit.is_new:
         text += "\nThis deposit was already recorded. A further one needs a new --deposit-id."
+    if deposit.advised_quorum_size:
+        text += f"\nOnce this stake is drawn, raise quorum_size to {deposit.advised_quorum_size}."
     print_result(deposit, text, as_json)
 
 

@@ -10,6 +10,8 @@ if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
     from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, RoundOpening, Status
 
+_EVALUATION_ROUND_COUNT = 10
+
 
 def describe_round(status: "Status") -> str:
     """Return one line with the round's phase, its deadline and its submission counts."""
@@ -54,9 +56,22 @@ def _describe_header(header: "RoundHeader") -> str:
         f"{header.commit_count:,} updates"
     )
     if losses := dict(header.step_losses):
-        before, after = losses[0] / LOSS_SCALE, losses[header.step] / LOSS_SCALE
-        text += f"; held-out loss {before:.4f} -> {after:.4f}"
+        change = (losses[header.step] - losses[0]) / LOSS_SCALE
+        text += f"; they changed the loss on its held-out batch by {change:+.4f}"
     return text
+
+
+def describe_evaluation(headers: "list[RoundHeader]") -> str | None:
+    """Return the first and last loss in `headers` on the fixed evaluation set."""
+    from hearthline.protocol.scoring.measurements import LOSS_SCALE
+
+    texts = [
+        f"{header.evaluation_loss / LOSS_SCALE:.4f} before round {header.round_number}"
+        for header in headers
+        if header.evaluation_loss is not None
+    ]
+    del texts[1:-1]
+    return " -> ".join(texts) or None
 
 
 def _describe_spending(status: "Status", total_budget: int) -> str:
@@ -78,9 +93,10 @@ def _describe_training(opening: "RoundOpening") -> str:
 class _State(NamedTuple):
     pool: "PoolInfo"
     status: "Status"
-    header: "RoundHeader | None"
+    headers: "list[RoundHeader]"  # of the latest final rounds
     opening: "RoundOpening | None"  # of the latest round, unless that has protocol version 1
     health: dict[str, str]
+    storage_health: dict[str, str]  # as seen from this machine, by node name
     total_budget: int
 
 
@@ -90,16 +106,19 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
 
     pool = await client.get_pool()
     async with create_session() as session:
-        health = await check_health(session, pool.coordinator_urls)
+        storage_urls = [node.url for node in pool.storage_nodes]
+        health = await check_health(session, [*pool.coordinator_urls, *storage_urls])
     status = await client.get_status()
-    headers = await client.get_headers(status.round_number - 1, 2)
+    first_round_number = max(1, status.round_number - _EVALUATION_ROUND_COUNT)
+    headers = await client.get_headers(first_round_number, _EVALUATION_ROUND_COUNT + 1)
     opening = await client.get_worker_opening(status.round_number) if status.round_number else None
     return _State(
         pool,
         status,
-        headers[-1] if headers else None,
+        headers,
         opening if opening and opening.protocol_version > 1 else None,
-        health,
+        {url: health[url] for url in pool.coordinator_urls},
+        {node.name: health[node.url] for node in pool.storage_nodes},
         (await client.get_parameters()).total_budget,
     )
 
@@ -108,9 +127,12 @@ def show_status(
     url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
     """Show the latest round and why it is delayed."""
+    from hearthline.local.health import HEALTHY
     from hearthline.protocol.scoring.rules import list_scoring_warnings
 
-    pool, status, header, opening, health, total_budget = query_pool(url, timeout_s, _fetch_state)
+    state = query_pool(url, timeout_s, _fetch_state)
+    pool, status, headers, opening, health, storage_health, total_budget = state
+    header = headers[-1] if headers else None
     warnings = list_scoring_warnings(pool.genesis.model, opening) if opening else []
     if as_json:
         print_json(
@@ -119,6 +141,7 @@ def show_status(
                 "status": status,
                 "last_final": header,
                 "coordinators": health,
+                "storage": storage_health,
                 "total_budget": total_budget,
                 "last_half_percent": opening and opening.schedule.last_half_percent,
                 "warnings": warnings,
@@ -138,14 +161,16 @@ def show_status(
             "Training stopped": status.stop_reason,
             "Training": opening and _describe_training(opening),
             "Last final": header and _describe_header(header),
+            "Evaluation loss": describe_evaluation(headers),
             "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,
             "Held-out data": f"{status.remaining_round_count:,} rounds left",
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",
             "Storage down": ", ".join(down_nodes) or None,
+            **{f"Storage {name}": text for name, text in storage_health.items() if text != HEALTHY},
             **{
-                f"Coordinator {index}": f"{node_url} {state}"
-                for index, (node_url, state) in enumerate(health.items())
+                f"Coordinator {index}": f"{node_url} {text}"
+                for index, (node_url, text) in enumerate(health.items())
             },
         }
     )

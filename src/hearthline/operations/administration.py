@@ -43,6 +43,7 @@ class Deposit(msgspec.Struct, frozen=True):
 
     stake: Stake
     is_new: bool  # False if the deposit ID had already been recorded
+    advised_quorum_size: int | None  # once the stake is drawn; None if `quorum_size` suffices
 
 
 class StorageReport(msgspec.Struct, frozen=True):
@@ -78,13 +79,38 @@ async def register_validator(
 ) -> Deposit:
     """Record a deposit of `amount` (default: the minimum stake) once per `deposit_id`."""
     coordinator = connection.coordinator
-    amount = amount or (await coordinator.get_parameters()).minimum_stake
-    previous = (await coordinator.get_account(key)).stake
+    parameters, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
+    amount, previous = amount or parameters.minimum_stake, stakes.get(key)
+    validator_count = sum(stake.release_round is None for stake in stakes.values())
+    if previous is None:
+        check_quorum_for_newcomer(parameters, validator_count)
+        validator_count += 1
     await connection.append_entry(entries.RegisterValidator(key, amount, deposit_id or key))
     stake = (await coordinator.get_account(key)).stake
     if stake is None:
         raise HearthlineError(f"deposit ID {deposit_id!r} is already recorded for another key")
-    return Deposit(stake, is_new=stake != previous)
+    size = compute_min_quorum_size(parameters, validator_count)
+    return Deposit(stake, stake != previous, size if size > parameters.quorum_size else None)
+
+
+def compute_min_quorum_size(parameters: Parameters, validator_count: int) -> int:
+    """Return the default `quorum_size`, or a majority of a committee that is smaller."""
+    majority = min(validator_count, parameters.committee_size) // 2 + 1
+    return min(majority, Parameters().quorum_size)
+
+
+def check_quorum_for_newcomer(parameters: Parameters, validator_count: int) -> None:
+    """Raise if `quorum_size` is too low for one more than `validator_count` validators.
+
+    New stake is drawn only after further rounds, which the present validators must be able to run.
+    """
+    required_size = min(compute_min_quorum_size(parameters, validator_count + 1), validator_count)
+    if parameters.quorum_size < required_size:
+        raise HearthlineError(
+            f"with quorum_size {parameters.quorum_size}, less than a majority of "
+            f"{validator_count + 1} validators could decide a score; once {required_size} are "
+            f"drawn and running, run `hearthline pool set POOL quorum_size={required_size}`"
+        )
 
 
 async def retire_validator(connection: Connection, key: PublicKey) -> Stake:

@@ -1,5 +1,6 @@
 """The files of a storage machine, which hold its own token and no other secret."""
 
+import os
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from hearthline.pool.config import get_configured_name
 from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
+from hearthline.pool.tls import read_certificates_pem
 from hearthline.protocol.crypto import derive_storage_token
 from hearthline.protocol.errors import HearthlineError
 
@@ -23,6 +25,7 @@ def write_storage_files(pool: PoolDirectory, name: str, path: Path) -> None:
         raise HearthlineError(f"{path} holds a pool secret; choose another directory")
     if (path / layout.GENESIS_FILE).exists() and PoolDirectory(path).pool_id != pool.pool_id:
         raise HearthlineError(f"{path} holds another pool than {pool.pool_id}")
+    _copy_authority(pool, path)
     for source in pool.public_directory.glob(STORE_PATTERN):
         if not (target := path / layout.PUBLIC_DIRECTORY / source.name).exists():
             copy_file(source, target)
@@ -33,6 +36,15 @@ def write_storage_files(pool: PoolDirectory, name: str, path: Path) -> None:
         )
     for file_name in (layout.CONFIG_FILE, layout.GENESIS_FILE):
         copy_file(pool.path / file_name, path / file_name)
+
+
+def _copy_authority(pool: PoolDirectory, path: Path) -> None:
+    """Copy the certificates of a `ca_file` inside `pool`, without any private key in that file."""
+    if not pool.config.ca_file:
+        return
+    relative_path = Path(os.path.relpath(pool.config.ca_file, pool.path))
+    if ".." not in relative_path.parts:
+        write_atomically(path / relative_path, read_certificates_pem(pool.config.ca_file))
 
 
 async def rotate_storage_token(connection: Connection, pool: PoolDirectory, name: str) -> int:
