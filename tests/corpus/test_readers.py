@@ -49,7 +49,9 @@ INVALID_FILES = {
     "nesting.jsonl": (b"[" * 100_000, "expected an array"),
     "long.jsonl": (b"x" * (MAX_RECORD_LENGTH + 1), "line 1: over"),
     "latin.txt": ("zwölf".encode("latin-1"), "not UTF-8"),
-    "binary": (b"PAR1\0\0", "not UTF-8"),
+    "binary": (b"PAR1\0\0", "NUL character"),
+    "title.csv": (b"Report,\ntext,editor\na,b\n", "without a title"),
+    "fence.json": (b'```json\n[{"text": "a"}]\n```', "code fences"),
     "truncated.txt.gz": (gzip.compress(b"text" * 9)[:-9], "ended before"),
     "truncated.jsonl.zst": (VALID_FILES["lines.jsonl.zst"][:-9], "Truncated"),
     "quote.csv": (b'text,editor\n"a,private\nb,private\n', "invalid CSV"),
@@ -235,7 +237,7 @@ def test_class_labels_and_integer_answers_are_kept(tmp_path):
     write_json_lines(tmp_path / "b.jsonl", [{"prompt": "1 - 1", "completion": 0, "label": 0}])
     (text, conversation), report = load_documents(tmp_path)
     assert text.text == "negative review" and conversation.content == "1 - 1\n0"
-    assert "'label' is 0" in report.notes[0]
+    assert "'label' other than true" in report.notes[0]
 
 
 def test_parquet_value_without_a_python_equivalent_drops_only_its_row(tmp_path):

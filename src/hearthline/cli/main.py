@@ -1,5 +1,6 @@
 """The `hearthline` command. Each command's module defers heavy imports to the command's body."""
 
+import io
 import sys
 
 import typer
@@ -79,6 +80,8 @@ app.add_typer(bench.app, name="bench")
 
 def main() -> None:
     """Run the command line; an expected error prints one line and sets the exit code."""
+    if isinstance(sys.stdout, io.TextIOWrapper):  # its encoding may lack a character of a name
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app()
     except HearthlineError as error:

@@ -98,7 +98,7 @@ def export_storage_files(
     from hearthline.pool.directory import PoolDirectory
 
     write_storage_files(PoolDirectory(pool_path), name, path)
-    text = f"Copy {path} to the machine of {name}, and add its TLS files."
+    text = f"Copy {path} to the machine of {name}, and add its TLS certificate and key."
     print_result({"directory": path}, text, as_json)
 
 

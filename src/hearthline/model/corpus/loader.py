@@ -22,10 +22,14 @@ from hearthline.model.corpus.sources import Source, explain_read_errors, open_te
 from hearthline.protocol.errors import HearthlineError
 
 _MAX_INITIAL_INVALID_COUNT = 10_000  # a large file with the wrong --field is refused early
-_ZERO_LABEL_NOTE = (
-    "Records whose field 'label' is 0 are kept, because it may be a class index; if it marks "
-    "rejected answers, save it as true and false"
+_LABEL_NOTE = (
+    "Values of the field 'label' other than true and false are ignored, because they may be "
+    "classes; mark rejected answers with false"
 )
+_FORMAT_HINTS = {
+    "csv": "; the first row must name the columns, without a title above it",
+    "json": "; JSON allows no comments or code fences",
+}
 
 
 def read_documents(
@@ -38,7 +42,10 @@ def read_documents(
             return
         for document in _split_text(source.path, options.text_unit):
             if "\0" in document.text:
-                raise UnicodeError("the file is binary")
+                raise HearthlineError(
+                    f"{source.path} has a NUL character, so it is not UTF-8 text; remove that, "
+                    "add the suffix of its format or compression, or leave the file out"
+                )
             if document.text.strip():
                 yield str(source.path), document
 
@@ -76,7 +83,9 @@ def _convert_records(
             continue
         except InvalidRecordError as error:
             invalid_count += 1
-            first_problem = first_problem or f"{location}: {error}"
+            is_misparsed = error is record or (source.format == "csv" and not converter.used_fields)
+            hint = _FORMAT_HINTS.get(source.format, "") if is_misparsed else ""
+            first_problem = first_problem or f"{location}: {error}{hint}"
             report.record_omission(str(error), location)
             if invalid_count == record_count >= _MAX_INITIAL_INVALID_COUNT:
                 break
@@ -92,8 +101,8 @@ def _convert_records(
         )
     if not record_count:
         report.record_omission("file without records", str(source.path))
-    if converter.has_zero_label and _ZERO_LABEL_NOTE not in report.notes:
-        report.notes.append(_ZERO_LABEL_NOTE)
+    if converter.has_ignored_label and _LABEL_NOTE not in report.notes:
+        report.notes.append(_LABEL_NOTE)
     report.fields = list(dict.fromkeys([*report.fields, *converter.used_fields]))
 
 

@@ -71,7 +71,7 @@ class RecordConverter:
 
     def __init__(self, options: CorpusOptions) -> None:
         self.used_fields: dict[str, None] = {}
-        self.has_zero_label = False
+        self.has_ignored_label = False
         self._layout = _build_layout(options.fields) if options.fields else None
         if answer := options.answer_field:
             self._layout = Layout(
@@ -112,7 +112,7 @@ class RecordConverter:
         for field in _LABEL_FIELDS:
             if name := _find_field(record, field):
                 label = _normalize_name(str(record[name]))  # a CSV cell is always text
-                self.has_zero_label |= label in ("0", "0.0")
+                self.has_ignored_label |= label not in ("true", "false", "none", "")
                 if label == "false":
                     raise RejectedAnswerError(f"field {field!r} is false, which rejects the answer")
 
