@@ -9,12 +9,10 @@ import aiohttp
 import msgspec
 
 from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.timing import DEFRAGMENT_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 ResponseT = TypeVar("ResponseT")
 Request = dict[str, object]
-
-REQUEST_TIMEOUT_S = 5.0
-_DEFRAGMENT_TIMEOUT_S = 120.0
 
 
 class Header(msgspec.Struct):
@@ -154,7 +152,7 @@ class EtcdClient:
 
     async def defragment_database(self) -> None:
         """Return the database file's free pages to the file system. Blocks the member."""
-        await self._call_method("maintenance/defragment", {}, object, _DEFRAGMENT_TIMEOUT_S)
+        await self._call_method("maintenance/defragment", {}, object, DEFRAGMENT_TIMEOUT_S)
 
     async def list_space_alarms(self) -> set[int]:
         """Return the IDs of the members, current or removed, whose NOSPACE alarm is active."""

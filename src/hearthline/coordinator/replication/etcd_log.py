@@ -27,6 +27,7 @@ from hearthline.coordinator.replication.log import (
     chain_record,
     check_page,
 )
+from hearthline.coordinator.replication.timing import POLL_INTERVAL_S, WATCH_FALLBACK_INTERVAL_S
 
 MAX_ELECTION_TIMEOUT_COUNT = 6  # etcd waits one to two timeouts before each of three attempts
 
@@ -35,8 +36,6 @@ _RECORD_PREFIX = b"hearthline/1/records/"
 _DIGEST_SIZE = 32
 _PAGE_RECORD_COUNT = 64
 _MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
-_POLL_INTERVAL_S = 0.5  # bounds the delay when the watch loses an event
-_WATCH_RETRY_S = 0.1
 _WATCHED_RECORD_COUNT = 16
 _MAX_ATTEMPT_COUNT = 3
 _READ_HEAD: Request = {"request_range": {"key": _HEAD_KEY, "serializable": True}}
@@ -114,7 +113,9 @@ class EtcdLog:
         while True:
             if self._last_read == (after, self._changed):
                 with suppress(TimeoutError):
-                    async with asyncio.timeout_at(min(deadline, loop.time() + _POLL_INTERVAL_S)):
+                    async with asyncio.timeout_at(
+                        min(deadline, loop.time() + WATCH_FALLBACK_INTERVAL_S)
+                    ):
                         await self._changed.wait()
             records = await self._read_page(after)
             if records or loop.time() >= deadline:
@@ -136,7 +137,7 @@ class EtcdLog:
             with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
                 async with self._client.session.post(url, data=body, timeout=timeout) as response:
                     await self._read_watch_stream(response.content)
-            await asyncio.sleep(_WATCH_RETRY_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _read_watch_stream(self, stream: aiohttp.StreamReader) -> None:
         buffer = bytearray()

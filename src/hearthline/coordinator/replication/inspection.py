@@ -13,6 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from hearthline.coordinator.replication.etcd_client import Member
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.timing import POLL_INTERVAL_S
 from hearthline.coordinator.replication.wal import RaftPosition, WalState, read_wal_state
 
 # This file marks a member directory, and its parent, once the member has served as a voter.
@@ -30,7 +31,6 @@ _OPTIONS: dict[str, object] = {
 }
 _APPLIED_INDEX_METRIC = "etcd_server_proposals_applied_total"
 _MAX_ERROR_SIZE = 600
-_POLL_INTERVAL_S = 0.02
 
 
 class VoterDisk(NamedTuple):
@@ -58,7 +58,7 @@ async def inspect_directory(launcher: EtcdLauncher, directory: Path) -> VoterDis
             assert process.stderr is not None
             while not process.stderr.at_eof():
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(_POLL_INTERVAL_S):
+                    async with asyncio.timeout(POLL_INTERVAL_S):
                         output += await process.stderr.read(2**16)
                 with suppress(aiohttp.ClientError):
                     applied_index = await _fetch_applied_index(Path(name))

@@ -15,8 +15,8 @@ import aiohttp
 from aiohttp import web
 from yarl import URL
 
-from hearthline.coordinator.replication.etcd_client import REQUEST_TIMEOUT_S
 from hearthline.coordinator.replication.peers import PeerGroup
+from hearthline.coordinator.replication.timing import REQUEST_TIMEOUT_S
 
 _CLUSTER_ID_HEADER = "X-Etcd-Cluster-ID"
 

@@ -23,21 +23,19 @@ from hearthline.coordinator.replication.inspection import (
 )
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.peers import (
-    POLL_INTERVAL_S,
     BootstrapConfig,
     PeerGroup,
     PeerState,
     Stage,
 )
 from hearthline.coordinator.replication.placeholders import replace_unresolvable_urls
+from hearthline.coordinator.replication.timing import MAINTENANCE_INTERVAL_S, POLL_INTERVAL_S
 from hearthline.coordinator.replication.wal import EMPTY_POSITION
 from hearthline.pool.files import write_atomically
 
 _logger = logging.getLogger(__name__)
 
 DATA_LOSS_MARKER = "accept-data-loss"
-_MAINTENANCE_INTERVAL_S = 2.0
-_MAX_LEADER_AGE_S = 1.0
 _MIN_FREE_SIZE = 256 * 2**20  # etcd reuses free pages, so only a large excess is defragmented
 _MAX_BACKOFF_EXPONENT = 5
 _MAX_STATUS_FAILURES = 3  # one timeout may only mean that this process was paused or overloaded
@@ -188,7 +186,7 @@ class MemberSupervisor:
         loop, poll_time = asyncio.get_running_loop(), 0.0
         while True:
             is_appending = loop.time() - self._log.record_time < 0.75 * self._election_s
-            is_current = loop.time() - poll_time < _MAX_LEADER_AGE_S
+            is_current = loop.time() - poll_time < MAINTENANCE_INTERVAL_S
             if not (is_appending and is_current and self._peers.state.stage is Stage.SERVING):
                 poll_time = loop.time()
                 with suppress(LogUnavailableError):
@@ -258,7 +256,7 @@ class MemberSupervisor:
             await asyncio.to_thread(write_atomically, path, b"")
         (self._directory / DATA_LOSS_MARKER).unlink(missing_ok=True)
         await self._delete_directories(keep=directory)
-        await _repeat_call(self._run_maintenance, _MAINTENANCE_INTERVAL_S)
+        await _repeat_call(self._run_maintenance, MAINTENANCE_INTERVAL_S)
 
     async def _run_maintenance(self) -> None:
         status = await self._client.get_status()
