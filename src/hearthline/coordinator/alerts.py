@@ -14,7 +14,7 @@ from hearthline.protocol.scoring.rules import list_scoring_warnings
 
 ENDPOINTS = EndpointTable()
 
-_DELAY_TIMEOUT_COUNT = 5  # task timeouts after the reveal deadline from which a round is delayed
+_DELAY_TIMEOUT_COUNT = 5  # a round is delayed this many task timeouts before it is overdue
 _MIN_REMAINING_ROUND_COUNT = 10
 _MAX_NAMED_KEY_COUNT = 10
 
@@ -37,7 +37,7 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
             for name in sorted(peers.urls.keys() - await peers.fetch_durable_indexes())
         ]
         status = machine.get_status()
-        alerts = [Alert("error", text) for text in (*errors, *_list_errors(machine, status))]
+        alerts = [Alert("error", text) for text in (*errors, *list_errors(machine, status))]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
         return msgspec.Raw(msgspec.json.encode(alerts))
 
@@ -47,11 +47,12 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     )
 
 
-def _list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
+def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
+    """Yield what stops rounds or removes redundancy, apart from unreachable coordinators."""
     if names := ", ".join(status.down_storage_nodes):
         yield f"Storage down: {names}. Restart them, or run `hearthline pool remove-storage`."
-    delay_ms = status.now_ms - status.reveal_deadline_ms
-    if machine.committees and delay_ms > _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms:
+    margin_ms = _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms
+    if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
         yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
         registry = machine.committees.registry
         keys = [

@@ -83,6 +83,11 @@ class StateMachine:
         return self._round.committees if self._round else None
 
     @property
+    def overdue_ms(self) -> int | None:
+        """`Round.overdue_ms` of the open round."""
+        return self._round.overdue_ms if self._round else None
+
+    @property
     def parameters(self) -> Parameters:
         """The parameters in force: those of the open round, else those of the next."""
         return self._round.opening.parameters if self._round else self.pool.parameters

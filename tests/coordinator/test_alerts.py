@@ -1,0 +1,26 @@
+from devtools.simulation import world
+from hearthline.coordinator.alerts import list_errors
+from hearthline.protocol import entries
+from tests.support.simulation import create_pool
+
+
+def collect_errors(pool):
+    """Return the first errors of a round, which is polled once per simulated second."""
+    pool.start_round(world.build_keys("worker", 8))
+    while pool.run_until_final(timeout_ms=1000) is None:
+        if errors := list(list_errors(pool.machine, pool.machine.get_status())):
+            return errors
+    return []
+
+
+def test_round_of_a_slow_model_raises_no_error():
+    pool = create_pool(7, evaluation_time_ms=20_000)
+    assert collect_errors(pool) == []
+    assert pool.machine.time_ms > 60_000
+
+
+def test_stalled_round_is_reported_before_it_is_overdue():
+    pool = create_pool(7)
+    pool.is_entry_lost = lambda entry: isinstance(entry, entries.ReportEntry)
+    assert "Round 1 is delayed" in collect_errors(pool)[0]
+    assert not pool.machine.get_status().is_overdue
