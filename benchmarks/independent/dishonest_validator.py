@@ -6,7 +6,7 @@ import contextlib
 import numpy as np
 from msgspec.structs import replace
 
-from hearthline.protocol.committees.tasks import AuditTask
+from hearthline.protocol.committees.tasks import AuditTask, ScoreTask
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import LeaveRequest
@@ -31,6 +31,8 @@ class DishonestRound(ValidatorRound):
         return "lie-and-leave" if number >= self.gross_round else MODES[number % len(MODES)]
 
     async def compute_rows(self, task):
+        if self.mode == "lie-and-leave" and isinstance(task, ScoreTask):
+            return [(norm + 1, *row) for norm, *row in await super().compute_rows(task)]
         if not isinstance(task, AuditTask):
             return await super().compute_rows(task)
         if self.mode == "audit-silence":

@@ -64,11 +64,11 @@ def test_a_failure_needs_more_auditors_than_a_pass():
 
 
 @pytest.mark.parametrize("strategy", ["skip_replays", "falsify_audits"])
-def test_auditors_that_guess_are_slashed_and_change_no_result(strategy):
+def test_auditors_that_guess_lose_their_pay_and_change_no_result(strategy):
     pool = create_pool(20)
     run_hostile_round(pool, strategy)
     record = run_hostile_round(pool, strategy)
-    assert all(result.slashed for result in split_results(pool, record)[0])
+    assert all(item.conviction and not item.reward for item in split_results(pool, record)[0])
     audits = record.body.audits + run_round(pool, 0).body.audits
     assert {(item.is_passed, is_honest_target(item.target)) for item in audits} == {
         (True, True),
@@ -144,13 +144,13 @@ def test_small_jury_does_not_limit_the_auditors():
     assert header.passed_audit_count and header.failed_audit_count
 
 
-def test_lying_auditor_is_slashed_although_the_quorum_needs_it():
+def test_lying_auditor_loses_its_pay_although_the_quorum_needs_it():
     pool, workers = create_pool(4, quorum_size=4), world.build_keys("worker", 4)
     pool.coalition = Coalition(
         "falsify_audits", frozenset(pool.validator_keys[:1]), frozenset(workers[:1])
     )
     record = run_round(pool, 4, contents={workers[0]: "copy"})
-    assert [bool(result.slashed) for result in record.body.validators] == [
+    assert [not result.reward for result in record.body.validators] == [
         True,
         False,
         False,

@@ -37,15 +37,23 @@ def test_dispute_count_is_bounded_by_colluders_at_any_worker_count(worker_count)
 
 
 @pytest.mark.parametrize(
-    "strategy",
-    ["lie_once", "hide_gross_errors", "copy_reports", "accuse_workers", "skip_computation"],
+    ("strategy", "is_exact"),
+    [
+        ("lie_once", True),
+        ("hide_gross_errors", True),
+        ("skip_computation", True),
+        ("copy_reports", False),
+        ("accuse_workers", False),
+    ],
 )
-def test_gross_lies_and_skipped_work_are_slashed(strategy):
+def test_gross_lies_and_skipped_work_cost_the_pay_and_exact_ones_the_stake(strategy, is_exact):
     pool = create_pool(40)
     colluders, honest = split_results(pool, run_hostile_round(pool, strategy, 200))
-    assert {(result.reward, result.slashed) for result in colluders} == {(0, 500_000_000)}
+    assert {(result.reward, result.slashed) for result in colluders} == {
+        (0, is_exact * 500_000_000)
+    }
     assert all(result.reward and not result.slashed for result in honest)
-    assert len(pool.machine.pool.get_active_validators()) == 34
+    assert len(pool.machine.pool.get_active_validators()) == 40 - is_exact * 6
 
 
 def test_absence_costs_pay_but_no_stake():
@@ -85,7 +93,7 @@ def test_round_waits_while_only_colluders_are_online():
 @pytest.mark.parametrize(
     "lie", [Action(GROSS_ERROR), Action(fails_row_checks=True), Action(skips_row_checks=True)]
 )
-def test_suspension_in_one_leaf_does_not_protect_a_gross_lie_in_another(lie):
+def test_small_error_in_one_leaf_does_not_protect_a_gross_lie_in_another(lie):
     pool = create_pool(20)
     liar = pool.validator_keys[0]
     pool.start_round(world.build_keys("worker", 200))
@@ -99,22 +107,16 @@ def test_suspension_in_one_leaf_does_not_protect_a_gross_lie_in_another(lie):
     # In one batch, with the liar's reports last, so that the small error gets the first dispute.
     for entry in validators.answer_tasks(pool.validator_keys[::-1]):
         pool.propose_entry(entry)
-    assert finish_round(pool).body.validators[0].slashed
+    result = finish_round(pool).body.validators[0]
+    assert result.conviction and not result.reward and bool(result.slashed) == bool(lie.error)
 
 
-def test_small_errors_suspend_without_slashing():
-    pool = create_pool(20)
-    colluders, _ = split_results(pool, run_hostile_round(pool, "avoid_slashing"))
-    assert all(item.conviction and not item.reward and not item.slashed for item in colluders)
-    assert len(pool.machine.pool.get_active_validators()) == 20
-
-
-def test_wrong_gradient_is_slashed_and_not_pooled():
+def test_wrong_gradient_costs_the_pay_and_is_not_pooled():
     honest_record = run_hostile_round(create_pool(7), "answer_last", 10)
     pool = create_pool(7)
     record = run_hostile_round(pool, "corrupt_gradients", 10)
     assert record.body.evidence.gradient == honest_record.body.evidence.gradient
-    assert [result.is_slashable for result in split_results(pool, record)[0]] == [True]
+    assert [result.reward for result in split_results(pool, record)[0]] == [0]
 
 
 def test_false_rows_are_confirmed_without_a_dispute():

@@ -19,7 +19,12 @@ from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
 from hearthline.protocol.committees.records import Answers
-from hearthline.protocol.committees.registry import OpenTask
+from hearthline.protocol.committees.registry import OpenTask, Penalty
+from hearthline.protocol.committees.reviews import (
+    apply_review,
+    get_tolerance,
+    list_inexact_conflicts,
+)
 from hearthline.protocol.committees.votes import Row, VoteResult, build_comparator
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.parameters import Parameters
@@ -68,8 +73,13 @@ class Agreement(OpenTask):
         self.counted: list[int] = []  # set by `lock_rows`
         self._context = context
         self._disputes = disputes
-        tolerance = context.rules.tolerance if checker is None else context.rules.row_tolerance
+        self._has_reviews = self.registry.opening.protocol_rules.slashes_only_exact_errors
+        self._review_tolerance = tolerance = get_tolerance(context.rules, checker)
+        if self._has_reviews and checker is None:  # only exact values are disputed
+            tolerance = tuple(limit and np.iinfo(np.int64).max for limit in tolerance)
         self._tolerance = np.array(tolerance, np.int64)
+        self._has_difference = False  # between any two reports, beyond `_review_tolerance`
+        self._reviewed_state: object = None
         self._is_close = build_comparator(tolerance)
         self._messages: dict[int, Signed[Report]] = {}
         self._conflicts: list[Conflict] = []
@@ -121,32 +131,52 @@ class Agreement(OpenTask):
         self._find_conflicts(validator, list(self.reports)[:-1])
 
     def is_lockable(self) -> bool:
-        """Return whether a quorum has reported, nobody dissents, and the grace period is over."""
-        suspended = self.registry.suspended
+        """Return whether a quorum has reported, no dissent is open, and grace is over."""
         return (
             self.has_quorum
             and self.registry.clock_ms >= self._compute_grace_end_ms()
-            and not any(suspended.isdisjoint(conflict.rows) for conflict in self._conflicts)
+            and self._is_undisputed()
+            and None not in self._get_reviewed_rows().values()
         )
+
+    def request_reviews(self) -> None:
+        """Request a review of the conflicts that no dispute removes."""
+        if not self._has_difference:
+            return
+        registry = self.registry
+        state = (len(self.reports), len(self._overrides), registry.suspended, registry.penalized)
+        if state != self._reviewed_state and self._is_undisputed():
+            self._reviewed_state = state
+            updates = {index: self.updates[index] for index in self._get_reviewed_rows()}
+            checker_rows = {
+                update.update_index: self._get_row(self.checker, index)
+                for index, update in updates.items()
+                if self.checker is not None
+            }
+            self._disputes.reviews.request_review([*updates.values()], self.checker, checker_rows)
 
     def lock_rows(self) -> Rows:
         """Close the task and return the agreed rows.
 
-        The rows of suspended assignees are compared with them, so that a small error, which only
-        suspends, does not protect a slashable one.
+        In version 2, the rows of suspended assignees are compared with them, so that a small
+        error, which only suspends, does not protect a slashable one.
         """
         registry, width = self.registry, len(self._tolerance)
         self.close_task()
         self.counted = [item for item in self.reports if item not in registry.suspended]
         medians = compute_medians(self.reports[item][:, :width] for item in self.counted)
+        for row_index, reviewed in self._get_reviewed_rows().items():
+            assert reviewed is not None
+            medians[row_index] = apply_review(medians[row_index], reviewed, self._review_tolerance)
         for row_index, (_, row) in self._overrides.items():
             medians[row_index] = row
         for validator in sorted(registry.suspended.intersection(self.reports)):
             row_index, _ = self._find_largest_difference(self.reports[validator], medians)
             description = f"update {self.updates[row_index].update_index}"
-            result = VoteResult(description, tuple(medians[row_index].tolist()), self._is_close)
+            row = tuple(medians[row_index].tolist())
+            result = VoteResult(description, row, self._is_close, Penalty.NONE)
             if row_index not in self._overrides:
-                result.suspend_if_deviating(
+                result.penalize_if_deviating(
                     registry, validator, self._get_row(validator, row_index)
                 )
         return medians
@@ -156,6 +186,20 @@ class Agreement(OpenTask):
         reports = tuple(self._messages[item] for item in self.counted if item in self._messages)
         overrides = tuple((index, override[0]) for index, override in self._overrides.items())
         return Answers(self.draw_count, reports, overrides)
+
+    def _is_undisputed(self) -> bool:
+        return all(map(self._disputes.list_penalized_parties, self._conflicts))
+
+    def _get_reviewed_rows(self) -> dict[int, Row | None]:
+        """Return the review's result, once there is one, for each row index that needs it."""
+        if not (self._has_reviews and self._has_difference):
+            return {}
+        suspended, reviews = self.registry.suspended, self._disputes.reviews
+        reports = [rows for validator, rows in self.reports.items() if validator not in suspended]
+        return {
+            index: reviews.get_row(self.checker, self.updates[index].update_index)
+            for index in list_inexact_conflicts(reports, self._review_tolerance)
+        }
 
     def _compute_grace_end_ms(self) -> float:
         if not (awaited := self.awaited):
@@ -189,8 +233,9 @@ class Agreement(OpenTask):
             return
         rows, width = self.reports[validator], len(self._tolerance)
         differences = np.abs(np.array([self.reports[other] for other in others]) - rows)
-        differs = (differences[..., :width] > self._tolerance).any(axis=(1, 2))
+        differs = (differences[..., :width] > self._review_tolerance).any(axis=(1, 2))
         for other in itertools.compress(others, np.ravel(differs)):
+            self._has_difference = True
             row_index, distance = self._find_largest_difference(rows, self.reports[other])
             if distance <= 1:
                 continue
@@ -216,5 +261,5 @@ class Agreement(OpenTask):
         return [
             item
             for item in validators
-            if result.suspend_if_deviating(self.registry, item, self._get_row(item, row_index))
+            if result.penalize_if_deviating(self.registry, item, self._get_row(item, row_index))
         ]

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_SIZE
@@ -78,6 +79,7 @@ class Committees:
         self.attempt_index = -1
         # By validator: (is_slashable, reason) of those that the quorum needed for a new attempt.
         self._deferred_reasons: dict[int, tuple[bool, str]] = {}
+        self._deferred_suspensions: frozenset[int] = frozenset()
         self.is_complete = False  # once set, no answer changes a result
         self._seed = round_seed
         self._audits = Audits(self.registry, round_seed)
@@ -168,7 +170,9 @@ class Committees:
         if self._retry_ms is not None:
             if registry.clock_ms >= self._retry_ms:
                 self._retry_ms = None
+                suspended = registry.suspended | self._deferred_suspensions
                 self._deferred_reasons = self._collect_suspensions()
+                self._deferred_suspensions = suspended.intersection(self._deferred_reasons)
                 registry.clear_suspensions()
                 self._start_attempt()
             return
@@ -189,7 +193,7 @@ class Committees:
             self._audits.discard_results()
         elif self.attempt and self.attempt.is_complete:
             self.is_complete = True
-            deferred_count = len(self._deferred_reasons.keys() - registry.suspended)
+            deferred_count = len(self._deferred_suspensions - registry.suspended)
             registry.suspension_limit = (
                 compute_max_suspended_count(len(registry.keys)) - deferred_count
             )
@@ -260,7 +264,8 @@ class Committees:
         """Return the results so far."""
         attempt = self.attempt
         evidence = attempt.build_evidence() if attempt else Evidence()
-        evidence = replace(evidence, audits=self._audits.build_evidence())
+        reviews = attempt.waves.disputes.reviews.build_evidence() if attempt else ()
+        evidence = replace(evidence, audits=self._audits.build_evidence(), reviews=reviews or UNSET)
         audits, unfinished_audits = self._audits.list_requested_results()
         evaluation = attempt.evaluation.result if attempt else None
         return CommitteeResults(
@@ -327,12 +332,12 @@ class Committees:
 
     def _is_mass_suspension(self) -> bool:
         limit = compute_max_suspended_count(len(self.registry.keys))
-        return len(self.registry.suspended.union(self._deferred_reasons)) > limit
+        return len(self.registry.suspended | self._deferred_suspensions) > limit
 
     def _collect_suspensions(self) -> dict[int, tuple[bool, str]]:
-        """Return each validator's worst suspension in any attempt, unless too many have one."""
+        """Return each validator's worst penalty in any attempt, unless too many are suspended."""
         suspensions = dict(self._deferred_reasons)
-        for validator in self.registry.suspended:
+        for validator in self.registry.penalized:
             statistics = self.registry.statistics[validator]
             current = (statistics.is_slashable, statistics.suspension_reason or "")
             suspensions[validator] = max(current, suspensions.get(validator, current))

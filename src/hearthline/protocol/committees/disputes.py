@@ -1,20 +1,16 @@
 """Disputes: votes that decide which of two conflicting reports is wrong."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from hearthline.protocol.committees.context import (
-    AttemptContext,
-    RevealedUpdate,
-    build_update_event,
-)
+from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.records import DisputeRecord, RepeatEvidence
-from hearthline.protocol.committees.tasks import MeasureTask, RowTask
+from hearthline.protocol.committees.registry import Penalty
+from hearthline.protocol.committees.reviews import Reviews, build_update_question
 from hearthline.protocol.committees.votes import (
     SLASHING_DISTANCE,
     SUSPENSION_DISTANCE,
     Comparator,
-    Question,
     Row,
     Vote,
     VoteResult,
@@ -47,11 +43,12 @@ class _Dispute:
 class Disputes:
     """Runs disputes on a maximal matching of the conflicts.
 
-    Each conclusive dispute has a party that is suspended, or becomes slashable, while it is the
+    Each conclusive dispute has a party that is penalized, or becomes slashable, while it is the
     party of no other. Hence dispute_count <= 2 * dishonest_count.
     """
 
     def __init__(self, context: AttemptContext) -> None:
+        self.reviews = Reviews(context)
         self._context = context
         self._registry = context.registry
         self._conflicts: list[Conflict] = []
@@ -67,8 +64,15 @@ class Disputes:
         """Queue `conflict` for a dispute."""
         self._conflicts.append(conflict)
 
+    def list_penalized_parties(self, conflict: Conflict) -> frozenset[int]:
+        """Return the parties that already have the penalty for losing `conflict`."""
+        registry = self._registry
+        penalized = registry.suspended if conflict.checker is None else registry.penalized
+        return penalized.intersection(conflict.rows)
+
     def advance_disputes(self) -> None:
         """Apply new results, and open a dispute for each conflict whose parties have none."""
+        self.reviews.advance_reviews()
         for dispute in list(self._open_disputes):
             if result := dispute.vote.advance_vote():
                 self._apply_result(dispute, result)
@@ -112,30 +116,23 @@ class Disputes:
         )
 
     def _is_unresolved(self, conflict: Conflict) -> bool:
-        """Return whether a result must suspend a further party, or make one slashable."""
-        suspended = self._registry.suspended.intersection(conflict.rows)
-        if conflict.is_obsolete or len(suspended) != 1:
-            return not (conflict.is_obsolete or suspended)
+        """Return whether a result must penalize a further party, or make one slashable."""
+        penalized = self.list_penalized_parties(conflict)
+        has_one_penalty = self._registry.opening.protocol_rules.slashes_only_exact_errors
+        if conflict.is_obsolete or len(penalized) != 1 or has_one_penalty:
+            return not (conflict.is_obsolete or penalized)
         # A committee compares its suspended members' rows with its median, without a dispute.
-        if conflict.apply_result or self._registry.statistics[min(suspended)].is_slashable:
+        if conflict.apply_result or self._registry.statistics[min(penalized)].is_slashable:
             return False
         first, second = conflict.rows.values()
         return not conflict.is_close(first, second, SLASHING_DISTANCE + SUSPENSION_DISTANCE)
 
     def _open_dispute(self, conflict: Conflict) -> None:
         context, index = self._context, len(self._disputes)
-        updates = (build_update_event(context.draws, conflict.update, conflict.checker),)
-        task_type: type[MeasureTask | RowTask] = (
-            MeasureTask if conflict.checker is None else RowTask
-        )
-        name = "the measurement" if conflict.checker is None else "a row check"
-        question = Question(
-            description=f"{name} of update {conflict.update.update_index}",
-            build_task=lambda task_id: task_type(task_id, updates),
-            subject=context.compute_subject(task_type, updates),
-            value_count=len(next(iter(conflict.rows.values()))),
+        question = replace(
+            build_update_question(context, [conflict.update], conflict.checker),
             is_close=conflict.is_close,
-            work_ms=context.download_ms + context.measure_ms,
+            penalty=Penalty.STAKE if conflict.checker is None else Penalty.NONE,
         )
         order = context.draws.iterate_dispute_voters(index)
         dispute = _Dispute(index, conflict, open_majority_vote(self._registry, order, question))
@@ -145,11 +142,14 @@ class Disputes:
             self._registry.statistics[party].dispute_count += 1
 
     def _apply_result(self, dispute: _Dispute, result: VoteResult) -> None:
-        conflict = dispute.conflict
+        conflict, rules = dispute.conflict, self._registry.opening.protocol_rules
+        if conflict.checker is not None and rules.slashes_only_exact_errors:
+            # Even without a majority, a party is penalized, so that disputes stay bounded.
+            result = replace(result, penalty=Penalty.PAY, is_conclusive=True)
         suspended = [
             party
             for party, row in conflict.rows.items()
-            if result.suspend_if_deviating(self._registry, party, row)
+            if result.penalize_if_deviating(self._registry, party, row)
         ]
         if conflict.apply_result:
             suspended += conflict.apply_result(dispute.index, result)

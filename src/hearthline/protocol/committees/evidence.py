@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 
-from hearthline.protocol.committees import audits, step_search
+from hearthline.protocol.committees import audits, reviews, step_search
 from hearthline.protocol.committees.agreement import Rows, compute_medians, compute_quorum
 from hearthline.protocol.committees.committees import compute_max_suspended_count
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
@@ -73,9 +73,13 @@ class _EvidenceChecker:
         self._indexes = {key: index for index, key in enumerate(keys)}
         self._draws = Draws(self._body.seed, self._parameters, len(keys), len(self._body.updates))
         self._subjects = Subjects(self._opening, self._body.challenge)
-        self._suspended = {
-            self._indexes[item.key] for item in self._body.validators if item.conviction
-        }
+        results = list(enumerate(self._body.validators))
+        self._suspended = {index for index, item in results if item.conviction}
+        self._void_checkers: set[int] = set()  # whose failed row checks a leaf may have ignored
+        if self._opening.protocol_rules.slashes_only_exact_errors:
+            self._void_checkers = self._suspended
+            self._suspended = {index for index, item in results if item.is_slashable}
+        self._reviewed_rows: dict[tuple[int | None, int], list[int]] = {}
         self._majority = (len(keys) - len(self._suspended)) // 2 + 1
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
         self._confirmed_rows: dict[tuple[int | None, int], Rows | None] = {}  # None: overridden
@@ -88,6 +92,7 @@ class _EvidenceChecker:
             yield "the round has no score batch, but evidence other than of audits"
             return
         yield from self._run_checks("dispute", self._check_dispute, enumerate(evidence.disputes))
+        yield from self._run_checks("review", self._check_review, zip(evidence.reviews or ()))
         yield from self._run_checks(
             "confirmation", self._check_confirmation, zip(evidence.confirmations)
         )
@@ -191,6 +196,24 @@ class _EvidenceChecker:
         reports = self._decode_answers(dispute.answers, order, lambda _: subject, shape)
         self._dispute_rows[index] = (dispute, compute_medians(reports.values())[0].tolist())
 
+    def _check_review(self, review: RepeatEvidence) -> None:
+        _require(self._opening.protocol_rules.slashes_only_exact_errors, "version 2 has none")
+        indexes, checker = review.update_indexes, review.checker
+        task_type = MeasureTask if checker is None else RowTask
+        subject = self._compute_subject(task_type, self._list_updates(indexes), checker)
+        lead = reviews.compute_review_lead(self._parameters, review.answers.draw_count)
+        reports = self._decode_answers(
+            review.answers,
+            self._iterate_committee(indexes),
+            lambda _: subject,
+            (len(indexes), len(reviews.get_tolerance(self._rules, checker))),
+            lambda count: min(self._majority, (count + lead + 1) // 2),
+            reviews.compute_review_lead(self._parameters),
+        )
+        for index, row in zip(indexes, compute_medians(reports.values()).tolist(), strict=True):
+            _require((checker, index) not in self._reviewed_rows, f"update {index} has two")
+            self._reviewed_rows[checker, index] = row
+
     def _list_overrides(
         self, task: LeafEvidence | RepeatEvidence, checker: int | None
     ) -> dict[int, list[int]]:
@@ -218,6 +241,8 @@ class _EvidenceChecker:
         overrides = self._list_overrides(confirmation, checker)
         for row_index, index in enumerate(indexes):
             rows = np.array([report[row_index] for report in reports.values()])
+            if reviewed := self._reviewed_rows.get((checker, index)):
+                rows = np.array([reviewed])
             is_compared = reports and row_index not in overrides
             self._confirmed_rows[checker, index] = rows if is_compared else None
 
@@ -246,7 +271,12 @@ class _EvidenceChecker:
             compute_medians(measurements).tolist(),
             self._list_overrides(leaf, None),
         )
-        do_match = (np.ptp(measurements, axis=0) <= self._rules.tolerance).all(axis=1)
+        tolerance, ranges = self._rules.tolerance, np.ptp(measurements, axis=0)
+        for row_index in reviews.list_inexact_conflicts(list(measurements), tolerance):
+            if reviewed := self._reviewed_rows.get((None, indexes[row_index])):
+                medians[row_index] = reviews.apply_review(medians[row_index], reviewed, tolerance)
+                ranges[row_index, np.flatnonzero(tolerance)] = 0
+        do_match = (ranges <= tolerance).all(axis=1)
         are_failed = (values[..., ROW_ERROR_COLUMN] > self._rules.max_row_error).T.tolist()
         for row_index, index in enumerate(indexes):
             result, name = self._body.updates[index], f"update {index}"
@@ -259,6 +289,8 @@ class _EvidenceChecker:
             )
             _require(result.scorers == scorers, f"the scorers of {name} are {scorers}")
             checkers = list(itertools.compress(scorers, are_failed[row_index]))
+            if not result.has_false_row:
+                checkers = [item for item in checkers if item not in self._void_checkers]
             _require(result.has_false_row == bool(checkers), f"has_false_row of {name} is wrong")
             is_confirmed = len(checkers) in (0, len(scorers)) or any(
                 self._is_confirmed(item, index, reports[item][row_index, MEASUREMENT_WIDTH:])

@@ -43,7 +43,7 @@ class GradientVote(Vote):
         self.draw_missing(len(registry.keys))
 
     def get_required_lead(self, cluster: list[int]) -> int:
-        """Return `committee_size`, or more if the result would suspend a validator."""
+        """Return `committee_size`, or more if the result would penalize a validator."""
         parameters = self.registry.parameters
         lead = compute_suspension_lead(parameters.jury_size) if self.has_dissent(cluster) else 0
         return max(parameters.committee_size, lead)

@@ -134,9 +134,10 @@ class Leaf(Agreement):
     def advance_leaf(self) -> bool:
         """Open the confirmations and backups that are needed; return whether the leaf locks."""
         registry, progress, suspended = self.registry, self.progress, self.registry.suspended
+        self.request_reviews()
         state = (
             len(self.reports),
-            len(suspended),
+            len(suspended) + len(registry.penalized),
             progress.end_ms,
             progress.missing_reporter_count,
             len(registry.unresponsive),
@@ -160,7 +161,8 @@ class Leaf(Agreement):
             registry.statistics[validator].missed_count += 1
             registry.unresponsive.add(validator)
         rows = self.lock_rows().tolist()
-        failed_rows = set().union(*(self._failed_rows[item] for item in self.counted))
+        checkers = set(self.counted) - registry.penalized
+        failed_rows = set().union(*(self._failed_rows[item] for item in checkers))
         self.results = [
             MeasuredUpdate(update, Measurement(*row), index in failed_rows)
             for index, (update, row) in enumerate(zip(self.updates, rows, strict=True))
@@ -170,16 +172,20 @@ class Leaf(Agreement):
     def advance_confirmations(self) -> bool:
         """Lock the finished confirmations, and return whether none is open.
 
-        That of a suspended checker continues, since it may still prove a slashable error.
+        In version 2, that of a suspended checker continues, since it may prove a slashable error.
         """
+        registry = self.registry
         for confirmation in (item for item in self.confirmations if item.is_open):
             assert confirmation.checker is not None
-            if self.registry.statistics[confirmation.checker].is_slashable:
+            is_void = self._has_reviews and confirmation.checker in registry.penalized
+            if is_void or registry.statistics[confirmation.checker].is_slashable:
                 confirmation.close_task()
             elif confirmation.is_lockable():
                 confirmation.lock_rows()
-            elif self.registry.suspended:
-                confirmation.draw_missing(len(self.registry.keys))
+            else:
+                confirmation.request_reviews()
+                if registry.suspended:
+                    confirmation.draw_missing(len(registry.keys))
         return not any(item.is_open for item in self.confirmations)
 
     def get_subject(self, validator: int) -> Digest | None:
@@ -237,7 +243,7 @@ class Leaf(Agreement):
 
     def _open_confirmations(self) -> None:
         """Confirm one failed check of each update, unless every reporter's own check failed."""
-        suspended = self.registry.suspended
+        suspended, penalized = self.registry.suspended, self.registry.penalized
         failed_rows = {
             item: rows for item, rows in self._failed_rows.items() if item not in suspended
         }
@@ -245,10 +251,10 @@ class Leaf(Agreement):
             return
         covered = set.intersection(*failed_rows.values())
         for confirmation in self.confirmations:
-            if confirmation.checker not in suspended:
+            if confirmation.checker not in penalized:
                 covered.update(confirmation.row_indexes)
         for checker, rows in failed_rows.items():
-            if row_indexes := sorted(rows - covered):
+            if checker not in penalized and (row_indexes := sorted(rows - covered)):
                 covered |= rows
                 self.confirmations.append(
                     Confirmation(self._context, self._disputes, self, checker, row_indexes)

@@ -3,15 +3,60 @@
 from collections.abc import Iterable, Iterator
 
 from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
-from hearthline.protocol.committees.messages import Report, SumClaim
-from hearthline.protocol.committees.records import Evidence
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.committees.records import Evidence, RepeatEvidence
+from hearthline.protocol.committees.reviews import get_tolerance
 from hearthline.protocol.committees.step_search import compute_step_part_count
+from hearthline.protocol.committees.votes import (
+    SUSPENSION_DISTANCE,
+    Row,
+    build_comparator,
+    compute_median,
+)
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 
 SignedAnswer = Signed[Report] | Signed[SumClaim]
+_ReviewResults = dict[tuple[int | None, int], Row]  # by (checker, update index)
+
+
+def _list_rows(rules: ScoringRules, task: RepeatEvidence, report: Signed[Report]) -> list[Row]:
+    """Return the reviewable columns of `report`; zeros if it is malformed, which `verify` finds."""
+    count, width = len(task.update_indexes), len(get_tolerance(rules, task.checker))
+    for column_count in (width, Leaf.column_count):
+        if (rows := decode_rows(report.body.values, (count, column_count))) is not None:
+            return list(map(tuple, rows[:, :width].tolist()))
+    return [(0,) * width] * count
+
+
+def _compute_review_results(
+    rules: ScoringRules, reviews: Iterable[RepeatEvidence]
+) -> _ReviewResults:
+    results = {}
+    for review in reviews:
+        reports = [_list_rows(rules, review, report) for report in review.answers.reports]
+        for index, *rows in zip(review.update_indexes, *reports, strict=True):
+            if rows:
+                results[review.checker, index] = compute_median(rows)
+    return results
+
+
+def _pay_rows(
+    rules: ScoringRules, task: RepeatEvidence, results: _ReviewResults, token_count: int
+) -> Iterator[tuple[Iterable[SignedAnswer], int]]:
+    """Pay `token_count` for each reported row of `task` that no review contradicts."""
+    expected_rows = [results.get((task.checker, index)) for index in task.update_indexes]
+    if not any(expected_rows):
+        yield task.answers.reports, len(expected_rows) * token_count
+        return
+    is_close = build_comparator(get_tolerance(rules, task.checker))
+    for report in task.answers.reports:
+        pairs = zip(_list_rows(rules, task, report), expected_rows, strict=True)
+        count = sum(not item or is_close(row, item, SUSPENSION_DISTANCE) for row, item in pairs)
+        yield [report], count * token_count
 
 
 def iterate_paid_answers(
@@ -22,12 +67,14 @@ def iterate_paid_answers(
     step_tokens = spec.batch_token_count // compute_step_part_count(spec, opening)
     groups: list[tuple[Iterable[SignedAnswer], int]] = [(evidence.sums, measure_tokens)]
     groups += [(claims, count_gradient_tokens(spec)) for claims in evidence.gradients]
+    reviews = evidence.reviews or ()
+    results = _compute_review_results(rules, reviews)
     for leaf in evidence.leaves:
-        token_count = len(leaf.update_indexes) * (measure_tokens + row_tokens)
-        groups.append((leaf.answers.reports, token_count))
-    for repeat in evidence.confirmations + evidence.disputes:
-        token_count = measure_tokens if repeat.checker is None else row_tokens
-        groups.append((repeat.answers.reports, len(repeat.update_indexes) * token_count))
+        task = RepeatEvidence(leaf.update_indexes, None, leaf.answers)
+        groups += _pay_rows(rules, task, results, measure_tokens + row_tokens)
+    for task in evidence.confirmations + evidence.disputes + reviews:
+        token_count = measure_tokens if task.checker is None else row_tokens
+        groups += _pay_rows(rules, task, results, token_count)
     groups += [(answers.reports, step_tokens) for answers in evidence.steps]
     if evidence.evaluation:
         groups.append((evidence.evaluation.reports, spec.batch_token_count))

@@ -15,8 +15,8 @@ class ValidatorResult(msgspec.Struct, frozen=True, kw_only=True):
     missed_seat_count: int
     dispute_count: int
     token_count: int  # self-reported
-    pay_units: int  # the tokens of its counted answers; 0 if suspended
-    conviction: str | None  # why the validator was suspended
+    pay_units: int  # the tokens of its counted answers; 0 if penalized
+    conviction: str | None  # why the validator was penalized
     is_slashable: bool
     slashed: int = 0
     reward: int = 0
@@ -60,6 +60,8 @@ class AuditRequest(msgspec.Struct, frozen=True):
     target: AuditTarget
     auditor_count: int
     progress: AuditProgress | None = None
+    tolerance: float | None = None  # the `audit_tolerance` of the target's round, if it has changed
+    is_stalled: bool = False  # set at the end of a round in which the audit made no progress
 
 
 class AuditResult(msgspec.Struct, frozen=True):
@@ -67,6 +69,7 @@ class AuditResult(msgspec.Struct, frozen=True):
 
     target: AuditTarget
     is_passed: bool
+    tolerance: float | msgspec.UnsetType = msgspec.UNSET  # if not this round's `audit_tolerance`
 
 
 class Answers(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -114,6 +117,7 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     steps: tuple[Answers, ...] = ()  # by step, then by part of the batch
     evaluation: Answers | None = None
     audits: tuple[AuditEvidence, ...] = ()
+    reviews: tuple[RepeatEvidence, ...] | msgspec.UnsetType = msgspec.UNSET  # unset if none
 
 
 class LeafView(msgspec.Struct, frozen=True):

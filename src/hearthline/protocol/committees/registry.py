@@ -4,6 +4,7 @@ import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from hearthline.protocol.committees.costs import CostModel
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
@@ -13,6 +14,14 @@ from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
+
+
+class Penalty(Enum):
+    """What a wrong answer costs. Version 2 suspends for every kind, and slashes gross errors."""
+
+    NONE = auto()  # a model pass on weights that workers choose, where rounding has no bound
+    PAY = auto()  # a model pass on the published model: the round's pay, and later row checks
+    STAKE = auto()  # an exact function of signed inputs: suspension and slashing
 
 
 @dataclass(slots=True)
@@ -41,6 +50,7 @@ class TaskRegistry:
         self.notified: set[int] = set()
         self.statistics = [ValidatorStatistics() for _ in keys]
         self.suspended: frozenset[int] = frozenset()
+        self.penalized: frozenset[int] = frozenset()  # suspended, or without the round's pay
         self.suspension_limit = len(keys)  # lowered once a new attempt is no longer possible
         self.unresponsive: set[int] = set()  # missed a grace period, and have not answered since
         self.open_tasks: dict[int, OpenTask] = {}
@@ -68,10 +78,17 @@ class TaskRegistry:
         if validator not in self.suspended or is_slashable > statistics.is_slashable:
             statistics.suspension_reason, statistics.is_slashable = reason, is_slashable
             self.suspended |= {validator}
+            self.penalized |= {validator}
+
+    def forfeit_pay(self, validator: int, reason: str) -> None:
+        """Take the round's pay of `validator`. Its answers still count, but not its row checks."""
+        if validator not in self.penalized:
+            self.statistics[validator].suspension_reason = reason
+            self.penalized |= {validator}
 
     def clear_suspensions(self) -> None:
-        """Discard every suspension."""
-        self.suspended = frozenset()
+        """Discard every penalty."""
+        self.suspended = self.penalized = frozenset()
         for statistics in self.statistics:
             statistics.suspension_reason, statistics.is_slashable = None, False
 

@@ -3,6 +3,7 @@
 import functools
 
 from hearthline.protocol.committees.context import AttemptContext
+from hearthline.protocol.committees.registry import Penalty
 from hearthline.protocol.committees.tasks import EvaluationTask, StepTask
 from hearthline.protocol.committees.votes import (
     Question,
@@ -30,6 +31,7 @@ def open_evaluation_vote(context: AttemptContext) -> Vote:
             [compute_loss_tolerance(registry.opening.reference, token_count)]
         ),
         work_ms=registry.costs.estimate_compute_ms(token_count),
+        penalty=Penalty.NONE,
     )
     order = context.draws.iterate_loss_voters(EVALUATION_VOTE_INDEX)
     return open_majority_vote(registry, order, question)
@@ -113,6 +115,7 @@ class StepSearch:
                 value_count=1,
                 is_close=build_comparator([tolerance]),
                 work_ms=registry.costs.estimate_compute_ms(token_count) + context.download_ms,
+                penalty=Penalty.NONE,
             )
             order = context.draws.iterate_loss_voters(len(self.votes))
             self.votes.append(open_majority_vote(registry, order, question))

@@ -15,7 +15,7 @@ from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
 from hearthline.protocol.committees.records import Answers
-from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
+from hearthline.protocol.committees.registry import OpenTask, Penalty, TaskRegistry
 from hearthline.protocol.committees.tasks import Task
 from hearthline.protocol.crypto import Digest
 
@@ -69,25 +69,31 @@ def join_sketches(*sketches: bytes) -> Row:
 
 @dataclass(frozen=True, slots=True)
 class VoteResult:
-    """The row that a vote or a committee agreed on. An inconclusive one suspends nobody."""
+    """The row that a vote or a committee agreed on. An inconclusive one penalizes nobody."""
 
     description: str
     row: Row
     is_close: Comparator
+    penalty: Penalty
     is_conclusive: bool = True
 
-    def suspend_if_deviating(self, registry: TaskRegistry, validator: int, row: Row) -> bool:
-        """Suspend `validator` if `row` is beyond SUSPENSION_DISTANCE; return whether it is.
+    def penalize_if_deviating(self, registry: TaskRegistry, validator: int, row: Row) -> bool:
+        """Penalize `validator` if `row` is beyond SUSPENSION_DISTANCE; return whether it is.
 
         Reports conflict when they differ by more than the tolerance, so one of them always is.
         """
         if not self.is_conclusive or self.is_close(row, self.row, SUSPENSION_DISTANCE):
             return False
-        registry.suspend_validator(
-            validator,
-            f"reported {list(row)} for {self.description}; the agreed values are {list(self.row)}",
-            is_slashable=not self.is_close(row, self.row, SLASHING_DISTANCE),
+        reason = (
+            f"reported {list(row)} for {self.description}; the agreed values are {list(self.row)}"
         )
+        if not registry.opening.protocol_rules.slashes_only_exact_errors:
+            is_slashable = not self.is_close(row, self.row, SLASHING_DISTANCE)
+            registry.suspend_validator(validator, reason, is_slashable=is_slashable)
+        elif self.penalty is Penalty.STAKE:
+            registry.suspend_validator(validator, reason, is_slashable=True)
+        elif self.penalty is Penalty.PAY:
+            registry.forfeit_pay(validator, reason)
         return True
 
 
@@ -101,6 +107,7 @@ class Question:
     value_count: int
     is_close: Comparator
     work_ms: int  # of the slowest supported validator
+    penalty: Penalty = Penalty.PAY
 
 
 class Vote(OpenTask):
@@ -121,24 +128,32 @@ class Vote(OpenTask):
         if not self.is_open:
             return self.result
         registry, is_expired = self.registry, self._is_expired()
-        state = (len(self.rows), self.draw_count, len(registry.suspended), is_expired)
+        state = (
+            len(self.rows),
+            self.draw_count,
+            registry.suspended,
+            registry.penalized,
+            is_expired,
+        )
         if state == self._counted_state:
             return None
         self._counted_state = state
-        voters = [validator for validator in self.rows if validator not in registry.suspended]
+        voters = self._list_voters()
         if voters and not self.count_missing(self.awaited):
             self._set_result(self._find_cluster(), is_conclusive=True)
             return self.result
-        max_draw_count = min(self.get_max_draw_count(), len(registry.keys))
-        self.draw_missing(max_draw_count)
-        is_split = self.draw_count >= max_draw_count and self.count_missing(frozenset()) > 0
+        self.draw_missing(self.get_max_draw_count())
+        is_split = self._is_split(self._find_cluster())
         if (is_split or is_expired) and len(voters) > len(self.awaited):
             self._set_result(voters, is_conclusive=False)
         return self.result
 
     def count_missing(self, absent: Set[int]) -> int:
         """Assume that all other awaited assignees join the largest group of matching answers."""
-        registry, cluster = self.registry, self._find_cluster()
+        return self._count_missing_matches(self._find_cluster(), absent)
+
+    def _count_missing_matches(self, cluster: list[int], absent: Set[int]) -> int:
+        registry = self.registry
         match_count = len(cluster) + len(self.awaited - absent)
         lead = 2 * match_count - len(self.assigned_ms.keys() - registry.suspended)
         majority = (len(registry.keys) - len(registry.suspended)) // 2 + 1
@@ -153,8 +168,8 @@ class Vote(OpenTask):
         return 1
 
     def has_dissent(self, cluster: list[int]) -> bool:
-        """Return whether the result of `cluster` would suspend a validator."""
-        others = self.rows.keys() - self.registry.suspended - set(cluster)
+        """Return whether the result of `cluster` would penalize a further validator."""
+        others = self.rows.keys() - self.registry.penalized - set(cluster)
         if not others:
             return False
         median, is_close = (
@@ -208,6 +223,14 @@ class Vote(OpenTask):
         reports = tuple(entry.message for entry in entries if isinstance(entry, ReportEntry))
         return Answers(self.draw_count, reports)
 
+    def _list_voters(self) -> list[int]:
+        return [validator for validator in self.rows if validator not in self.registry.suspended]
+
+    def _is_split(self, cluster: list[int]) -> bool:
+        """Return whether the draws are used up, and the awaited could not complete `cluster`."""
+        is_drawn = self.draw_count >= min(self.get_max_draw_count(), len(self.registry.keys))
+        return is_drawn and self._count_missing_matches(cluster, frozenset()) > 0
+
     def _find_cluster(self) -> list[int]:
         """Return the most unsuspended validators whose answers match one of them."""
         suspended = self.registry.suspended
@@ -227,10 +250,12 @@ class Vote(OpenTask):
     def _set_result(self, voters: list[int], *, is_conclusive: bool) -> None:
         question, median = self.question, compute_median(self.rows[item] for item in voters)
         self.counted = voters
-        self.result = VoteResult(question.description, median, question.is_close, is_conclusive)
+        self.result = VoteResult(
+            question.description, median, question.is_close, question.penalty, is_conclusive
+        )
         self.close_task()
         for validator, row in self.rows.items():
-            self.result.suspend_if_deviating(self.registry, validator, row)
+            self.result.penalize_if_deviating(self.registry, validator, row)
 
 
 def open_majority_vote(registry: TaskRegistry, order: Iterator[int], question: Question) -> Vote:
