@@ -50,19 +50,21 @@ async def upgrade_pool(
 ) -> UpgradeResult:
     """Log the pool's upgrade, with the parameter `assignments`. The pool stays paused.
 
-    The log entry is the last step, so an interrupted upgrade can be repeated.
+    An interrupted upgrade can be repeated.
     """
     coordinator = connection.coordinator
     status = await coordinator.get_status()
     if status.protocol_version == PROTOCOL_VERSION:
-        return UpgradeResult(PROTOCOL_VERSION, [], ["The pool is already upgraded; no changes."])
+        changes = await apply_assignments(connection, pool, assignments)
+        return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])
     previous, notes = await coordinator.get_parameters(), []
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
-        if assignments:
-            await apply_assignments(connection, pool, assignments)
+        override_parameters(previous, assignments)  # refuses a bad one before anything is logged
         await connection.append_entry(SetProtocolVersion(PROTOCOL_VERSION))
+        # Only version 3 keeps the parameters under which pending pay was earned.
+        await apply_assignments(connection, pool, assignments)
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
     tables = msgspec.to_builtins([previous, await coordinator.get_parameters()])
     return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
