@@ -149,6 +149,7 @@ class SimulatedPool:
             node.name for node in world.STORAGE_NODES if node.name not in self.down_storage_nodes
         )
         batch = [*self._proposals, *(entries.HeartbeatEntry(name, now_ms) for name in names)]
+        batch += map(entries.StorageStopped, sorted(self.down_storage_nodes))
         self._proposals = []
         self.log.append(
             entries.Batch(now_ms, [item for item in batch if not self.is_entry_lost(item)])

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from devtools.simulation import world
-from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
+from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes, StorageStopped
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Extension, ExtensionCause, Phase
@@ -97,18 +97,31 @@ def test_commit_is_late_after_a_log_gap_that_began_after_the_send_by_time():
 
 
 @pytest.mark.parametrize(
-    ("node_count", "duration_ms", "expected_seal_ms"),
+    ("node_count", "lead_ms", "duration_ms", "expected_seal_ms"),
     [
-        (1, 10**9, 2750),
-        (2, 10**9, 2750),
-        (3, 8000, 7500),  # so many are awaited, and return
-        (3, 10**9, 20_500),
+        (2, 8000, 10**9, 250),  # down by the send-by time
+        (1, 7000, 13_000, 6000),  # down after it, and returns
+        (2, 500, 10**9, 2 * FAILOVER_MS + 500),
+        (3, 500, 18_000, 17_500),  # so many are awaited for longer, and return
+        (3, 500, 10**9, 20_500),
     ],
 )
-def test_seal_waits_for_down_nodes_only_if_many_failed(node_count, duration_ms, expected_seal_ms):
-    heartbeats = silence_nodes(dict.fromkeys(NAMES[:node_count], DEADLINE_MS - 500), duration_ms)
-    timeline_ms = run_until_final(open_round(), heartbeats).diagnostics.timeline_ms
-    assert timeline_ms["sealed"] - DEADLINE_MS == expected_seal_ms
+def test_seal_waits_for_down_nodes_that_may_only_be_slow(
+    node_count, lead_ms, duration_ms, expected_seal_ms
+):
+    start_times_ms = dict.fromkeys(NAMES[:node_count], DEADLINE_MS - lead_ms)
+    record = run_until_final(open_round(), silence_nodes(start_times_ms, duration_ms))
+    assert record.diagnostics.timeline_ms["sealed"] - DEADLINE_MS == expected_seal_ms
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 3])
+def test_seal_waits_for_stopped_nodes_only_until_they_are_down(node_count):
+    def build_entry(name, now_ms):
+        is_stopped = name in NAMES[:node_count] and now_ms > DEADLINE_MS - 500
+        return StorageStopped(name) if is_stopped else HeartbeatEntry(name, now_ms)
+
+    timeline_ms = run_until_final(open_round(), build_entry).diagnostics.timeline_ms
+    assert timeline_ms["sealed"] - DEADLINE_MS == 2750
 
 
 @settings(deadline=None)

@@ -143,3 +143,28 @@ async def test_seal_waits_for_timely_reveals_whose_copies_are_late(proxied_clust
         cluster.proxies[name].is_forwarding.set()
     await upload
     assert len(await list_revealed_keys(cluster)) == 3
+
+
+async def test_stamped_reveal_counts_although_its_node_is_down_at_the_deadline(proxied_cluster):
+    cluster = proxied_cluster
+    (submission,) = await cluster.open_reveal_window(reveal_window_ms=5000, failover_ms=10_000)
+    for name in cluster.names[1:]:
+        cluster.proxies[name].is_forwarding.clear()  # without copies, the reveal is not logged
+    reader, writer = await cluster.send_prefix(submission, len(submission.data))
+    await cluster.wait_for_deadline(-1500)
+    cluster.processes.pause_node(NODE)
+    await cluster.wait_for_status(lambda status: NODE in status.down_storage_nodes)
+    for name in cluster.names[1:]:
+        cluster.proxies[name].is_forwarding.set()
+    cluster.processes.resume_node(NODE)
+    assert "signature" in await read_raw_response(reader)
+    assert await list_revealed_keys(cluster) == [submission.reveal.key]
+    writer.close()
+
+
+async def test_seal_does_not_wait_for_a_node_that_refuses_connections(cluster):
+    await cluster.open_reveal_window(
+        reveal_window_ms=3000, failover_ms=600_000, drain_timeout_ms=600_000
+    )
+    cluster.processes.kill_node(NODE)
+    await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)

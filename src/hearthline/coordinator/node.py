@@ -33,6 +33,7 @@ from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
+from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
@@ -151,6 +152,7 @@ async def run_background_tasks(
             tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
             tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
             tasks.create_task(collector.follow_rounds())
+            tasks.create_task(probe_silent_nodes(coordinator))
             tasks.create_task(_register_storage_nodes(coordinator))
     except ExceptionGroup as group:
         error: Exception = group

@@ -20,7 +20,7 @@ class Peers:
         self._headers = build_authorization_headers(token) | {
             PROTOCOL_HEADER: str(PROTOCOL_VERSION)
         }
-        self._session = session
+        self.session = session
 
     @asynccontextmanager
     async def open_response(
@@ -28,7 +28,7 @@ class Peers:
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """GET `path` from peer `name`, or POST `body`. Every failure is a `RefusedError`."""
         try:
-            async with self._session.request(
+            async with self.session.request(
                 "GET" if body is None else "POST",
                 self.urls[name].rstrip("/") + path,
                 data=body,

@@ -58,6 +58,12 @@ class HeartbeatEntry(LogEntry, frozen=True):
     round_number: Count = 0  # the latest that the node has seen or stores blobs of
 
 
+class StorageStopped(LogEntry, frozen=True):
+    """A coordinator found that storage node `node` no longer runs, so it will log no reveal."""
+
+    node: str
+
+
 class PayoutAddressEntry(LogEntry, frozen=True):
     """A key's payout address. The ledger stores it; the state machine only orders it."""
 
@@ -175,7 +181,7 @@ OperatorEntry = (
     | SkipRounds
 )
 ClientEntry = ReservationEntry | CommitEntry | ReportEntry | PayoutAddressEntry | LeaveEntry
-Entry = ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry
+Entry = ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | StorageStopped
 
 
 class Batch(msgspec.Struct, frozen=True):

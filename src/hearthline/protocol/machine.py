@@ -283,6 +283,8 @@ class StateMachine:
                 )
             case entries.HeartbeatEntry():
                 self.pool.storage_health.process_heartbeat(entry, self.time_ms)
+            case entries.StorageStopped():
+                self.pool.storage_health.process_stop(entry)
             case entries.ModelEntry():
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.process_model(entry)

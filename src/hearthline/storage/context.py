@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, NamedTuple, TypeVar
 
 from hearthline.client.coordinator import CoordinatorClient, Outcome
 from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Seed, Signed, is_signature_valid
-from hearthline.protocol.entries import StorageEntry
+from hearthline.protocol.entries import RevealEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import compute_write_quorum
@@ -49,6 +49,7 @@ class NodeContext:
         self.parameters = pool.config.parameters
         self.velocity: BlobRef | None = None  # with which the latest round opened
         self.build_lock = asyncio.Lock()  # held while the node builds a model
+        self.sent_reveals: dict[Hashable, RevealEntry] = {}  # without an outcome; by round and key
         self._keys: StorageKeys | None = None
         self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
         self._status: Status | None = None
@@ -92,7 +93,14 @@ class NodeContext:
 
     async def append_entry(self, entry: StorageEntry) -> Outcome:
         """Return the outcome of `entry`, however long the coordinators are unavailable."""
-        return (await self.coordinator.append_entries([entry]))[0]
+        if not isinstance(entry, RevealEntry):
+            return (await self.coordinator.append_entries([entry]))[0]
+        key = (entry.message.body.round_number, entry.message.key)
+        self.sent_reveals[key] = entry
+        try:
+            return (await self.coordinator.append_entries([entry]))[0]
+        finally:
+            self.sent_reveals.pop(key, None)
 
     async def wait_for_seeds(self, round_number: int) -> RoundSeeds:
         """Return the seeds of a round whose commits a coordinator has already closed."""

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Hashable
 
-from hearthline.protocol.entries import HeartbeatEntry
+from hearthline.protocol.entries import HeartbeatEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
@@ -21,7 +21,7 @@ _logger = logging.getLogger(__name__)
 
 
 class HeartbeatLogger:
-    """Logs a heartbeat periodically, and at once when all timely reveals are logged."""
+    """Logs a heartbeat periodically, and at once when the last timely reveal has been sent."""
 
     def __init__(self, context: NodeContext) -> None:
         self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal
@@ -58,26 +58,32 @@ class HeartbeatLogger:
             self._loss_count += 1
             return _TICK_S
         now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - _CLOCK_MARGIN_MS
-        drained_ms = min([max(0, now_ms), *self.unlogged_arrivals_ms.values()])
-        deadline_ms = status.reveal_deadline_ms
+        deadline_ms, arrivals_ms = status.reveal_deadline_ms, self.unlogged_arrivals_ms
         is_awaited = status.phase is Phase.REVEAL and self._drained_ms <= deadline_ms
+        unsent_keys = arrivals_ms.keys() - context.sent_reveals.keys()
+        drained_ms = min([max(0, now_ms), *(arrivals_ms[key] for key in unsent_keys)])
+        # A sent reveal may be lost in a failover, so a heartbeat covers it only by repeating it.
+        if is_drained := is_awaited and drained_ms > deadline_ms:
+            reveals = list(context.sent_reveals.values())
+        else:
+            reveals, drained_ms = [], min([drained_ms, *arrivals_ms.values()])
         interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 4000)
-        if time.monotonic() - self._sent_s >= interval_s or (
-            is_awaited and drained_ms > deadline_ms
-        ):
+        if is_drained or time.monotonic() - self._sent_s >= interval_s:
             self._sent_s, self._drained_ms = time.monotonic(), drained_ms
             has_lost_uploads = self._loss_count > self._logged_loss_count
             round_number = max(status.round_number, self._stored_round_number)
             entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, round_number)
-            context.start_task(self._send_heartbeat(entry, self._loss_count))
+            context.start_task(self._send_heartbeat(reveals, entry, self._loss_count))
         if is_awaited:
             return min(_TICK_S, max(_DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
         return _TICK_S
 
-    async def _send_heartbeat(self, entry: HeartbeatEntry, loss_count: int) -> None:
+    async def _send_heartbeat(
+        self, reveals: list[RevealEntry], entry: HeartbeatEntry, loss_count: int
+    ) -> None:
         try:
             async with asyncio.timeout(self._context.parameters.storage_timeout_ms / 1000):
-                (outcome,) = await self._context.coordinator.append_entries([entry])
+                *_, outcome = await self._context.coordinator.append_entries([*reveals, entry])
             outcome.raise_refusal()
         except TimeoutError:
             return

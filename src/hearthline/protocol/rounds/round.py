@@ -74,7 +74,7 @@ class Round:
         self.number = pool.next_round_number
         self.seed = derive_seed(secret, "round", self.number)
         self.opening = opening = build_opening(spec, pool, self.seed)
-        self.windows = Windows(opening.parameters, pool.storage_health, opening.deadlines)
+        self.windows = Windows(opening, pool.storage_health)
         self._established_workers = pool.established.select_slot_holders(
             opening.parameters, opening.capacity
         )

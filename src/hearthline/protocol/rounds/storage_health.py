@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from hearthline.protocol.entries import HeartbeatEntry
+from hearthline.protocol.entries import HeartbeatEntry, StorageStopped
 from hearthline.protocol.genesis import StorageNode
 
 
@@ -13,7 +13,7 @@ class HeartbeatState(msgspec.Struct):
 
     heartbeat_age_ms: int = 0  # without gaps in the log
     drained_ms: int = 0
-    heartbeat_ms: int = 0  # the pool time at which it was logged
+    heartbeat_ms: int = 0  # the pool time at which it was logged; 0 once the node has stopped
     lost_upload_count: int = 0  # heartbeats that reported a restart or a failed write
     host: str | msgspec.UnsetType = msgspec.UNSET
 
@@ -44,6 +44,11 @@ class StorageHealth(msgspec.Struct):
             node.heartbeat_age_ms, node.heartbeat_ms = 0, now_ms
             node.drained_ms = max(node.drained_ms, min(entry.drained_ms, now_ms))
             node.lost_upload_count += entry.has_lost_uploads
+
+    def process_stop(self, entry: StorageStopped) -> None:
+        """Record that no seal needs to wait for the node while it is down."""
+        if node := self.nodes.get(entry.node):
+            node.heartbeat_ms = 0
 
     def get_down_nodes(self, timeout_ms: int) -> tuple[str, ...]:
         """Return the nodes whose last heartbeat is older than `timeout_ms`."""

@@ -5,8 +5,10 @@ from collections import Counter
 from msgspec.structs import replace
 
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
-from hearthline.protocol.records import Deadlines, Extension, ExtensionCause, Phase
+from hearthline.protocol.records import Deadlines, Extension, ExtensionCause, Phase, RoundOpening
 from hearthline.protocol.rounds.storage_health import StorageHealth
+
+SILENT_NODE_FAILOVER_COUNT = 2  # the seal waits this many times `failover_ms` for a silent node
 
 
 def compute_retry_margin_ms(parameters: Parameters, window_ms: int) -> int:
@@ -33,11 +35,10 @@ class Windows:
     moves a deadline, and none moves once a batch has passed it.
     """
 
-    def __init__(
-        self, parameters: Parameters, storage: StorageHealth, deadlines: Deadlines
-    ) -> None:
-        self.deadlines = deadlines
-        self._parameters = parameters
+    def __init__(self, opening: RoundOpening, storage: StorageHealth) -> None:
+        self.deadlines = opening.deadlines
+        self._parameters = opening.parameters
+        self._rules = opening.protocol_rules
         self._storage = storage
         self._durations_ms: Counter[tuple[Phase, ExtensionCause]] = Counter()
         self._had_write_quorum = True
@@ -138,7 +139,9 @@ class Windows:
         """Return the nodes that may hold unlogged timely reveals and are expected to log them.
 
         If `replica_count` or more nodes went down within the reveal window, overloaded
-        coordinators are a likelier cause than so many crashes, so those are awaited too.
+        coordinators are a likelier cause than so many crashes, so those are awaited too. So
+        is, briefly, a node that went down after the send-by time: it may only be slow, and its
+        senders had no time to choose another.
         """
         down_nodes, deadlines = set(self._get_down_nodes()), self.deadlines
         undrained = self._storage.get_undrained_nodes(deadlines.reveal_deadline_ms)
@@ -150,7 +153,14 @@ class Windows:
             and self._storage.nodes[name].heartbeat_ms > deadlines.commit_deadline_ms
         ]
         is_correlated = self._storage.count_hosts(recently_down) >= self._parameters.replica_count
-        return live_nodes + recently_down if is_correlated else live_nodes
+        awaited = recently_down if is_correlated else []
+        parameters = self._parameters
+        timeout_ms = SILENT_NODE_FAILOVER_COUNT * parameters.failover_ms
+        if self._rules.awaits_silent_storage and self._drain_idle_ms <= timeout_ms:
+            since_ms = max(0, deadlines.send_by_ms - parameters.storage_timeout_ms)
+            nodes = self._storage.nodes
+            awaited += [name for name in undrained if nodes[name].heartbeat_ms > since_ms]
+        return list(dict.fromkeys(live_nodes + awaited))
 
     def _get_down_nodes(self) -> tuple[str, ...]:
         return self._storage.get_down_nodes(self._parameters.storage_timeout_ms)

@@ -1,0 +1,54 @@
+"""Distinguishes a crashed storage node from one whose heartbeats are only late.
+
+The seal waits for a silent node, which may hold timely reveals. Those of a process that has exited
+are gone, so the writer logs that fact and spares the round the wait.
+"""
+
+import asyncio
+import errno
+import random
+from contextlib import suppress
+from http import HTTPStatus
+
+import aiohttp
+
+from hearthline.coordinator.components import Coordinator
+from hearthline.protocol.entries import StorageStopped
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.records import Phase
+
+PROBE_INTERVAL_S = 0.25
+PROBE_TIMEOUT = aiohttp.ClientTimeout(total=4 * PROBE_INTERVAL_S)
+MAX_CONCURRENT_PROBES = 8  # all nodes look silent when the coordinators are overloaded
+
+
+async def probe_silent_nodes(coordinator: Coordinator) -> None:
+    """As the writer, probe the nodes that are about to count as down, until cancelled."""
+    replica = coordinator.replica
+    while True:
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        if replica.writer != coordinator.name or replica.get_status().phase is not Phase.REVEAL:
+            continue
+        pool, timeout_ms = replica.machine.pool, replica.machine.parameters.storage_timeout_ms
+        silent_names = pool.storage_health.get_down_nodes(timeout_ms // 2)
+        nodes = [
+            node
+            for node in pool.storage_nodes
+            if node.name in silent_names and pool.storage_health.nodes[node.name].heartbeat_ms
+        ]
+        nodes = random.sample(nodes, min(len(nodes), MAX_CONCURRENT_PROBES))
+        await asyncio.gather(*(_probe_node(coordinator, node) for node in nodes))
+
+
+async def _probe_node(coordinator: Coordinator, node: StorageNode) -> None:
+    url = f"{node.url.rstrip('/')}/healthz"
+    with suppress(aiohttp.ClientError, OSError, HearthlineError):
+        try:
+            async with coordinator.peers.session.get(url, timeout=PROBE_TIMEOUT) as response:
+                # A failed disk, or a proxy that cannot reach the node.
+                has_stopped = response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+        except aiohttp.ClientConnectorError as error:
+            has_stopped = error.errno == errno.ECONNREFUSED
+        if has_stopped:
+            await coordinator.writer.propose_entries([StorageStopped(node.name)])
