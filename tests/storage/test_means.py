@@ -2,12 +2,11 @@
 
 import asyncio
 import socket
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
 
-from hearthline.client import models
-from hearthline.client.hedging import Attempt
 from hearthline.client.models import ModelFollower
 from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.errors import RefusedError
@@ -20,7 +19,6 @@ async def start_round(cluster, followers, **overrides):
     opening = await cluster.coordinator.get_opening(cluster.round_number)
     for follower in followers:
         await follower.fetch_adapter(opening.model)
-        follower.start_prefetch(opening)
     return opening
 
 
@@ -45,50 +43,37 @@ async def finish_round(cluster, tasks, followers):
 
 
 async def test_followers_download_only_means_after_their_first_model_and_velocity(cluster):
-    clients = [cluster.create_client() for _ in range(2)]
-    followers = [ModelFollower(client, cluster.spec) for client in clients]
-    expected_sizes = [cluster.pool.genesis.initial_model.size] * 2
+    homes = [await cluster.create_home() for _ in range(2)]
+    for home in homes:
+        home.fetch_relayed_blob = AsyncMock(wraps=home.fetch_relayed_blob)
+    followers = [ModelFollower(home, cluster.spec) for home in homes]
     for follower_count, momentum in [(1, 900), (2, 900), (2, 0)]:
         active_followers = followers[:follower_count]
         opening = await start_round(cluster, active_followers, momentum=momentum)
-        mean, tasks = await sum_updates(cluster)
-        for index in range(follower_count):
-            expected_sizes[index] += mean.size
-        if opening.velocity:  # the second follower joins in the only round that has one
-            expected_sizes[1] += opening.velocity.size
-        for client, size in zip(clients[:follower_count], expected_sizes, strict=False):
-            await wait_until(lambda client=client, size=size: client.byte_count >= size)
+        _, tasks = await sum_updates(cluster)
+        await asyncio.gather(*(follower.wait_for_mean(opening) for follower in active_followers))
         await finish_round(cluster, tasks, active_followers)
-        assert all(follower.held_model.velocity is not None for follower in active_followers)
-    assert clients[0].byte_count < expected_sizes[0] + opening.model.size
+    # The second follower joins in the only round that has a velocity.
+    assert [home.fetch_relayed_blob.await_count for home in homes] == [1, 2]
 
 
-async def test_follower_downloads_the_model_if_its_mean_is_wrong_late_or_stalled(
-    proxied_cluster, monkeypatch
-):
+async def test_follower_downloads_the_model_only_if_its_mean_is_wrong(proxied_cluster):
     cluster = proxied_cluster
-    monkeypatch.setattr(models, "MEAN_STALL_TIMEOUT_S", 0.1)
     opening = await start_round(cluster, [])
     mean, tasks = await sum_updates(cluster)
     corrupt_name, stalled_name = set(cluster.names) - set(mean.holders)
     await wait_until(lambda: len(cluster.list_holders(mean)) == 3)
-    (path,) = cluster.find_files(corrupt_name, mean)
-    path.write_bytes(path.read_bytes()[:-2000] + b"\x7f" * 2000)
-    clients = [cluster.create_client() for _ in range(3)]
-    followers = [ModelFollower(client, cluster.spec) for client in clients]
+    names = (corrupt_name, stalled_name)
+    followers = [ModelFollower(await cluster.create_home(name), cluster.spec) for name in names]
     for follower in followers:
         await follower.fetch_adapter(opening.model)
-    monkeypatch.setattr(clients[0], "choose_node", lambda: corrupt_name)
-    monkeypatch.setattr(clients[1], "choose_node", lambda: stalled_name)
-    size = clients[0].byte_count
-    followers[0].start_prefetch(opening)
-    await wait_until(lambda: clients[0].byte_count == size + mean.size)
     cluster.proxies[stalled_name].is_forwarding.clear()
-    followers[1].start_prefetch(opening)
-    await finish_round(cluster, tasks, [])
-    followers[2].start_prefetch(opening)
+    await followers[1].wait_for_mean(opening)
+    (path,) = cluster.find_files(corrupt_name, mean)
+    path.write_bytes(path.read_bytes()[:-2000] + b"\x7f" * 2000)
+    await followers[0].wait_for_mean(opening)
     await finish_round(cluster, tasks, followers)
-    assert all(follower.held_model.velocity is None for follower in followers[:2])
+    assert [follower.held_model.velocity is None for follower in followers] == [True, False]
 
 
 def run_storage_with_request_limit(pool, name):
@@ -107,8 +92,9 @@ async def test_polls_expire_are_limited_and_end_when_their_round_is_skipped(sing
     for wait_ms, expected in [(1, 204), (30_001, 400), ("x", 400)]:
         async with cluster.session.get(url, params={"wait_ms": wait_ms}) as response:
             assert response.status == expected
+    path = f"/v1/means/{cluster.round_number}?wait_ms=30000"
     polls = asyncio.as_completed(
-        [cluster.client.poll_mean(Attempt(name), cluster.round_number, 1) for _ in range(3)]
+        [cluster.client.send_request(name, "GET", path, dict) for _ in range(3)]
     )
     with pytest.raises(RefusedError, match="overloaded"):
         await next(polls)

@@ -1,71 +1,102 @@
-"""The client's probes and hedges of a reveal, against scripted nodes."""
+"""When the client of a reveal turns to a second node, against scripted nodes."""
 
 import asyncio
 import math
+import time
 
+import pytest
 from msgspec.structs import replace
 
 from hearthline import service
 from hearthline.client import storage_reveals
-from hearthline.client.hedging import HedgePolicy
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
-from tests.support.storage_cluster import wait_until
 
-REVEAL = Signed(key="0" * 64, signature="0" * 128, body=Reveal(1, "0" * 64, 1, "0" * 64))
+SIZE = 100_000
+REVEAL = Signed(key="0" * 64, signature="0" * 128, body=Reveal(1, "0" * 64, SIZE, "0" * 64))
 RECEIPT = replace(REVEAL, body=Receipt("reveal", 1, REVEAL.key, "0" * 64, 0))
 
 
-async def upload_to_two_nodes(receive_reveal, get_state):
-    """Upload `REVEAL` to the nodes "a" and "b", which these handlers serve."""
-    application = service.create_application("test")
-    application.router.add_put("/{name}/v1/reveals", receive_reveal)
-    application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", get_state)
-    async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
-        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
-        async with StorageClient(nodes) as client:
-            assert await client.upload_reveal(REVEAL, b"x") == RECEIPT
+@pytest.fixture(autouse=True)
+def short_interval(monkeypatch):
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.4)
 
 
-async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator(monkeypatch):
-    policy = HedgePolicy(stall_timeout_s=0.1, abandon_timeout_s=1.5, retry_timeout_s=math.inf)
-    monkeypatch.setattr(storage_reveals, "_POLICY", policy)
-    monkeypatch.setattr(storage_reveals, "_PROBE_INTERVAL_S", 0.1)
-    upload_names = []
+async def upload_to_two_nodes(get_state, has_receipt, send_by_s=-math.inf, deadline_s=math.inf):
+    """Upload `REVEAL` to the nodes "a" and "b", and return those that got a request, in order.
 
-    async def receive_reveal(request):
-        upload_names.append(request.match_info["name"])
-        delay_s = 2 if len(upload_names) == 1 else 600
-        await wait_until(lambda: len(upload_names) > 1)
-        await asyncio.sleep(delay_s)
-        return service.encode_response(RECEIPT)
-
-    async def get_state(request):
-        is_connected = request.match_info["name"] != upload_names[0]
-        return service.encode_response(UploadState(0, True, is_connected))
-
-    await upload_to_two_nodes(receive_reveal, get_state)
-    assert sorted(upload_names) == ["a", "b"]
-
-
-async def test_client_neither_repeats_nor_floods_an_upload_while_all_nodes_are_slow(monkeypatch):
-    monkeypatch.setattr(storage_reveals, "_MAX_PROBE_INTERVAL_S", 0)
-    monkeypatch.setattr(storage_reveals, "_PROBE_INTERVAL_S", 0.05)
+    A node answers once `has_receipt(name, upload_names, probe_count)`. The times are relative.
+    """
     upload_names, probe_names = [], []
 
     async def receive_reveal(request):
-        upload_names.append(request.match_info["name"])
-        await asyncio.sleep(4)
+        upload_names.append(name := request.match_info["name"])
+        await request.read()
+        while not has_receipt(name, upload_names, probe_names.count("a")):
+            await asyncio.sleep(0.01)
         return service.encode_response(RECEIPT)
 
-    async def get_state(request):
-        probe_names.append(request.match_info["name"])
-        await asyncio.sleep(0.7)
-        return service.encode_response(UploadState(0, True, True))
+    async def answer_probe(request):
+        probe_names.append(name := request.match_info["name"])
+        state = get_state(name, probe_names.count(name))
+        await asyncio.sleep(0 if state else 600)
+        return service.encode_response(state)
 
-    await upload_to_two_nodes(receive_reveal, get_state)
-    assert len(upload_names) == 1
-    assert probe_names.count(upload_names[0]) <= 5
+    application = service.create_application("test")
+    application.router.add_put("/{name}/v1/reveals", receive_reveal)
+    application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", answer_probe)
+    async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
+        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
+        async with StorageClient(nodes) as client:
+            times_s = (time.monotonic() + send_by_s, time.monotonic() + deadline_s)
+            upload = RevealUpload(client, REVEAL, bytes(SIZE), "ab", *times_s)
+            assert await upload.obtain_receipt() == RECEIPT
+    return upload_names
+
+
+@pytest.mark.parametrize(
+    "get_faulty_state",
+    [
+        pytest.param(lambda count: None, id="silent"),
+        pytest.param(lambda count: UploadState(count, True, True), id="too-slow"),
+        pytest.param(lambda count: UploadState(SIZE - 1, True, True), id="stalled"),
+        pytest.param(lambda count: UploadState(SIZE, True, True), id="no-receipt-by-send-by"),
+        pytest.param(lambda count: UploadState(SIZE, True, False), id="cut-off"),
+    ],
+)
+async def test_client_leaves_a_faulty_node(get_faulty_state):
+    def get_state(name, count):
+        return get_faulty_state(count) if name == "a" else UploadState(0, False, True)
+
+    names = await upload_to_two_nodes(get_state, lambda name, *_: name == "b", 0.5, 600)
+    assert names == ["a", "b"]
+
+
+async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator():
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(SIZE, True, name == "b"),
+        lambda name, upload_names, count: name == "a" and "b" in upload_names,
+    )
+    assert names == ["a", "b"]
+
+
+@pytest.mark.parametrize("is_connected", [True, False], ids=["overload", "log-outage"])
+async def test_client_does_not_repeat_an_upload_while_all_nodes_are_slow(is_connected):
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(SIZE, True, is_connected),
+        lambda name, upload_names, count: count >= 4,
+        deadline_s=600,
+    )
+    assert names == ["a"]
+
+
+async def test_client_with_a_slow_uplink_compares_one_other_node_and_stays():
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(count * (10 if name == "a" else 1), True, True),
+        lambda name, upload_names, count: name == "a" and count >= 5,
+        deadline_s=600,
+    )
+    assert names == ["a", "b"]

@@ -77,8 +77,9 @@ async def test_round_with_a_resumed_upload_passes_the_proxy(tmp_path, monkeypatc
         )
 
         (submission,) = await cluster.reveal_before_seal(1)
-        worker = CoordinatorClient(cluster.processes.urls, session=cluster.session, role="worker")
-        await fetch_authentic_pool(worker, cluster.pool.pool_id)
+        client = CoordinatorClient(cluster.processes.urls, session=cluster.session)
+        await fetch_authentic_pool(client, cluster.pool.pool_id)
+        worker = await cluster.create_home()
         statement, header = await asyncio.gather(
             worker.wait_for_statement(cluster.round_number, submission.reveal.key),
             cluster.finish_round(),

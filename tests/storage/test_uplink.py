@@ -21,6 +21,7 @@ async def test_oversized_and_chunked_probes_are_refused(single_node_cluster):
 
 
 async def test_rate_is_unknown_without_a_storage_node(single_node_cluster):
-    assert await measure_uplink(single_node_cluster.client, 1000) >= 1000
+    home = await single_node_cluster.create_home()
+    assert await measure_uplink(home, 1000) >= 1000
     single_node_cluster.processes.kill_node(NODE)
-    assert await measure_uplink(single_node_cluster.client, 1000) is None
+    assert await measure_uplink(home, 1000) is None

@@ -2,11 +2,11 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 
 from hearthline.client.assets import AssetCache
 from hearthline.client.reservations import reserve_slot
-from hearthline.client.wire import CommitRequest
 from hearthline.model.network import Network
 from hearthline.model.training import Trainer
 from hearthline.model.updates import build_update_file
@@ -88,7 +88,7 @@ class ScriptedRound:
         await asyncio.gather(*map(self.reserve_slot, self.files))
 
     async def reserve_slot(self, name):
-        client = self.connection.coordinator
+        client = self.connection.home
         return await reserve_slot(client, derive_key(name), self.pool.pool_id, self.opening)
 
     def sign_file(self, name, data):
@@ -106,9 +106,8 @@ class ScriptedRound:
     async def send_commit(self, name, message=None, declarations=None):
         message = message or self.messages[name].commit
         declarations = declarations or self.messages[name].declarations
-        request = CommitRequest(message.body, message.key, message.signature, declarations)
-        client = self.connection.coordinator  # which redirects the commit to a storage node
-        await self.send_request(name, client.send_request("/v1/commits", dict, request))
+        request = msgspec.to_builtins(message) | {"declarations": declarations}
+        await self.send_request(name, self.connection.home.submit_commit(request))
 
     async def send_reveal(self, name, message=None, data=None):
         message, data = message or self.messages[name].reveal, data or self.files[name]

@@ -20,6 +20,7 @@ from yarl import URL
 from devtools.simulation import world
 from devtools.simulation.validator import ScriptedValidator
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import UploadState
@@ -187,6 +188,12 @@ class StorageCluster:
         """Return a client that knows only the nodes `names`, by default all."""
         nodes = [node for node in self.pool.config.storage_nodes if not names or node.name in names]
         return StorageClient(nodes, session=self.session, **options)
+
+    async def create_home(self, name=None):
+        """Return a worker's client whose home is the node `name`, by default a random one."""
+        home = HomeClient(await self.coordinator.get_pool(), self.coordinator, self.session)
+        home.set_home(name)
+        return home
 
     async def create_operator_client(self):
         return self.create_client(peer_token=(await self.coordinator.get_storage_keys()).peer_token)

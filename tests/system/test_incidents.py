@@ -116,7 +116,7 @@ async def run_first_round(round_, live_pool, directory):
     await asyncio.gather(*map(round_.send_commit, round_.files))
     await round_.send_request("early seed", coordinator.get_challenge(1))
     await round_.send_request("early score batch", coordinator.get_batch(1, "score"))
-    await round_.connection.wait_for_commit_close(1)
+    await round_.connection.home.wait_for_commit_close(1)
     await round_.send_request("early step batch", coordinator.get_batch(1, "step"))
     retirement = RetireValidator(derive_public_key(VALIDATOR_NAMES[0]))
     await live_pool.append_entries(retirement, live_pool.build_deposit("successor"))
@@ -143,7 +143,7 @@ async def run_noise_round(round_, first_round):
     )
     await round_.send_commit("zeros-then-noise")
     await round_.send_commit("original", commit, old.declarations)
-    await round_.connection.wait_for_commit_close(round_.number)
+    await round_.connection.home.wait_for_commit_close(round_.number)
     await round_.send_reveal("zeros-then-noise")
     await round_.send_reveal("original", reveal, first_round.files["original"])
 

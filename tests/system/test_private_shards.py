@@ -19,7 +19,7 @@ async def run_front_running_round(live_pool):
         assert round_.round_seed not in public_text
         for name in round_.files:
             await round_.send_commit(name)
-        await connection.wait_for_commit_close(round_.number)
+        await connection.home.wait_for_commit_close(round_.number)
         await asyncio.gather(*map(round_.send_reveal, round_.files))
         await round_.wait_for_record()
         return round_

@@ -78,7 +78,7 @@ async def run_round(live_pool):
         await round_.open_round()
         await send_commits(round_)
         await round_.send_reveal("early-reveal")
-        await connection.wait_for_commit_close(round_.number)
+        await connection.home.wait_for_commit_close(round_.number)
         await round_.send_commit("late-commit")
         await send_reveals(round_)
         await round_.wait_for_record()

@@ -234,7 +234,7 @@ async def test_open_training_pays_other_optimizers_and_explains_each_zero(live_p
 
     async def submit_late(worker, training_round):
         async with connect_pool(live_pool.urls) as connection:
-            await connection.wait_for_commit_close(training_round.number)
+            await connection.home.wait_for_commit_close(training_round.number)
         return await submit_slowly(worker, training_round)
 
     submitters = (submit_bfloat16, submit_slowly, submit_late)

@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import AsyncExitStack
 from dataclasses import replace
 from functools import partial
 from itertools import groupby
@@ -56,13 +57,20 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
     set_thread_count(1)
     async with (
         # Hundreds of generators would add a load on the coordinators that real workers do not.
-        watch_pool(context, "worker" if len(context.plan.machines) > 1 else None) as watcher,
-        create_session(context.pool.config.ca_file) as session,
+        watch_pool(context, uses_home=len(context.plan.machines) > 1) as watcher,
+        AsyncExitStack() as stack,
     ):
+        sessions = {
+            index: await stack.enter_async_context(create_session(context.pool.config.ca_file))
+            for index in context.plan.get_worker_indexes(generator_index)
+        }
         assets = AssetCache(watcher.storage, genesis, context.cache_directory)
         network = Network(genesis.model, await assets.fetch_base_directory())
         training_set = await assets.fetch_training_set([genesis.data])
-        generator = LoadGenerator(context, generator_index, watcher, session, network, training_set)
+        generator = LoadGenerator(
+            context, generator_index, watcher, sessions, network, training_set
+        )
+        await generator.connect_homes()
         adapter = await assets.fetch_adapter(genesis.initial_model)
         estimate_ms = await asyncio.to_thread(generator.estimate_training_ms, adapter)
         write_atomically(context.get_estimate_path(generator_index), b"%d" % estimate_ms)
@@ -80,7 +88,7 @@ class LoadGenerator:
         context: MachineContext,
         index: int,
         watcher: PoolWatcher,
-        session: aiohttp.ClientSession,
+        sessions: dict[int, aiohttp.ClientSession],  # by worker index
         network: Network,
         training_set: TrainingSet,
     ) -> None:
@@ -93,14 +101,19 @@ class LoadGenerator:
         self._spec = context.pool.genesis.model
         self._recorder = Recorder(context)
         self._assets = AssetCache(watcher.storage, context.pool.genesis, context.cache_directory)
-        self._models = ModelFollower(watcher.storage, self._spec)
         self._past_rounds: list[PastRound] = []
         self._previous_adapter: NDArray[np.float32] | None = None
         mix = plan.scenario.attacker_mix or {**DEFAULT_ATTACKER_MIX, **DEFAULT_TAMPERING_MIX}
         behaviors = [HONEST] * plan.honest_worker_count
         behaviors += assign_behaviors(mix, plan.scenario.attacker_count)
-        create_worker = partial(HostedWorker, context, watcher, self._recorder, session)
-        self._workers = [create_worker(i, behaviors[i]) for i in plan.get_worker_indexes(index)]
+        create_worker = partial(HostedWorker, context, watcher, self._recorder)
+        self._workers = [create_worker(sessions[i], i, behaviors[i]) for i in sessions]
+        self._models = ModelFollower(self._workers[0].home, self._spec)
+
+    async def connect_homes(self) -> None:
+        """Connect one key at a time, so that the others do not distort its latencies."""
+        for worker in self._workers:
+            await worker.connect_home()
 
     def estimate_training_ms(self, adapter: NDArray[np.float32]) -> int:
         """Train one update, and return the time that all keys would need at that rate."""
@@ -131,7 +144,7 @@ class LoadGenerator:
         lead_times_ms = compute_reveal_schedule(self._plan, round_number, window_ms)
         commits: dict[PublicKey, asyncio.Task[Receipt | None]] = {}
         header_reads: set[HeaderRead] = set()
-        held_model = self._models.held_model  # which all keys share, to save memory
+        held_model = await self._models.fetch_velocity(opening)  # shared, to save memory
 
         async def finish_round(
             worker: HostedWorker, submission_plan: SubmissionPlan | None
@@ -140,12 +153,10 @@ class LoadGenerator:
             if worker is self._workers[0]:
                 models = self._models
             elif self._plan.scenario.fetch_model_per_key:
-                models = ModelFollower(self._watcher.storage, self._spec, held_model)
-            if models is not None:
-                models.start_prefetch(opening)
+                models = ModelFollower(worker.home, self._spec, held_model)
             if submission_plan and await commits[worker.key]:
-                tasks.create_task(worker.wait_for_commit_close(round_number))
                 await worker.send_reveal(submission_plan, int(lead_times_ms[worker.index]))
+            await worker.home.wait_for_commit_close(round_number)
             header_reads.add(await worker.fetch_round(opening, models))
 
         async with asyncio.TaskGroup() as tasks:

@@ -24,7 +24,7 @@ from hearthline.bench.schedule import BURST_SHARE, compute_last_send_margin_ms
 from hearthline.bench.tampering import SubmissionPlan
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
-from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.sessions import read_response
@@ -38,7 +38,6 @@ from hearthline.protocol.records import (
     RoundOpening,
     compute_header_digest,
 )
-from hearthline.worker.connection import PoolConnection
 
 _MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s
 _STATUS_INTERVAL_S = 0.01
@@ -46,7 +45,7 @@ _ANSWER_TIMEOUT_S = 10.0  # after the round is final
 
 
 class HostedWorker:
-    """One key with its own coordinator client, which polls as a separate worker would."""
+    """One key with the worker's client. No other key uses its `session`."""
 
     def __init__(
         self,
@@ -66,9 +65,12 @@ class HostedWorker:
         self._watcher = watcher
         self._recorder = recorder
         self._session = session
-        self._client = CoordinatorClient(
-            context.pool.config.coordinator_urls, session=session, role="worker", pool=watcher.pool
-        )
+        self.home = HomeClient(watcher.pool, watcher.coordinator, session)
+
+    async def connect_home(self) -> None:
+        """Choose a home and read its status, as a worker does before it trains."""
+        await self.home.choose_home()
+        await self.home.get_status()
 
     async def reserve_slot(self, opening: RoundOpening) -> Seed | None:
         """Return the key's shard seed, or record why it has none."""
@@ -78,10 +80,9 @@ class HostedWorker:
             self.signing_key = self._context.plan.derive_key(*labels)
             self.key = get_public_key(self.signing_key)
         pool_id = self._context.pool.pool_id
-        if self._client.latest_status is None:
-            await self._client.get_status()
+        await self.connect_home()
         try:
-            return await reserve_slot(self._client, self.signing_key, pool_id, opening)
+            return await reserve_slot(self.home, self.signing_key, pool_id, opening)
         except RefusedError as error:
             self.record_missing_commit(opening.round_number, error.code)
             return None
@@ -98,9 +99,7 @@ class HostedWorker:
         if submission_plan.is_commit_late:
             await self._watcher.wait_for_phase(round_number, Phase.REVEAL)
         status, start_s = self._watcher.status, time.monotonic()
-        outcome, receipt = await self._send_request(
-            round_number, self._client.send_request("/v1/commits", Signed[Receipt], commit)
-        )
+        outcome, receipt = await self._send_request(round_number, self.home.submit_commit(commit))
         self._recorder.record_event(
             CommitAttempt(
                 round_number,
@@ -117,15 +116,11 @@ class HostedWorker:
         )
         return receipt
 
-    async def wait_for_commit_close(self, round_number: int) -> None:
-        """Poll the status as the standard worker does between its commit and its reveal."""
-        connection = PoolConnection(self._watcher.pool, self._client, self._watcher.storage)
-        await connection.wait_for_commit_close(round_number)
-
     async def send_reveal(self, submission_plan: SubmissionPlan, lead_time_ms: int) -> None:
         """Start the upload `lead_time_ms` before the deadline that the reveal phase began with."""
         opening, watcher = submission_plan.opening, self._watcher
         reveal, data = submission_plan.build_reveal()
+        await self.home.wait_for_commit_close(opening.round_number)
         await watcher.wait_for_phase(opening.round_number, Phase.REVEAL)
         is_over = watcher.status.round_number > opening.round_number
         timely_byte_count = submission_plan.timely_byte_count
@@ -139,7 +134,7 @@ class HostedWorker:
         await asyncio.sleep(scheduled_s - time.monotonic())
         lag_ms = _measure_elapsed_ms(scheduled_s)
         if timely_byte_count is None:
-            upload = watcher.storage.upload_reveal(reveal, data)
+            upload = self.home.run_upload(self.home.create_upload(reveal, data))
         else:
             upload = self._upload_across_deadline(reveal, data, timely_byte_count)
         outcome, _ = await self._send_request(opening.round_number, upload)
@@ -161,7 +156,9 @@ class HostedWorker:
 
     async def fetch_round(self, opening: RoundOpening, models: ModelFollower | None) -> HeaderRead:
         """At finality, fetch the result, the next opening and, with `models`, the model."""
-        statement = await self._client.wait_for_statement(opening.round_number, self.key)
+        if models is not None:
+            await models.wait_for_mean(opening)
+        statement = await self.home.wait_for_statement(opening.round_number, self.key)
         header = statement.header
         assert header is not None
         result_ms = self._watcher.measure_since_deadline_ms(opening)
@@ -170,7 +167,7 @@ class HostedWorker:
             self._fetch_next_opening(opening),
         )
         for key in self._previous_keys:
-            transfers = (await self._client.wait_for_statement(header.round_number, key)).transfers
+            transfers = (await self.home.wait_for_statement(header.round_number, key)).transfers
             statement = msgspec.structs.replace(
                 statement, transfers=statement.transfers + transfers
             )
@@ -181,10 +178,8 @@ class HostedWorker:
         return HeaderRead(source, header.round_number, digest)
 
     async def record_balance(self) -> None:
-        """Read the key's balance, from another coordinator than the one that served its results."""
-        client = CoordinatorClient(
-            self._client.urls[1:] or self._client.urls, session=self._session
-        )
+        """Read the key's balance from a coordinator."""
+        client = self._watcher.coordinator
         accounts = [await client.get_account(key) for key in (self.key, *self._previous_keys)]
         vested = sum(account.vested for account in accounts)
         pending = sum(account.pending for account in accounts)
@@ -199,10 +194,9 @@ class HostedWorker:
     async def _fetch_next_opening(self, opening: RoundOpening) -> int | None:
         if opening.round_number == self._context.plan.scenario.rounds:
             return None
-        status = self._client.latest_status or await self._client.get_status()
+        status = self.home.latest_status or await self.home.get_status()
         while status.round_number <= opening.round_number:
-            status = await self._client.get_status(status.version)
-        await self._client.get_worker_opening(opening.round_number + 1)
+            status = await self.home.get_status(status.version)
         return self._watcher.measure_since_deadline_ms(opening)
 
     async def _upload_across_deadline(
@@ -215,13 +209,13 @@ class HostedWorker:
             await self._wait_past_deadline(reveal.body.round_number)
             yield data[timely_byte_count:]
 
-        storage = self._watcher.storage
-        url = storage.urls[storage.placement.rank_nodes(reveal.body.digest)[0]]
+        url = self.home.list_nodes()[0].url.rstrip("/")
         try:
             return await put_reveal(self._session, url, reveal, generate_body())
         except (RefusedError, aiohttp.ClientError, TimeoutError):
             await self._wait_past_deadline(reveal.body.round_number)
-            return await storage.upload_reveal(reveal, data)  # which learns the final outcome
+            # This upload learns the final outcome.
+            return await self.home.run_upload(self.home.create_upload(reveal, data))
 
     async def _wait_past_deadline(self, round_number: int) -> None:
         """Wait until a coordinator has shown a pool time after the reveal deadline."""

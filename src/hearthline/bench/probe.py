@@ -17,9 +17,10 @@ from hearthline.bench.events import (
 )
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_result, summarize_statement
+from hearthline.bench.results import summarize_statement
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.pool.config import CoordinatorConfig
@@ -54,9 +55,12 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
             for coordinator in context.pool.config.coordinators
         ]
         reader_tasks = [tasks.create_task(reader.read_repeatedly()) for reader in readers]
-        models = ModelFollower(watcher.storage, context.pool.genesis.model)
+        home = HomeClient(watcher.pool, watcher.coordinator, session)
+        models = ModelFollower(home, context.pool.genesis.model)
         for round_number in range(1, context.plan.scenario.rounds + 1):
-            recorder.record_event(await _measure_finality(watcher, recorder, models, round_number))
+            recorder.record_event(
+                await _measure_finality(watcher, recorder, home, models, round_number)
+            )
             for index, key in enumerate(references):
                 statement = await watcher.coordinator.wait_for_statement(round_number, key)
                 recorder.record_event(summarize_statement(round_number, ~index, statement))
@@ -69,20 +73,26 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
 
 
 async def _measure_finality(
-    watcher: PoolWatcher, recorder: Recorder, models: ModelFollower, round_number: int
+    watcher: PoolWatcher,
+    recorder: Recorder,
+    home: HomeClient,
+    models: ModelFollower,
+    round_number: int,
 ) -> FinalRound:
     """Time the wait from the reveal deadline until this client holds the model and a reward."""
     await watcher.wait_for_phase(round_number, Phase.COMMIT)
     opening = await watcher.coordinator.get_opening(round_number)
+    await home.choose_home()
     await models.fetch_adapter(opening.model)
-    models.start_prefetch(opening)
-    await _record_stages(watcher, recorder, opening)
-    header = await watcher.coordinator.get_header(round_number)
-    await asyncio.gather(
-        models.fetch_adapter(header.model, header.step),
-        fetch_result(watcher.coordinator, round_number, opening.parameters.reference_workers[0]),
-    )
+    stages = asyncio.create_task(_record_stages(watcher, recorder, opening))
+    await home.wait_for_commit_close(round_number)
+    await models.wait_for_mean(opening)
+    key = opening.parameters.reference_workers[0]
+    header = (await home.wait_for_statement(round_number, key)).header
+    assert header is not None
+    await models.fetch_adapter(header.model, header.step)
     elapsed_ms = watcher.measure_since_deadline_ms(opening)
+    await stages
     rules = (await watcher.coordinator.get_challenge(round_number)).rules
     deadline_ms = opening.deadlines.reveal_deadline_ms
     summary = await watcher.coordinator.send_request(f"/v1/rounds/{round_number}/summary", _Summary)

@@ -5,11 +5,11 @@ import math
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
-from typing import Literal
 
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import Anchor
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status
@@ -31,12 +31,18 @@ class PoolWatcher:
     """One process's clients, and the latest status that they have seen."""
 
     def __init__(
-        self, coordinator: CoordinatorClient, storage: StorageClient, pool: PoolInfo, status: Status
+        self,
+        coordinator: CoordinatorClient,
+        storage: StorageClient,
+        pool: PoolInfo,
+        status_client: CoordinatorClient | HomeClient,
+        status: Status,
     ) -> None:
         self.coordinator = coordinator
         self.storage = storage
         self.pool = pool
         self.status = status
+        self._status_client = status_client
         self._changed = asyncio.Event()
         self._clock_origins_s: dict[int, float] = {}  # local time of pool time 0, by round
 
@@ -47,7 +53,7 @@ class PoolWatcher:
 
     def convert_to_local_s(self, pool_time_ms: int) -> float:
         """Return the value of `time.monotonic()` at `pool_time_ms`."""
-        return time.monotonic() + (pool_time_ms - self.coordinator.get_pool_time_ms()) / 1000
+        return time.monotonic() + (pool_time_ms - self._status_client.get_pool_time_ms()) / 1000
 
     def measure_since_deadline_ms(self, opening: RoundOpening) -> int:
         """Return the time since the reveal deadline that `opening` published.
@@ -84,7 +90,7 @@ class PoolWatcher:
 
     async def refresh_status(self, after_version: int | None = None) -> None:
         """Read the status once; with `after_version`, as a long poll."""
-        status = await self.coordinator.get_status(after_version)
+        status = await self._status_client.get_status(after_version)
         previous, self.status = self.status, status
         self._clock_origins_s.setdefault(status.round_number, self.convert_to_local_s(0))
         if status.version != previous.version:
@@ -100,19 +106,21 @@ class PoolWatcher:
 
 @asynccontextmanager
 async def watch_pool(
-    context: MachineContext, role: Literal["worker"] | None = None
+    context: MachineContext, *, uses_home: bool = False
 ) -> AsyncIterator[PoolWatcher]:
-    """Connect to the run's pool and follow its status; a `worker` does so at storage nodes."""
+    """Connect to the run's pool and follow its status; with `uses_home`, at a storage node."""
     config = context.pool.config
     async with (
         create_session(config.ca_file) as session,
-        CoordinatorClient(config.coordinator_urls, session=session, role=role) as coordinator,
+        CoordinatorClient(config.coordinator_urls, session=session) as coordinator,
         StorageClient(config.storage_nodes, session=session, timeout_s=None) as storage,
         asyncio.TaskGroup() as tasks,
     ):
-        watcher = PoolWatcher(
-            coordinator, storage, await coordinator.get_pool(), await coordinator.get_status()
-        )
+        pool = await coordinator.get_pool()
+        client = HomeClient(pool, coordinator, session) if uses_home else coordinator
+        if isinstance(client, HomeClient):
+            await client.choose_home()
+        watcher = PoolWatcher(coordinator, storage, pool, client, await client.get_status())
         follower = tasks.create_task(watcher.follow_status())
         yield watcher
         follower.cancel()

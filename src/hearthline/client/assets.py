@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from hearthline.client.home import HomeClient
 from hearthline.client.storage import StorageClient
 from hearthline.pool.files import (
     compute_blob_ref,
@@ -83,11 +84,19 @@ def _is_file_valid(path: Path, blob: BlobRef) -> bool:
 
 
 class AssetCache:
-    """Fetches the base model, tokens and adapters, and checks their digests before use."""
+    """Fetches the base model, tokens and adapters, and checks their digests before use.
+
+    With `home`, single rows come through that node.
+    """
 
     def __init__(
-        self, storage_client: StorageClient, genesis: Genesis, cache_directory: Path | None = None
+        self,
+        storage_client: StorageClient,
+        genesis: Genesis,
+        cache_directory: Path | None = None,
+        home: HomeClient | None = None,
     ) -> None:
+        self._row_source = home or storage_client
         self._storage = storage_client
         self._genesis = genesis
         self._directory = cache_directory or get_default_cache_directory()
@@ -97,7 +106,7 @@ class AssetCache:
     async def fetch_file(self, blob: BlobRef) -> Path:
         """Return the cached file of `blob`; download it first if it is missing or corrupt."""
         path = self._directory / blob.digest
-        if blob.digest not in self._verified_digests:
+        if blob.digest not in self._verified_digests or not path.exists():
             if not await asyncio.to_thread(_is_file_valid, path, blob):
                 await self._download_file(blob, path)
             self._verified_digests.add(blob.digest)
@@ -175,12 +184,10 @@ class AssetCache:
         """Fetch rows with their proof. Each attempt reads from random holders of the two files."""
         row_count, length = segment.training_sequence_count, self._genesis.model.sequence_length
         header, _ = build_tokens_header(row_count, length)
-        node_indexes = list_proof_nodes(row_count, indexes)
+        node_indexes, source = list_proof_nodes(row_count, indexes), self._row_source
         for _ in range(_ROW_ATTEMPT_COUNT):
-            data, proof = await asyncio.gather(
-                self._storage.fetch_items(segment.training, len(header), 4 * length, indexes),
-                self._storage.fetch_items(tree.nodes, 0, NODE_SIZE, node_indexes),
-            )
+            data = await source.fetch_items(segment.training, len(header), 4 * length, indexes)
+            proof = await source.fetch_items(tree.nodes, 0, NODE_SIZE, node_indexes)
             rows = np.frombuffer(data, "<i4").reshape(len(indexes), length)
             if compute_root(segment, indexes, rows, proof) == tree.root:
                 return rows

@@ -6,6 +6,7 @@ import time
 from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reservation
@@ -20,7 +21,10 @@ _UNREACHABLE_BITS = 256
 
 
 async def reserve_slot(
-    client: CoordinatorClient, signing_key: SigningKey, pool_id: Digest, opening: RoundOpening
+    client: HomeClient | CoordinatorClient,
+    signing_key: SigningKey,
+    pool_id: Digest,
+    opening: RoundOpening,
 ) -> Seed:
     """Return the seed of the key's shard in the round of `opening`.
 
@@ -29,11 +33,6 @@ async def reserve_slot(
     """
     search = _TicketSearch(opening.public_seed, get_public_key(signing_key))
     is_contested = opening.ticket_bits > opening.parameters.min_ticket_bits
-    deadlines = opening.deadlines
-    # Unless slots are short, a ticket that misses the draw gets one of those that remain.
-    needs_draw = is_contested and opening.parameters.draw_percent > 0
-    deadline_ms = deadlines.draw_deadline_ms if needs_draw else deadlines.commit_deadline_ms
-    await asyncio.sleep(client.choose_spread_s(deadline_ms))
     while True:
         reservation = Reservation(opening.round_number, search.best_nonce)
         refusal = None
@@ -59,8 +58,7 @@ async def reserve_slot(
         elif refusal is not None:
             raise RefusedError.from_refusal(refusal)
         else:
-            spread_s = client.choose_spread_s(deadlines.commit_deadline_ms)
-            await asyncio.sleep(max(remaining_s, 0) + _MIN_DELAY_S + spread_s)
+            await asyncio.sleep(max(remaining_s, 0) + _MIN_DELAY_S)
 
 
 class _TicketSearch:

@@ -1,34 +1,32 @@
 """The upload of one reveal: resumed on the same node, and repeated on the next after a fault."""
 
 import asyncio
-import contextlib
 import math
+import random
 import time
-from collections.abc import AsyncGenerator
+from collections import deque
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass, field
 
 import aiohttp
 import msgspec
 
 from hearthline.client.hedging import (
     REQUEST_ERRORS,
-    Attempt,
-    HedgedOperation,
-    HedgePolicy,
     cancel_task,
+    compute_backoff_s,
 )
-from hearthline.client.storage_transport import StorageTransport, split_buffer
+from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
-from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 
-# Two unresponsive nodes in a row cost at most 4.5 s, which is within the default `failover_ms`.
-_POLICY = HedgePolicy(stall_timeout_s=0.5, retry_timeout_s=math.inf, skips_not_found=True)
-_PROBE_INTERVAL_S = 0.5  # doubles with each answer, so that probes do not add to an overload
-_MAX_PROBE_INTERVAL_S = 1.5
-_PROBE_DELAY_S = 0.2  # without progress before a probe
-_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=_POLICY.abandon_timeout_s / 2)
-_LATENCY_FACTOR = 3  # a hedge waits this multiple of its probe's latency beyond the stall timeout
+# Before a probe, and for its answer. Two silent nodes in a row fit the default `failover_ms`.
+MIN_PROBE_INTERVAL_S = 1.0
+
+_INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
+_MAX_INTERVAL_FACTOR = 5
 _MAX_REDIRECT_COUNT = 4
 _MAX_CORRUPTION_COUNT = 2
 _CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
@@ -42,77 +40,156 @@ class UploadState(msgspec.Struct, frozen=True):
     is_connected: bool  # the node's heartbeats reach the log
 
 
-class RevealUpload:
-    """Sends `data` to the nodes in rendezvous order until one returns a receipt."""
+@dataclass
+class _Transfer:
+    """The progress of the upload to the node `name`."""
 
-    def __init__(self, transport: StorageTransport, message: Signed[Reveal], data: Buffer) -> None:
+    name: str
+    start_s: float = field(default_factory=time.monotonic)
+    sent_size: int = 0  # passed to the socket
+    probed_size: int = 0  # at the last probe
+
+
+class RevealUpload:
+    """Sends `data` to the first of `names`, and to the next if that one would fail or be late.
+
+    `names` defaults to all nodes in random order. Both times are on `time.monotonic()`.
+    """
+
+    def __init__(
+        self,
+        transport: StorageTransport,
+        message: Signed[Reveal],
+        data: Buffer,
+        names: Iterable[str] = (),
+        send_by_s: float = -math.inf,
+        deadline_s: float = math.inf,
+    ) -> None:
+        self.last_refusal: Refusal | None = None  # the latest that led to a retry
+        self.receipt_node = ""  # the node that returned the receipt
         self._transport = transport
         self._message = message
         self._data = memoryview(data)
-        self._sending_attempts: set[Attempt] = set()
-        self._remaining_redirect_count = min(_MAX_REDIRECT_COUNT, len(transport.urls) - 1)
-        self._corruption_count = 0
+        self._names = deque(names or _shuffle_nodes(transport))
+        self._send_by_s = send_by_s
+        self._deadline_s = deadline_s
+        self._transfers: dict[asyncio.Task[Signed[Receipt]], _Transfer] = {}
+        self._transfer_count = self._corruption_count = 0
+        self._probe_latency_s = 0.0
+        self._has_compared_rates = False
 
     async def obtain_receipt(self) -> Signed[Receipt]:
         """Return the receipt, or raise a refusal that is not retryable."""
-        health, placement = self._transport.health, self._transport.placement
-        names = health.sort_nodes(placement.rank_nodes(self._message.body.digest))
-        operation = HedgedOperation(names, self._run_attempt, _POLICY, health)
-        return (await operation.collect_results(f"the reveal of {self._message.key}"))[0]
-
-    async def _run_attempt(self, attempt: Attempt) -> Signed[Receipt]:
-        await self._confirm_stall(attempt)
-        monitor = asyncio.create_task(self._monitor_attempt(attempt))
-        self._sending_attempts.add(attempt)
+        self._start_transfer()
+        monitor = asyncio.create_task(self._wait_for_fault())
         try:
-            return await self._send_data(attempt)
-        except RefusedError as error:
-            if (
-                error.code not in _CORRUPTION_CODES
-                or self._corruption_count == _MAX_CORRUPTION_COUNT
-            ):
-                raise
-            self._corruption_count += 1
-            raise RefusedError(ErrorCode.UNAVAILABLE, f"corrupted in transit? {error}") from error
+            while True:
+                await asyncio.wait([monitor, *self._transfers], return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in self._transfers if task.done()]:
+                    if receipt := self._finish_transfer(task):
+                        return receipt
+                if monitor.done() or not self._transfers:
+                    cancel_task(monitor)
+                    if (retry_count := self._transfer_count - _MAX_REDIRECT_COUNT) > 0:
+                        await asyncio.sleep(compute_backoff_s(retry_count))
+                    self._start_transfer()
+                    monitor = asyncio.create_task(self._wait_for_fault())
         finally:
             cancel_task(monitor)
-            self._sending_attempts.remove(attempt)
+            for task in self._transfers:
+                cancel_task(task)
 
-    async def _confirm_stall(self, hedge: Attempt) -> None:
-        """Wait until a second upload can help. It would halve the rate of a congested uplink."""
-        attempts = self._sending_attempts
-        while attempts:
-            start_s = time.monotonic()
-            state = await self._probe_node(hedge.name)
-            timeout_s = _POLICY.stall_timeout_s + _LATENCY_FACTOR * (time.monotonic() - start_s)
-            while any(time.monotonic() - other.last_progress_s < timeout_s for other in attempts):
-                hedge.record_progress()
-                await asyncio.sleep(_PROBE_INTERVAL_S / 5)
-            if state.is_connected or all(
-                time.monotonic() - other.last_alive_s >= timeout_s + _PROBE_INTERVAL_S
-                for other in attempts
-            ):
-                return
-            await asyncio.sleep(_PROBE_INTERVAL_S)  # an outage of the log affects every node
+    def _start_transfer(self) -> None:
+        transfer = _Transfer(self._names[0])
+        self._names.rotate(-1)
+        self._transfer_count += 1
+        may_redirect = self._transfer_count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1)
+        self._transfers[asyncio.create_task(self._send_data(transfer, may_redirect))] = transfer
 
-    async def _send_data(self, attempt: Attempt) -> Signed[Receipt]:
-        """Upload to one node, and resume for as long as each connection advances the offset."""
-        offset, query = 0, "may_redirect=true" if self._remaining_redirect_count > 0 else ""
-        self._remaining_redirect_count -= 1
+    def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
+        name = self._transfers.pop(task).name
+        try:
+            receipt, self.receipt_node = task.result(), name
+            return receipt
+        except RefusedError as error:
+            if error.code in _CORRUPTION_CODES and self._corruption_count < _MAX_CORRUPTION_COUNT:
+                self._corruption_count += 1  # the bytes may have changed in transit
+            elif not error.code.is_retryable and error.code is not ErrorCode.NOT_FOUND:
+                raise
+            self.last_refusal = error.refusal
+        except REQUEST_ERRORS:
+            pass
+        return None
+
+    async def _wait_for_fault(self) -> None:
+        """Return when another node should be tried. Of two transfers, keep the better one."""
         while True:
-            path, data = f"/v1/reveals?{query}", self._data[offset:]
+            await asyncio.sleep(self._get_probe_interval_s())
+            tasks = list(self._transfers)
+            ends_s = await asyncio.gather(*map(self._estimate_end_s, self._transfers.values()))
+            if any(task.done() for task in tasks):
+                continue
+            tasks.pop(ends_s.index(end_s := min(ends_s)))
+            for task in tasks:
+                cancel_task(task)
+                del self._transfers[task]
+            if end_s == math.inf:
+                return
+            # If a second node is too slow as well, the cause is the sender's own link.
+            if time.monotonic() < self._deadline_s < end_s and not self._has_compared_rates:
+                self._has_compared_rates = True
+                return
+
+    async def _estimate_end_s(self, transfer: _Transfer) -> float:
+        """Return when the node will have the last byte, or infinity if it cannot be relied on."""
+        state = await self._probe_node(transfer.name)
+        if state is None or (not state.is_connected and await self._is_next_node_connected()):
+            return math.inf
+        # A buffering proxy passes the request on only when it has the whole body.
+        size, now_s = state.offset if state.is_active else transfer.sent_size, time.monotonic()
+        has_progressed, transfer.probed_size = size > transfer.probed_size, size
+        if has_progressed:
+            return transfer.start_s + (now_s - transfer.start_s) * len(self._data) / size
+        # Until the receipt, the node may have the only copy.
+        is_overdue = transfer.start_s <= self._send_by_s <= now_s < self._deadline_s
+        if state.offset < len(self._data) or (is_overdue and state.is_connected):
+            return math.inf
+        return transfer.start_s
+
+    async def _is_next_node_connected(self) -> bool:
+        """An outage of the log affects every node, so a second upload would not help."""
+        state = await self._probe_node(self._names[0])
+        if state is not None and state.is_connected:
+            return True
+        self._names.rotate(-1)
+        return False
+
+    def _get_probe_interval_s(self) -> float:
+        interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
+        factor = max(1, self._transfer_count - 1, interval_s / MIN_PROBE_INTERVAL_S)
+        return MIN_PROBE_INTERVAL_S * min(factor, _MAX_INTERVAL_FACTOR) + 2 * self._probe_latency_s
+
+    async def _probe_node(self, name: str) -> UploadState | None:
+        """Ask the node for its progress, which socket buffers hide from the sender."""
+        path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
+        start_s = time.monotonic()
+        try:
+            async with asyncio.timeout(self._get_probe_interval_s()):
+                state = await self._transport.send_request(name, "GET", path, UploadState)
+        except REQUEST_ERRORS:
+            return None
+        self._probe_latency_s = time.monotonic() - start_s
+        return state
+
+    async def _send_data(self, transfer: _Transfer, may_redirect: bool) -> Signed[Receipt]:
+        """Upload to one node, and resume for as long as each connection advances the offset."""
+        offset, query = 0, "may_redirect=true" if may_redirect else ""
+        while True:
             try:
-                return await self._transport.put_chunks(
-                    attempt,
-                    path,
-                    _split_body(attempt, data),
-                    len(data),
-                    Signed[Receipt],
-                    self._message,
-                )
+                return await self._put_data(transfer, offset, query)
             except aiohttp.ClientError:
-                state = await self._probe_node(attempt.name)
-                if state.offset <= offset:
+                state = await self._probe_node(transfer.name)
+                if state is None or state.offset <= offset:
                     raise
                 offset = state.offset
             except RefusedError as error:
@@ -121,29 +198,23 @@ class RevealUpload:
                 offset = 0
             query = f"offset={offset}"
 
-    async def _monitor_attempt(self, attempt: Attempt) -> None:
-        """Poll the node for progress, which socket buffers hide from the sender."""
-        interval_s = _PROBE_INTERVAL_S
-        while True:
-            while (delay_s := attempt.last_progress_s + _PROBE_DELAY_S - time.monotonic()) > 0.01:
-                await asyncio.sleep(delay_s)
-            with contextlib.suppress(*REQUEST_ERRORS):
-                state = await self._probe_node(attempt.name)
-                if state.is_active:
-                    attempt.last_alive_s = time.monotonic()
-                    if state.is_connected:
-                        interval_s = min(2 * interval_s, _MAX_PROBE_INTERVAL_S)
-                        attempt.record_progress(interval_s)
-            await asyncio.sleep(_PROBE_INTERVAL_S)
+    async def _put_data(self, transfer: _Transfer, offset: int, query: str) -> Signed[Receipt]:
+        async def generate_body() -> AsyncIterator[Buffer]:
+            transfer.sent_size = offset
+            async for chunk in split_buffer(self._data[offset:]):
+                transfer.sent_size += len(chunk)
+                yield chunk
 
-    async def _probe_node(self, name: str) -> UploadState:
-        path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
+        headers = {
+            "Content-Length": str(len(self._data) - offset),
+            MESSAGE_HEADER: msgspec.json.encode(self._message).decode(),
+        }
+        path = f"/v1/reveals?{query}"
         return await self._transport.send_request(
-            name, "GET", path, UploadState, timeout=_PROBE_TIMEOUT
+            transfer.name, "PUT", path, Signed[Receipt], headers=headers, data=generate_body()
         )
 
 
-async def _split_body(attempt: Attempt, data: Buffer) -> AsyncGenerator[Buffer, None]:
-    async for chunk in split_buffer(data):
-        attempt.record_progress(_PROBE_INTERVAL_S)  # most receipts follow within this time
-        yield chunk
+def _shuffle_nodes(transport: StorageTransport) -> list[str]:
+    names = list(transport.urls)
+    return transport.health.sort_nodes(random.Random().sample(names, len(names)))

@@ -8,6 +8,7 @@ import time
 
 import aiohttp
 
+from hearthline.client.home_transport import HomeTransport
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.protocol.errors import RefusedError
 
@@ -22,12 +23,12 @@ _MAX_ATTEMPT_COUNT = 3
 _CONFIRMATION_COUNT = 2  # one low rate may be the storage node's fault
 
 
-async def measure_uplink(storage: StorageTransport, sufficient_rate: float) -> float | None:
+async def measure_uplink(home: HomeTransport, sufficient_rate: float) -> float | None:
     """Return the upload rate in bytes per second, or None if too few storage nodes answer.
 
     Measuring ends once the rate reaches `sufficient_rate`, so such a result is a lower bound.
     """
-    names = storage.health.sort_nodes(storage.placement.rank_nodes(os.urandom(32).hex()))
+    storage, names = home.storage, [node.name for node in home.list_nodes()]
     rates: list[float] = []
     for name in (names * _MAX_ATTEMPT_COUNT)[:_MAX_ATTEMPT_COUNT]:
         with contextlib.suppress(aiohttp.ClientError, OSError, RefusedError):

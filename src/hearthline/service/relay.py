@@ -1,11 +1,12 @@
 """Holds the long polls of workers on a node that does not run consensus.
 
-One poll of the coordinators serves all workers that wait here, and their results are fetched in
-batches. The pool signs the publication, and workers keep its highest version, so a relay can
+One poll of the coordinators serves all workers that wait here, and one request fetches their
+results. The pool signs the publication, and workers keep its highest version, so a relay can
 delay a round's end but cannot forge or reorder it.
 """
 
 import asyncio
+import itertools
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -15,27 +16,22 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Raw
 
-from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.hedging import compute_backoff_s
 from hearthline.client.wire import (
-    MAX_ENTRIES_PER_REQUEST,
     MAX_WAIT_MS,
     Publication,
     PublicationResponse,
     is_round_published,
 )
-from hearthline.protocol.crypto import Count, PublicKey, Signed
+from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import Status
+from hearthline.protocol.records import Phase, Status
 from hearthline.service.requests import encode_response, read_parameters
 
 PUBLICATION_PATH = "/v1/publication"
-MAX_STALENESS_S = 3.0  # exceeds an election, which must not send every worker to the coordinators
 
-_MAX_FOLLOWER_WAIT_MS = 1000
-_RETRY_DELAY_S = 0.1
-_MAX_CONCURRENT_BATCHES = 4
-_UNAVAILABLE = f"this node has not reached a coordinator for {MAX_STALENESS_S:g} s"
+_MAX_CONCURRENT_LOOKUPS = 32  # of the results of keys that did not commit here
 
 
 class LongPollQuery(msgspec.Struct, kw_only=True):
@@ -60,6 +56,20 @@ class PublicationQuery(LongPollQuery):
         return is_round_published(status, self.round_number)
 
 
+async def wait_until_connected(coordinator: CoordinatorClient) -> None:
+    """Keep an expired poll open while this node cannot know that nothing has changed.
+
+    Its client gets the first answer after an outage, and times out if this node is cut off.
+    """
+    end_s = time.monotonic() + MAX_WAIT_MS / 1000
+    for retry_count in itertools.count():
+        if coordinator.is_connected:
+            return
+        if time.monotonic() >= end_s:
+            raise RefusedError(ErrorCode.UNAVAILABLE, "this node cannot reach a coordinator")
+        await asyncio.sleep(compute_backoff_s(min(retry_count, 2)))
+
+
 class PublicationRelay:
     """Serves `GET /v1/publication` from `coordinator`, a client with a token."""
 
@@ -67,85 +77,88 @@ class PublicationRelay:
         self._coordinator = coordinator
         self._follower: asyncio.Task[None] | None = None
         self._latest: tuple[Publication, Raw] | None = None  # decoded, and as the pool signed it
-        self._is_stale = False
-        self._clock_offset_ms = 0.0
         self._changed = asyncio.Event()
-        self._results = RequestBatcher(
-            self._fetch_results, _MAX_CONCURRENT_BATCHES, MAX_ENTRIES_PER_REQUEST
-        )
+        self._keys: dict[int, set[PublicKey]] = defaultdict(set)  # by round
+        self._results: dict[int, asyncio.Task[dict[PublicKey, Raw]]] = {}  # by round
+        self._lookup_slots = asyncio.Semaphore(_MAX_CONCURRENT_LOOKUPS)
 
     def add_routes(self, application: web.Application) -> None:
         """Add the route. The relay follows the coordinators from its first request on."""
         application.router.add_get(PUBLICATION_PATH, self._handle_request)
-        application.on_cleanup.append(self._stop_follower)
+        application.on_cleanup.append(self._cancel_tasks)
+
+    def add_key(self, round_number: int, key: PublicKey) -> None:
+        """Have the result of `key`, which has committed, arrive with the round's header."""
+        if self._follower is not None:
+            self._keys[round_number].add(key)
+
+    async def wait_for_publication(self, query: PublicationQuery) -> tuple[Publication, Raw]:
+        """Return the latest publication once `query` is satisfied or has expired."""
+        if self._follower is None or self._follower.done():
+            self._follower = asyncio.create_task(self._follow_coordinators())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_WAIT_MS / 1000) as scope:
+                while self._latest is None:
+                    await self._changed.wait()
+                scope.reschedule(asyncio.get_running_loop().time() + query.wait_ms / 1000)
+                while not query.is_satisfied(self._latest[0].status):
+                    await self._changed.wait()
+                return self._latest
+        if self._latest is None:
+            raise RefusedError(ErrorCode.UNAVAILABLE, "this node has not reached a coordinator")
+        await wait_until_connected(self._coordinator)
+        return self._latest
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         query = read_parameters(request, PublicationQuery)
-        if self._follower is None or self._follower.done():
-            self._follower = asyncio.create_task(self._follow_coordinators())
-        while self._latest is None and not self._is_stale:
-            await self._changed.wait()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(query.wait_ms / 1000):
-                while not query.is_satisfied(self._get_latest()[0].status):
-                    await self._changed.wait()
-        (publication, signed), result = self._get_latest(), None
+        (publication, signed), result = await self.wait_for_publication(query), None
         is_expired = query.round_number is not None and not query.is_satisfied(publication.status)
         header = publication.header
         if not is_expired and query.key and header and header.round_number == query.round_number:
-            try:
-                async with asyncio.timeout(MAX_STALENESS_S):
-                    result = await self._results.submit_item((header.round_number, query.key))
-            except TimeoutError:
-                raise RefusedError(ErrorCode.UNAVAILABLE, _UNAVAILABLE) from None
-        now_ms = int(time.monotonic() * 1000 + self._clock_offset_ms)
+            result = await self._get_result(header.round_number, query.key)
+        now_ms = self._coordinator.get_pool_time_ms()
         return encode_response(PublicationResponse(now_ms, None if is_expired else signed, result))
 
-    def _get_latest(self) -> tuple[Publication, Raw]:
-        if self._latest is None or self._is_stale:
-            raise RefusedError(ErrorCode.UNAVAILABLE, _UNAVAILABLE)
-        return self._latest
-
     async def _follow_coordinators(self) -> None:
-        query, wait_ms, previous_state = "", 0, None
+        version, retry_count = None, 0
         while True:
-            state = None
             try:
-                async with asyncio.timeout(MAX_STALENESS_S):
-                    status = await self._fetch_publication(query, wait_ms)
-                wait_ms = min(self._coordinator.choose_wait_ms(), _MAX_FOLLOWER_WAIT_MS)
-                query = f"?after_version={status.version}&wait_ms={wait_ms}"
-                state = (status.version, is_round_published(status, status.round_number))
-            except (TimeoutError, RefusedError):
-                await asyncio.sleep(_RETRY_DELAY_S)
-            finally:
-                self._is_stale = state is None
-                if state != previous_state or state is None:
-                    self._changed.set()
-                    self._changed = asyncio.Event()
-            previous_state = state
+                self._latest = await self._coordinator.wait_for_publication(version)
+            except RefusedError:
+                await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
+                continue
+            status, retry_count = self._latest[0].status, 0
+            version = status.version
+            self._changed.set()
+            self._changed = asyncio.Event()
+            if status.phase is not Phase.COMMIT:
+                self._request_results(status.round_number)
 
-    async def _fetch_publication(self, query: str, wait_ms: int) -> Status:
-        response = await self._coordinator.send_request(
-            PUBLICATION_PATH + query, PublicationResponse[Raw, None], wait_ms=wait_ms
-        )
-        publication = msgspec.json.decode(response.publication, type=Signed[Publication]).body
-        self._latest = (publication, response.publication)
-        self._clock_offset_ms = response.now_ms - time.monotonic() * 1000
-        return publication.status
+    def _request_results(self, round_number: int) -> None:
+        """Ask for the results of a round whose commits are closed. The answer comes at finality."""
+        keys = list(self._keys[round_number])
+        self._keys = defaultdict(set, {n: self._keys[n] for n in self._keys if n > round_number})
+        if keys and round_number not in self._results:
+            self._results = {
+                round_number: asyncio.create_task(self._fetch_results(round_number, keys))
+            }
 
-    async def _fetch_results(self, requests: list[tuple[int, PublicKey]]) -> list[Raw]:
-        keys_by_round = defaultdict(list)
-        for round_number, key in requests:
-            keys_by_round[round_number].append(key)
-        results = {}
-        for round_number, keys in keys_by_round.items():
-            path = f"/internal/v1/rounds/{round_number}/worker-results"
-            results[round_number] = iter(
-                await self._coordinator.send_request(path, list[Raw], keys)
-            )
-        return [next(results[round_number]) for round_number, _ in requests]
+    async def _get_result(self, round_number: int, key: PublicKey) -> Raw | None:
+        if (task := self._results.get(round_number)) and key in await asyncio.shield(task):
+            return task.result()[key]
+        async with self._lookup_slots:
+            return (await self._fetch_results(round_number, [key])).get(key)
 
-    async def _stop_follower(self, application: web.Application) -> None:
-        if self._follower is not None:
-            self._follower.cancel()
+    async def _fetch_results(
+        self, round_number: int, keys: list[PublicKey]
+    ) -> dict[PublicKey, Raw]:
+        """Return the results by key. After a refusal there are none: workers ask a coordinator."""
+        try:
+            results = await self._coordinator.wait_for_worker_results(round_number, keys)
+        except RefusedError:
+            return {}
+        return dict(zip(keys, results, strict=True))
+
+    async def _cancel_tasks(self, application: web.Application) -> None:
+        for task in filter(None, (self._follower, *self._results.values())):
+            task.cancel()

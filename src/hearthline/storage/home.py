@@ -1,18 +1,32 @@
-"""Takes workers' reservations and commits, and forwards them to the coordinators."""
+"""What a node does as the home of workers: it forwards their messages and fetches their rows."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
 
 from aiohttp import web
 
 from hearthline import service
+from hearthline.client.home import MAX_FORWARDED_ITEMS_SIZE
+from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest
 from hearthline.client.wire import CommitRequest
-from hearthline.protocol.crypto import Signed, compute_digest
-from hearthline.protocol.entries import CommitEntry
+from hearthline.protocol.crypto import Digest, PublicKey, Signed, compute_digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef, DataSegment, StorageNode
 from hearthline.protocol.messages import Commit, Receipt, Reservation
+from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.rounds.admission import count_ticket_bits
+from hearthline.service.relay import PublicationQuery, PublicationRelay
 from hearthline.storage.context import NodeContext
+from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 
-_MAX_MESSAGE_SIZE = 4096
+MAX_FORWARDED_MESSAGES = 1024  # of each kind at once, so reservations cannot crowd out commits
+MAX_WEAK_TICKETS = 32  # forwarded at once; only a coordinator knows whose ticket it ignores
+MAX_ROW_REQUESTS = 512
+
+_MIN_COMMIT_SIZE_LIMIT = 2**16  # a repeated commit may be of a round with longer shards
 _BASE64_SIZE_PER_GAIN = 6  # 4 bytes in base64, rounded up
 
 
@@ -21,28 +35,90 @@ class HomeService:
 
     def __init__(self, context: NodeContext, replicator: Replicator) -> None:
         self._context = context
+        self._coordinator = context.coordinator
         self._replicator = replicator
+        self._relay = PublicationRelay(context.coordinator)
+        self._message_limit = ConcurrencyLimit(MAX_FORWARDED_MESSAGES, "forwarded messages")
+        self._row_limit = ConcurrencyLimit(MAX_ROW_REQUESTS, "requests for rows")
+        self._weak_ticket_slots = asyncio.Semaphore(MAX_WEAK_TICKETS)
+        self._declarations: dict[int, dict[PublicKey, Digest]] = {}  # of the latest round
+        self._nodes: dict[int, tuple[StorageNode, ...]] = {}  # of the latest storage version
+        self._nodes_lock = asyncio.Lock()
 
     def add_routes(self, application: web.Application) -> None:
         """Add the routes that only workers use."""
-        application.router.add_post("/v1/reservations", self._forward_reservation)
-        application.router.add_post("/v1/commits", self._forward_commit)
+        self._relay.add_routes(application)
+        application.router.add_get("/v1/storage-nodes", self._get_nodes)
+        application.router.add_post("/v1/reservations", self._post_reservation)
+        application.router.add_post("/v1/commits", self._post_commit)
+        application.router.add_post("/v1/training-files/{digest}/items", self._get_training_items)
 
-    async def _forward_reservation(self, request: web.Request) -> web.Response:
+    async def _get_opening(self) -> RoundOpening | None:
+        return (await self._relay.wait_for_publication(PublicationQuery()))[0].opening
+
+    async def _get_nodes(self, request: web.Request) -> web.Response:
+        publication, _ = await self._relay.wait_for_publication(PublicationQuery())
+        async with self._nodes_lock:
+            if (version := publication.status.storage_version) not in self._nodes:
+                pool = await wait_for_coordinator(self._coordinator.get_pool())
+                self._nodes = {version: pool.storage_nodes}
+            return service.encode_response(self._nodes[version])
+
+    async def _get_training_items(self, request: web.Request) -> web.StreamResponse:
+        items = await service.read_message(request, ItemsRequest, 20 * MAX_ITEM_COUNT)
+        if (size := items.item_size * len(items.indexes)) > MAX_FORWARDED_ITEMS_SIZE:
+            text = f"the items have {size} bytes, above the limit of {MAX_FORWARDED_ITEMS_SIZE}"
+            raise RefusedError(ErrorCode.TOO_LARGE, text)
+        with self._row_limit.acquire_slot():  # until the response is sent, which bounds memory
+            blob = await self._find_training_file(request.match_info["digest"])
+            selection = (items.offset, items.item_size, items.indexes)
+            response = web.Response(body=await self._context.peers.fetch_items(blob, *selection))
+            with contextlib.suppress(ConnectionError):
+                await response.prepare(request)
+                await response.write_eof()
+            return response
+
+    async def _find_training_file(self, digest: str) -> BlobRef:
+        def find_blob(segments: Iterable[DataSegment]) -> BlobRef | None:
+            for segment in segments:
+                for blob in (
+                    segment.training,
+                    segment.row_tree.nodes if segment.row_tree else None,
+                ):
+                    if blob is not None and blob.digest == digest:
+                        return blob
+            return None
+
+        opening = await self._get_opening()
+        blob = find_blob(opening.data if opening else ())
+        blob = blob or find_blob(await wait_for_coordinator(self._coordinator.get_segments()))
+        if blob is None:
+            raise RefusedError(ErrorCode.NOT_FOUND, "no training file or row tree has this digest")
+        return blob
+
+    async def _post_reservation(self, request: web.Request) -> web.Response:
         message = await service.read_message(request, Signed[Reservation])
         self._context.check_signature(message)
-        return service.encode_response(await self._context.coordinator.submit_reservation(message))
-
-    async def _forward_commit(self, request: web.Request) -> web.Response:
-        context = self._context
-        max_size = _BASE64_SIZE_PER_GAIN * context.parameters.training.shard_sequence_count
-        body = await service.read_message(request, CommitRequest, _MAX_MESSAGE_SIZE + max_size)
-        context.check_signature(message := Signed(body.body, body.key, body.signature))
-        outcome = await context.coordinator.check_commit(message)
-        outcome.raise_refusal()
-        return service.encode_response(
-            outcome.receipt or await self._log_commit(message, body.declarations)
+        opening, nonce = await self._get_opening(), message.body.ticket_nonce
+        is_weak = opening is None or (
+            count_ticket_bits(opening.public_seed, message.key, nonce) < opening.ticket_bits
         )
+        with self._message_limit.acquire_slot((request.path, is_weak)):
+            async with self._weak_ticket_slots if is_weak else contextlib.nullcontext():
+                slot = await wait_for_coordinator(self._coordinator.submit_reservation(message))
+        return service.encode_response(slot)
+
+    async def _post_commit(self, request: web.Request) -> web.Response:
+        max_count = self._context.parameters.training.shard_sequence_count
+        max_size = max(_MIN_COMMIT_SIZE_LIMIT, 2 * _BASE64_SIZE_PER_GAIN * max_count)
+        body = await service.read_message(request, CommitRequest, max_size)
+        self._context.check_signature(message := Signed(body.body, body.key, body.signature))
+        with self._message_limit.acquire_slot(request.path):
+            outcome = await wait_for_coordinator(self._coordinator.check_commit(message))
+            outcome.raise_refusal()
+            receipt = outcome.receipt or await self._log_commit(message, body.declarations)
+        self._relay.add_key(message.body.round_number, message.key)
+        return service.encode_response(receipt)
 
     async def _log_commit(self, message: Signed[Commit], declarations: bytes) -> Signed[Receipt]:
         """Make `declarations` durable, and only then log `message`, whose key has a slot."""
@@ -51,10 +127,15 @@ class HomeService:
         if actual != (expected := (4 * commit.sequence_count, commit.declarations_digest)):
             text = f"the size and digest of declarations are {actual}, expected {expected}"
             raise RefusedError(ErrorCode.MALFORMED, text)
+        if commit.round_number > max(self._declarations, default=0):
+            self._declarations.clear()
+        digests = self._declarations.setdefault(commit.round_number, {})
+        if digests.setdefault(message.key, actual[1]) != actual[1]:
+            text = f"this key already sent other declarations in round {commit.round_number}"
+            raise RefusedError(ErrorCode.COMMIT_CONFLICT, text)
         location = Location(BlobKind.SUM, commit.round_number)
         with store.disk.create_partial_file(len(declarations)) as file:
             file.append(declarations)
             blob = await store.add_file(file, location)
         blob = await self._replicator.store_copies(blob, location)
-        entry, path = CommitEntry(message, blob.holders), "/internal/v1/commits"
-        return await self._context.coordinator.send_request(path, Signed[Receipt], entry)
+        return await wait_for_coordinator(self._coordinator.submit_commit(message, blob.holders))

@@ -27,7 +27,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import ModelSpec, count_training_sequences
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Phase, RoundOpening, Status
+from hearthline.protocol.records import Phase, RoundOpening
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ZeroReason
 from hearthline.protocol.shards import Shard, compute_shard_indexes
 from hearthline.worker.computation import UpdateBuilder
@@ -85,6 +85,7 @@ class Worker:
         self.base_directory = base_directory  # a Hugging Face directory with verified files
         self._connection = connection
         self._coordinator = connection.coordinator
+        self._home = connection.home
         self._directory = directory
         self._assets = assets
         self._models = models
@@ -119,14 +120,15 @@ class Worker:
         await self.resume_submission()
         retry_count = 0
         while True:
-            number = (await self._wait_for_commit_phase()).round_number
+            opening = await self._wait_for_opening()
+            number = opening.round_number
             try:
-                result = await self._fetch_round(number)
+                result = await self._fetch_round(opening)
             except RefusedError as error:
                 if error.code not in _NO_SLOT_CODES:
                     _logger.warning("round %d: cannot start; retrying: %s", number, error)
                     await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
-                    await self._connection.get_status()
+                    await self._home.get_status()
                     continue
                 result = f"it has no slot for this key ({error})"
             self._last_round_number = number
@@ -189,7 +191,6 @@ class Worker:
         self._directory.save_pending(pending)
         ratio = (time.monotonic() - start_s) / max(1e-3, start_s - self._training_start_s)
         self._file_time_ratio = max(_MIN_FILE_TIME_RATIO, _FILE_TIME_SAFETY_FACTOR * ratio)
-        self._models.start_prefetch(opening)
         return await self._deliver_submission(pending)
 
     async def resume_submission(self) -> RoundOutcome | None:
@@ -235,7 +236,8 @@ class Worker:
             )
 
     async def _deliver_submission(self, pending: PendingSubmission) -> RoundOutcome:
-        outcome, statement = await SubmissionSender(self._connection, pending).run_until_final()
+        sender = SubmissionSender(self._connection, self._models, pending)
+        outcome, statement = await sender.run_until_final()
         self._last_step = outcome.header.step if outcome.header else 0
         self._directory.record_outcome(outcome)
         if statement is not None:
@@ -244,28 +246,29 @@ class Worker:
             self._uplink.forget_rate()
         return outcome
 
-    async def _wait_for_commit_phase(self) -> Status:
+    async def _wait_for_opening(self) -> RoundOpening:
         # The last statement's status saves a request; `_fetch_round` checks that it is current.
-        status = self._coordinator.latest_status or await self._connection.get_status()
+        status = self._home.latest_status or await self._home.get_status()
         logged_cause = None
         while True:
             await self._earnings.follow_status(status)
             if status.phase is Phase.COMMIT and status.round_number > self._last_round_number:
-                return status
+                assert self._home.opening is not None
+                return self._home.opening
             is_open = status.phase is not Phase.FINAL
             cause = f"round {status.round_number} to end" if is_open else status.waiting_for
             if cause and cause != logged_cause:
                 _logger.info("waiting for %s", logged_cause := cause)
-            status = await self._connection.get_status(status.version)
+            status = await self._home.get_status(status.version)
 
-    async def _fetch_round(self, round_number: int) -> TrainingRound | str:
+    async def _fetch_round(self, opening: RoundOpening) -> TrainingRound | str:
         """Return the round with a reserved shard, or the reason to skip it."""
-        opening = await self._coordinator.get_worker_opening(round_number)
+        await self._home.choose_home()
         await self.check_machine(opening.parameters)
         if not await self._uplink.can_upload_update(opening.parameters):
             return "the uplink is too slow"
         signing_key = self._directory.signing_key
-        seed = await reserve_slot(self._coordinator, signing_key, self.pool_id, opening)
+        seed = await reserve_slot(self._home, signing_key, self.pool_id, opening)
         adapter = await self._models.fetch_adapter(opening.model, self._last_step)
         shard = Shard(self.key, seed, opening.procedure.shard_sequence_count)
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
@@ -279,10 +282,10 @@ class Worker:
 
     async def _measure_time_left_s(self, opening: RoundOpening) -> float:
         """Return the time until the commit of the round of `opening` must be sent."""
-        status = await self._connection.get_status()
+        status = await self._home.get_status()
         if (status.round_number, status.phase) != (opening.round_number, Phase.COMMIT):
             return 0.0
-        remaining_s = (status.commit_deadline_ms - self._coordinator.get_pool_time_ms()) / 1000
+        remaining_s = (status.commit_deadline_ms - self._home.get_pool_time_ms()) / 1000
         return remaining_s - compute_commit_margin_s(opening.parameters.commit_window_ms)
 
 
@@ -303,27 +306,24 @@ async def join_pool(
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
         async with connect_pool(urls, pool_id) as connection:
-            pool, coordinator, storage = connection.pool, connection.coordinator, connection.storage
+            pool, coordinator, home = connection.pool, connection.coordinator, connection.home
             pin_pool_id(state.path, pool.pool_id)
             _logger.info("joined pool %s", pool.pool_id)
-            status = await connection.get_status()  # names the storage nodes that are down
+            status = await home.get_status()  # names the storage nodes that are down
             account = await coordinator.get_account(get_public_key(state.signing_key))
             earnings = EarningsTracker(coordinator, account, status)
             parameters = await coordinator.get_parameters()
             learning_rate = parameters.training.learning_rate
             spec = WorkerSpec(**asdict(pool.genesis.model), learning_rate=learning_rate)
-            uplink = UplinkMonitor(storage, spec)
+            uplink = UplinkMonitor(home, spec)
             await uplink.can_upload_update(parameters)
             size_mb = sum(blob.size for blob in spec.base_files.values()) / 1e6
             _logger.info("fetching and verifying the base model %s (%.1f MB)", spec.name, size_mb)
-            assets = AssetCache(storage, pool.genesis, cache_directory)
+            assets = AssetCache(home.storage, pool.genesis, cache_directory, home)
             base_directory = await assets.fetch_base_directory()
-            models = ModelFollower(storage, spec)
+            models = ModelFollower(home, spec)
             worker = Worker(
                 connection, state, assets, models, uplink, earnings, spec, base_directory, device
             )
             await worker.check_machine(parameters)
-            try:
-                yield worker
-            finally:
-                models.cancel_prefetch()
+            yield worker

@@ -2,9 +2,12 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable
 
 from hearthline.client.hedging import cancel_task
+from hearthline.client.models import ModelFollower
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt
@@ -15,7 +18,7 @@ from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_limit, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
 
-_RECEIPT_TIMEOUT_S = 2.0  # after the round's end, for the receipt of an earlier upload
+_RECEIPT_TIMEOUT_S = 2.0  # after the reveal deadline, and again after the round's end
 
 _logger = logging.getLogger(__name__)
 
@@ -23,9 +26,14 @@ _logger = logging.getLogger(__name__)
 class SubmissionSender:
     """Takes `pending` through its round."""
 
-    def __init__(self, connection: PoolConnection, pending: PendingSubmission) -> None:
+    def __init__(
+        self, connection: PoolConnection, models: ModelFollower, pending: PendingSubmission
+    ) -> None:
         self._connection = connection
         self._coordinator = connection.coordinator
+        self._home = connection.home
+        self._models = models
+        self._upload: RevealUpload | None = None
         self._pending = pending
         self._commit = pending.messages.commit
         self._round_number = pending.round_number
@@ -34,14 +42,10 @@ class SubmissionSender:
     async def run_until_final(self) -> tuple[RoundOutcome, WorkerStatement | None]:
         """Commit, reveal, and return the outcome with its statement once the round is over."""
         refusal = await self._catch_refusal(self._commit_until_close())
-        round_end = asyncio.create_task(
-            self._connection.wait_for_statement(self._round_number, self._commit.key)
-        )
-        try:
-            refusal = refusal or await self._catch_refusal(self._reveal_until_round_end(round_end))
-            statement = await round_end
-        finally:
-            cancel_task(round_end)
+        if refusal is None:
+            statement, refusal = await self._reveal_until_final()
+        else:
+            statement = await self._wait_for_statement()
         result = statement.result if statement else None
         if result and result.commit.body.commitment != self._commit.body.commitment:
             result = None  # another process committed under this key
@@ -69,25 +73,31 @@ class SubmissionSender:
         return None
 
     async def _commit_until_close(self) -> None:
-        request = self._pending.messages.commit_request
-        self._store_receipt(
-            await self._coordinator.send_request("/v1/commits", Signed[Receipt], request)
-        )
-        await self._connection.wait_for_commit_close(self._round_number)
+        self._store_receipt(await self._home.submit_commit(self._pending.messages.commit_request))
+        await self._home.wait_for_commit_close(self._round_number)
 
-    async def _reveal_until_round_end(
-        self, round_end: asyncio.Task[WorkerStatement | None]
-    ) -> None:
+    async def _reveal_until_final(self) -> tuple[WorkerStatement | None, Refusal | None]:
         """Upload the update, but never for so long that the next round would be missed."""
-        reveal, data = self._pending.messages.reveal, self._pending.data
-        upload = asyncio.create_task(self._connection.storage.upload_reveal(reveal, data))
+        upload = asyncio.create_task(self._catch_refusal(self._upload_update()))
         try:
-            await asyncio.wait([upload, round_end], return_when=asyncio.FIRST_COMPLETED)
+            status = self._home.latest_status
+            if status is not None and status.round_number == self._round_number:
+                end_s = self._home.convert_to_local_s(status.reveal_deadline_ms)
+                await asyncio.wait([upload], timeout=end_s + _RECEIPT_TIMEOUT_S - time.monotonic())
+            statement = await self._wait_for_statement()
             await asyncio.wait([upload], timeout=_RECEIPT_TIMEOUT_S)
-            if upload.done():
-                self._store_receipt(upload.result())
+            return statement, upload.result() if upload.done() else None
         finally:
             cancel_task(upload)
+
+    async def _upload_update(self) -> None:
+        self._upload = self._home.create_upload(self._pending.messages.reveal, self._pending.data)
+        self._store_receipt(await self._home.run_upload(self._upload))
+
+    async def _wait_for_statement(self) -> WorkerStatement | None:
+        if (opening := self._home.opening) and opening.round_number == self._round_number:
+            await self._models.wait_for_mean(opening)
+        return await self._connection.wait_for_statement(self._round_number, self._commit.key)
 
     def _store_receipt(self, receipt: Signed[Receipt]) -> None:
         pool, kind = self._connection.pool, receipt.body.kind
@@ -115,7 +125,9 @@ class SubmissionSender:
         abandoned = ZeroReason.ROUND_ABANDONED  # a round that a restore skips has no result
         if result is None or result.zero_reason is None or result.zero_reason is abandoned:
             return abandoned, explain_zero(abandoned)
-        if result.measurement is None:
+        if result.measurement is None and self._upload and self._upload.last_refusal:
+            detail = f"The upload was refused: {self._upload.last_refusal.message}."
+        elif result.measurement is None:
             opening = await self._coordinator.get_worker_opening(self._round_number)
             detail = describe_uplink(len(self._pending.data), opening.parameters)
         else:

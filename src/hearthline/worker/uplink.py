@@ -3,7 +3,7 @@
 import logging
 import math
 
-from hearthline.client.storage import StorageClient
+from hearthline.client.home import HomeClient
 from hearthline.client.uplink import measure_uplink
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec
@@ -18,8 +18,8 @@ _logger = logging.getLogger(__name__)
 class UplinkMonitor:
     """Remembers a sufficient rate, and measures any other again before each round."""
 
-    def __init__(self, storage: StorageClient, spec: ModelSpec) -> None:
-        self._storage = storage
+    def __init__(self, home: HomeClient, spec: ModelSpec) -> None:
+        self._home = home
         self._spec = spec
         self._rate = 0.0
 
@@ -33,7 +33,7 @@ class UplinkMonitor:
         sufficient_rate = _RATE_TOLERANCE * size / compute_upload_time_s(parameters)
         if self._rate >= sufficient_rate:
             return True
-        rate = await measure_uplink(self._storage, sufficient_rate)
+        rate = await measure_uplink(self._home, sufficient_rate)
         if rate is None:
             _logger.info("cannot measure the uplink; assuming that it is sufficient")
             self._rate = math.inf

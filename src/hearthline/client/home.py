@@ -1,0 +1,174 @@
+"""A worker's client: a whole round on one connection to its home storage node."""
+
+import contextlib
+import time
+from collections.abc import Sequence
+
+import aiohttp
+from msgspec.json import Decoder
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home_transport import HomeTransport
+from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
+from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
+from hearthline.client.storage_reveals import RevealUpload
+from hearthline.client.wire import (
+    MAX_WAIT_MS,
+    CommitRequest,
+    Publication,
+    PublicationResponse,
+    WorkerResult,
+)
+from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.crypto import PublicKey, Signed, is_signature_valid
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.messages import Receipt, Reservation, Reveal, Slot
+from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status, WorkerStatement
+from hearthline.protocol.version import PROTOCOL_VERSION
+
+MAX_FORWARDED_ITEMS_SIZE = 2**18
+
+# How long a poll lasts beyond the next deadline. A silent home costs this and a response timeout.
+_OVERTIME_WAIT_MS = 1000
+
+_PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
+_PUBLICATION_DECODER = Decoder(_PublicationResponse)
+_NODES_DECODER = Decoder(tuple[StorageNode, ...])
+_SLOT_DECODER = Decoder(Signed[Slot])
+_RECEIPT_DECODER = Decoder(Signed[Receipt])
+
+
+class HomeClient(HomeTransport):
+    """Retries each call until it is refused or cancelled. Cancelling closes the connection.
+
+    It asks `coordinator` only about earlier rounds, and when every storage node has failed.
+    """
+
+    def __init__(
+        self, pool: PoolInfo, coordinator: CoordinatorClient, session: aiohttp.ClientSession
+    ) -> None:
+        super().__init__(pool, coordinator, session)
+        self.latest_status: Status | None = None
+        self.opening: RoundOpening | None = None  # of the open round of `latest_status`
+        self._pool = pool
+        self._clock = PoolTimeEstimate()
+        self._storage_version: int | None = None
+
+    def get_pool_time_ms(self) -> int:
+        """Return an estimate of the pool time that errs early; 0 before the first status."""
+        return self._clock.get_time_ms()
+
+    def convert_to_local_s(self, pool_time_ms: int) -> float:
+        """Return the value of `time.monotonic()` at `pool_time_ms`."""
+        return time.monotonic() + (pool_time_ms - self.get_pool_time_ms()) / 1000
+
+    async def get_status(self, after_version: int | None = None) -> Status:
+        """Return the newest status seen; with `after_version`, wait for a greater one first."""
+        wait_ms = 0 if after_version is None else self._choose_wait_ms()
+        await self._fetch_publication(f"after_version={after_version or 0}", wait_ms)
+        assert self.latest_status is not None
+        return self.latest_status
+
+    async def wait_for_commit_close(self, round_number: int) -> None:
+        """Wait until round `round_number` accepts no more commits."""
+        status = self.latest_status or await self.get_status()
+        while (status.round_number, status.phase is not Phase.COMMIT) <= (round_number, False):
+            status = await self.get_status(status.version)
+
+    async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
+        """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
+        return await self.send_request("/v1/reservations", _SLOT_DECODER.decode, message)
+
+    async def submit_commit(self, message: CommitRequest) -> Signed[Receipt]:
+        """Store the declarations and log the commit. A retry returns the same receipt."""
+        return await self.send_request("/v1/commits", _RECEIPT_DECODER.decode, message)
+
+    def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:
+        """Return the upload of an update, after `wait_for_commit_close`."""
+        status = self.latest_status
+        assert status is not None
+        times_s = map(self.convert_to_local_s, (status.send_by_ms, status.reveal_deadline_ms))
+        names = [node.name for node in self.list_nodes()]
+        return RevealUpload(self.storage, message, data, names, *times_s)
+
+    async def run_upload(self, upload: RevealUpload) -> Signed[Receipt]:
+        """Return the receipt of `upload`, and stay at the node that gave it."""
+        receipt = await upload.obtain_receipt()
+        self.set_home(upload.receipt_node)
+        return receipt
+
+    async def wait_for_mean(self, round_number: int) -> bytes:
+        """Return the round's mean, not verified; `not_found` if the round ends without it."""
+        while True:
+            wait_ms = self._choose_wait_ms()
+            path = f"/v1/means/{round_number}?wait_ms={wait_ms}"
+            if data := await self.send_request(path, bytes, wait_ms=wait_ms):
+                return data
+
+    async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:
+        """Wait until the round is final; `not_found` if a restore skipped it."""
+        query = f"round_number={round_number}&key={key}"
+        while True:
+            response = await self._fetch_publication(query, self._choose_wait_ms())
+            if response.publication is not None:
+                break
+        if (worker := response.worker) is None:  # an earlier or a skipped round
+            return await self._coordinator.wait_for_statement(round_number, key)
+        publication = response.publication.body
+        header = (publication.header, publication.header_signature)
+        return WorkerStatement(
+            publication.status, *header, worker.result, worker.transfers, publication.opening
+        )
+
+    async def fetch_items(
+        self, blob: BlobRef, offset: int, item_size: int, indexes: Sequence[int]
+    ) -> bytes:
+        """Return the bytes that `ItemsRequest` selects of a training file, not verified."""
+        path, pages = f"/v1/training-files/{blob.digest}/items", []
+        page_length = min(MAX_ITEM_COUNT, MAX_FORWARDED_ITEMS_SIZE // item_size)
+        for start in range(0, len(indexes), page_length):
+            page = list(map(int, indexes[start : start + page_length]))
+            pages.append(
+                await self.send_request(path, bytes, ItemsRequest(offset, item_size, page))
+            )
+        return b"".join(pages)
+
+    async def fetch_relayed_blob(self, blob: BlobRef) -> Buffer:
+        """Return a verified model or velocity: from the home, or else from any node."""
+        home = StorageClient(self.list_nodes()[:1], session=self._session, timeout_s=0)
+        with contextlib.suppress(RefusedError):
+            return await home.fetch_blob(BlobRef(blob.digest, blob.size), is_popular=True)
+        return await self.storage.fetch_blob(blob, is_popular=True)
+
+    def _choose_wait_ms(self) -> int:
+        if (status := self.latest_status) is None:
+            return _OVERTIME_WAIT_MS
+        is_commit = status.phase is Phase.COMMIT
+        deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
+        return min(max(0, deadline_ms - self.get_pool_time_ms()) + _OVERTIME_WAIT_MS, MAX_WAIT_MS)
+
+    async def _fetch_publication(self, query: str, wait_ms: int) -> _PublicationResponse:
+        path, send_ms = f"/v1/publication?{query}&wait_ms={wait_ms}", get_monotonic_ms()
+        response = await self.send_request(path, self._decode_publication, wait_ms=wait_ms)
+        if response.publication is None:
+            return response
+        status = response.publication.body.status
+        if self.latest_status is None or status.version >= self.latest_status.version:
+            self.latest_status, self.opening = status, response.publication.body.opening
+            self._clock.observe_clock(response.now_ms, send_ms)
+            self.storage.health.down_names = frozenset(status.down_storage_nodes)
+            if status.protocol_version > PROTOCOL_VERSION:
+                await self._coordinator.get_pool()  # raises the instruction to upgrade
+            if status.storage_version != self._storage_version:
+                self.set_nodes(await self.send_request("/v1/storage-nodes", _NODES_DECODER.decode))
+                self._storage_version = status.storage_version
+        return response
+
+    def _decode_publication(self, data: bytes) -> _PublicationResponse:
+        response, pool = _PUBLICATION_DECODER.decode(data), self._pool
+        if (message := response.publication) is not None and not (
+            message.key == pool.genesis.pool_key and is_signature_valid(pool.pool_id, message)
+        ):
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the pool did not sign the publication")
+        return response

@@ -1,0 +1,155 @@
+"""Chooses a worker's home storage node, and moves to the next one when it fails."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.hedging import REQUEST_ERRORS, cancel_task, compute_backoff_s, describe_error
+from hearthline.client.sessions import read_response
+from hearthline.client.storage import StorageClient
+from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.records import PoolInfo
+
+ResultT = TypeVar("ResultT")
+
+# Beyond a long poll's wait. It doubles with each failure, so an outage causes few connections.
+RESPONSE_TIMEOUT_S = 1.5
+_MAX_DOUBLING_COUNT = 4
+_BODY_TIMEOUT_FACTOR = 3  # a node sends a mean only while no voter or peer waits
+_WARNING_INTERVAL_S = 10.0
+_RACED_NODES_PER_SITE = 2  # one of them may be down
+
+_logger = logging.getLogger(__name__)
+
+
+class HomeTransport:
+    """Sends every request to the home. Sequential requests therefore share one connection.
+
+    The order of the nodes is random and private, so nobody can predict the second home.
+    """
+
+    def __init__(
+        self, pool: PoolInfo, coordinator: CoordinatorClient, session: aiohttp.ClientSession
+    ) -> None:
+        self.storage = StorageClient(pool.storage_nodes, session=session, timeout_s=None)
+        self._coordinator = coordinator
+        self._session = session
+        self._nodes = _shuffle_nodes(pool.storage_nodes)  # the home first
+        self._nearest_node: StorageNode | None = None
+
+    def list_nodes(self) -> list[StorageNode]:
+        """Return the home and its successors, with those that the log has marked as down last."""
+        down_names = self.storage.health.down_names
+        return sorted(self._nodes, key=lambda node: node.name in down_names)
+
+    def set_nodes(self, nodes: Sequence[StorageNode]) -> None:
+        """Adopt the pool's `nodes`. A change gives new nodes their share of the workers."""
+        if nodes and set(nodes) != set(self._nodes):
+            self.storage.set_nodes(nodes, self.storage.health.down_names)
+            self._nodes, self._nearest_node = _shuffle_nodes(nodes), None
+
+    def set_home(self, name: str) -> None:
+        """Make the node `name` the home, and try its predecessors last."""
+        index = next((i for i, node in enumerate(self._nodes) if node.name == name), 0)
+        self._nodes = self._nodes[index:] + self._nodes[:index]
+
+    async def choose_home(self) -> None:
+        """Move to a random node of the site that answers first, unless the home is there."""
+        nodes = self.list_nodes()
+        if self._nearest_node is not None and nodes[0].site == self._nearest_node.site:
+            return
+        self._nearest_node = await self._find_nearest_node(nodes)
+        site = (self._nearest_node or nodes[0]).site
+        home, *others = sorted(nodes, key=lambda node: node.site != site)
+        others.sort(key=lambda node: bool(home.host) and node.host == home.host)
+        if remote_node := next((node for node in others[1:] if node.site != site), None):
+            others.remove(remote_node)
+            others.insert(1, remote_node)  # the third home survives the loss of the site
+        self._nodes = [home, *others]
+
+    async def send_request(
+        self,
+        path: str,
+        decode: Callable[[bytes], ResultT],
+        message: object = None,
+        wait_ms: int = 0,
+    ) -> ResultT:
+        """GET `path`, or POST `message` to it, until a node answers or refuses for good."""
+        body = None if message is None else msgspec.json.encode(message)
+        warning_s = time.monotonic() + _WARNING_INTERVAL_S
+        timeout_count = failure_count = 0
+        while True:
+            node = self.list_nodes()[0]
+            timeout_s = RESPONSE_TIMEOUT_S * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
+            try:
+                return decode(await self._fetch_body(node, path, body, wait_ms / 1000, timeout_s))
+            except REQUEST_ERRORS as error:
+                if isinstance(error, RefusedError) and not _is_fault_of_node(error):
+                    raise
+                if time.monotonic() >= warning_s:
+                    warning_s = time.monotonic() + _WARNING_INTERVAL_S
+                    _logger.warning("retrying after %s failed: %s", node.url, describe_error(error))
+                has_timed_out = isinstance(error, TimeoutError)
+            self._nodes.sort(key=node.__eq__)
+            if not has_timed_out:
+                await asyncio.sleep(compute_backoff_s(failure_count))
+            timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
+            if failure_count % len(self._nodes) == 0:  # the operator may have replaced all nodes
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(RESPONSE_TIMEOUT_S):
+                        self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
+
+    async def _find_nearest_node(self, nodes: list[StorageNode]) -> StorageNode | None:
+        sites = {node.site for node in nodes}
+        if len(sites) == 1:
+            return nodes[0]
+
+        async def reach_node(node: StorageNode) -> StorageNode:
+            await self._fetch_body(node, "/healthz", None, 0, RESPONSE_TIMEOUT_S)
+            return node
+
+        tasks = [
+            asyncio.create_task(reach_node(node))
+            for site in sites
+            for node in [node for node in nodes if node.site == site][:_RACED_NODES_PER_SITE]
+        ]
+        try:
+            for result in asyncio.as_completed(tasks):
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    return await result
+            return None
+        finally:
+            for task in tasks:
+                cancel_task(task)
+
+    async def _fetch_body(
+        self, node: StorageNode, path: str, body: bytes | None, wait_s: float, timeout_s: float
+    ) -> bytes:
+        request = self._session.request(
+            "GET" if body is None else "POST",
+            node.url.rstrip("/") + path,
+            data=body,
+            timeout=aiohttp.ClientTimeout(sock_read=wait_s + _BODY_TIMEOUT_FACTOR * timeout_s),
+            read_bufsize=CHUNK_SIZE,
+        )
+        async with asyncio.timeout(wait_s + timeout_s) as scope, request as response:
+            scope.reschedule(None)
+            return await read_response(response)
+
+
+def _is_fault_of_node(error: RefusedError) -> bool:
+    return error.code.is_retryable or error.code is ErrorCode.UNAUTHORIZED  # its token is revoked
+
+
+def _shuffle_nodes(nodes: Sequence[StorageNode]) -> list[StorageNode]:
+    return random.Random().sample(nodes, len(nodes))  # training scripts seed the global generator

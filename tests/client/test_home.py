@@ -1,0 +1,129 @@
+"""The choice of a home and the relay of publications, against scripted nodes."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from hearthline import service
+from hearthline.client import home as home_module
+from hearthline.client import home_transport
+from hearthline.client.home import HomeClient
+from hearthline.client.sessions import create_session
+from hearthline.client.wire import Publication
+from hearthline.protocol.crypto import derive_signing_key, get_public_key, sign_message
+from hearthline.protocol.genesis import StorageNode
+from hearthline.service.relay import PublicationRelay
+from tests.support.simulation import open_machine
+
+POOL_ID, SIGNING_KEY = "0" * 64, derive_signing_key(world.SECRET)
+NOW_MS = 10**9  # after all deadlines
+
+
+class ScriptedCoordinator:
+    """The client of a relay. Its only publication has `version`, and was delayed in transit."""
+
+    def __init__(self, version, signing_key=SIGNING_KEY, is_connected=True):
+        self.is_connected = is_connected
+        status = replace(open_machine().get_status(), version=version, now_ms=NOW_MS - 60_000)
+        self._message = sign_message(signing_key, POOL_ID, Publication(status, None, None, None))
+
+    def get_pool_time_ms(self):
+        return NOW_MS
+
+    async def wait_for_publication(self, after_version):
+        await asyncio.sleep(0 if after_version is None else 600)
+        return self._message.body, msgspec.Raw(msgspec.json.encode(self._message))
+
+
+@pytest.fixture
+async def stack():
+    async with contextlib.AsyncExitStack() as stack:
+        yield stack
+
+
+async def start_node(stack, coordinator, delay_s=0):
+    @web.middleware
+    async def delay_response(request, handler):
+        await asyncio.sleep(delay_s)
+        is_node_list = request.path == "/v1/storage-nodes"
+        return service.encode_response([]) if is_node_list else await handler(request)
+
+    application = service.create_application("test")
+    application.middlewares.append(delay_response)
+    PublicationRelay(coordinator).add_routes(application)
+    port = await stack.enter_async_context(service.serve_application(application, "127.0.0.1:0"))
+    return f"http://127.0.0.1:{port}"
+
+
+async def create_home(stack, nodes):
+    genesis = SimpleNamespace(pool_key=get_public_key(SIGNING_KEY))
+    pool = SimpleNamespace(pool_id=POOL_ID, genesis=genesis, storage_nodes=nodes)
+    return HomeClient(pool, None, await stack.enter_async_context(create_session()))
+
+
+async def connect_to_first_relay(stack, *coordinators):
+    urls = [await start_node(stack, coordinator) for coordinator in coordinators]
+    nodes = [StorageNode(str(index), url) for index, url in enumerate(urls + urls[-1:] * 20)]
+    home = await create_home(stack, nodes)
+    home.set_home("0")
+    return home
+
+
+async def test_homes_are_spread_over_the_near_site_and_their_successors_fail_independently(stack):
+    urls = {"near": await start_node(stack, None), "far": await start_node(stack, None, 600)}
+    nodes = [
+        StorageNode(f"{site}-{index}", url, host=f"{site}-{index // 2}", site=site)
+        for site, url in urls.items()
+        for index in range(4)
+    ]
+    names = set()
+    for _ in range(60):
+        home = await create_home(stack, nodes)
+        await home.choose_home()
+        first, second, third, *_ = home.list_nodes()
+        assert (first.site, second.site, third.site) == ("near", "near", "far")
+        assert first.host != second.host
+        names.add(first.name)
+    assert len(names) == 4
+    await home.choose_home()
+    assert home.list_nodes()[0] == first
+    home.set_home(third.name)
+    await home.choose_home()
+    assert home.list_nodes()[0].site == "near"
+
+
+async def test_delayed_publication_does_not_set_the_clock_back(stack):
+    home = await connect_to_first_relay(stack, ScriptedCoordinator(1))
+    await home.get_status()
+    assert home.get_pool_time_ms() >= NOW_MS - 1
+
+
+async def test_publication_that_the_pool_did_not_sign_is_ignored(stack):
+    forger = ScriptedCoordinator(7, derive_signing_key(b"another secret"))
+    home = await connect_to_first_relay(stack, forger, ScriptedCoordinator(1))
+    assert (await home.get_status()).version == 1
+
+
+async def test_worker_leaves_a_home_that_is_cut_off_from_the_coordinators(stack, monkeypatch):
+    monkeypatch.setattr(home_transport, "RESPONSE_TIMEOUT_S", 0.2)
+    cut_off = ScriptedCoordinator(1, is_connected=False)
+    home = await connect_to_first_relay(stack, cut_off, ScriptedCoordinator(2))
+    assert (await home.get_status(after_version=1)).version == 2
+
+
+async def test_poll_stays_open_at_its_home_during_an_outage(stack, monkeypatch):
+    monkeypatch.setattr(home_transport, "RESPONSE_TIMEOUT_S", 60)
+    monkeypatch.setattr(home_module, "_OVERTIME_WAIT_MS", 1)
+    coordinator = ScriptedCoordinator(1, is_connected=False)
+    home = await connect_to_first_relay(stack, coordinator)
+    poll = asyncio.create_task(home.get_status(after_version=1))
+    assert not (await asyncio.wait([poll], timeout=0.3))[0]
+    coordinator.is_connected = True
+    assert (await poll).version == 1
+    assert home.list_nodes()[0].name == "0"
