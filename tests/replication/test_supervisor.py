@@ -238,6 +238,19 @@ def test_destroyed_member_is_replaced_after_its_host_name_stops_resolving(cluste
     cluster.wait_for_appends(names[1:])
 
 
+@with_five_members
+def test_member_rejoins_while_the_name_of_a_stopped_one_does_not_resolve(cluster):
+    stopped, restarted, *others = cluster.member_names
+    cluster.kill_members([stopped, restarted])
+    cluster.wait_for_appends(others)
+    asyncio.run(make_host_name_unresolvable(cluster, stopped, cluster.config.coordinators[-1]))
+    for name in (restarted, stopped):
+        cluster.restart_node(name)
+        cluster.wait_for_appends([name])
+    cluster.kill_members(others[:2])
+    cluster.wait_for_appends([stopped, restarted, others[2]])
+
+
 def test_wal_state_equals_the_state_with_which_raft_restarts(cluster, tmp_path):
     name = cluster.member_names[0]
     cluster.kill_members(cluster.member_names)
