@@ -30,7 +30,7 @@ _Name = Annotated[
     str, Meta(description="Unique node name.", pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")
 ]
 _Url = Annotated[str, Meta(description="URL at which clients and other nodes reach this node.")]
-_Listen = Annotated[str, Meta(description="HOST:PORT on which the node listens.")]
+_Listen = Annotated[str, Meta(description="HOST:PORT to bind; host `*` means all addresses.")]
 
 
 def check_url(field_name: str, url: str) -> None:
