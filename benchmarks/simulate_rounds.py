@@ -19,7 +19,16 @@ from hearthline.protocol.committees.entries import CloseWave
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.parameters import Parameters
 
-MILESTONES = ("majority_reported", "scored", "merged", "final")
+MILESTONES = {
+    "sealed": "sealed",
+    "majority": "majority_reported",
+    "scored": "scored",
+    "leaves": "leaves_summed",
+    "merged": "merged",
+    "step": "step_chosen",
+    "final": "final",
+}
+CRASH_LEAD_MS = 2000
 
 
 def simulate_round(options, strategy, seed):
@@ -32,29 +41,40 @@ def simulate_round(options, strategy, seed):
         committee_size=options.committee_size,
         quorum_size=options.quorum_size,
     )
+    training = replace(parameters.training, shard_sequence_count=options.shard_sequences)
+    parameters = replace(parameters, training=training)
     spec = replace(
         world.SPEC, layout=(TensorSpec("adapter", (round(options.update_mb * 500_000),)),)
     )
     timing = Timing(
         hop_ms=options.hop_ms,
         bytes_per_ms=options.link_mb_s * 1000,
+        reveal_ms=options.reveal_ms,
+        min_lead_ms=1000,
+        heartbeat_interval_ms=500,
         speed_range=(options.slowdown / 2, options.slowdown),
     )
-    pool = SimulatedPool(options.validators, parameters, seed, timing, spec)
+    pool = SimulatedPool(options.validators, parameters, seed, timing, spec, options.storage_nodes)
     pool.is_entry_lost = lambda entry: options.one_wave and isinstance(entry, CloseWave)
-    for colluding_share in (0, options.colluding):
+    for index, colluding_share in enumerate((0, options.colluding)):
         shares = {"colluding_share": colluding_share, "paused_share": options.paused}
         start_hostile_round(pool, strategy, worker_count=options.workers, seed=seed, **shares)
+        if options.election_ms and index:
+            pool.schedule_crash(CRASH_LEAD_MS, options.election_ms)
         record = pool.run_until_final()
     timeline_ms, audits = record.diagnostics.timeline_ms, record.body.audits
-    seconds = [(timeline_ms[name] - timeline_ms["reveal_deadline"]) / 1000 for name in MILESTONES]
+    deadline_ms, leaves = timeline_ms["reveal_deadline"], record.body.evidence.leaves
+    seconds = [(timeline_ms[name] - deadline_ms) / 1000 for name in MILESTONES.values()]
+    draw_count = sum(leaf.answers.draw_count * len(leaf.update_indexes) for leaf in leaves)
+    backup_share = draw_count / (options.committee_size * record.header.reveal_count) - 1
     honest_keys = pool.validators.keys() - pool.coalition.validator_keys
     problems = find_violations(record, pool.coalition.validator_keys)
     problems += [
         "a copy passed" for item in audits if item.is_passed > is_honest_target(item.target)
     ]
     return (
-        f"{strategy:22}{seed:5}{''.join(f'{value:9.1f}' for value in seconds)}"
+        f"{strategy:22}{seed:5}{''.join(f'{value:9.2f}' for value in seconds)}"
+        f"{backup_share:8.1%}"
         f"{record.header.jury_count:9}{len(audits):7}"
         f"{sum(result.is_slashable for result in record.body.validators):8}"
         f"{max(map(pool.get_evaluation_count, honest_keys)):12.1f}"
@@ -80,15 +100,19 @@ def main():
         "link-mb-s": 118,
         "evaluation-ms": 1600,
         "slowdown": 1.0,  # of the validators, which the pool's parameters do not expect
-        "hop-ms": 60,
+        "hop-ms": 125,  # half of a log cycle
+        "reveal-ms": 1300,  # from the start of an upload to its entry; the last starts at -1 s
+        "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash
+        "storage-nodes": 201,
+        "shard-sequences": 16,
         "processes": 4,
     }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     options = parser.parse_args()
     print(
-        f"{'strategy':22} seed majority   scored   merged    final "
-        "disputes audits slashed evaluations     GB"
+        f"{'strategy':22} seed{''.join(f'{name:>9}' for name in MILESTONES)} "
+        "backups disputes audits slashed evaluations     GB"
     )
     with multiprocessing.Pool(options.processes) as processes:
         cases = itertools.product([options], options.strategies, options.seeds)

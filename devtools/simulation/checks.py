@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from devtools.simulation import world
 from hearthline.protocol.arithmetic.merge import combine_checksums
-from hearthline.protocol.committees.agreement import compute_quorum
+from hearthline.protocol.committees.lock import compute_quorum
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef

@@ -13,7 +13,7 @@ from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.crypto import PublicKey, derive_seed
-from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.genesis import ModelSpec, StorageNode
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord
@@ -35,6 +35,7 @@ class SimulatedPool:
         seed: int = 0,
         timing: Timing | None = None,
         spec: ModelSpec = world.SPEC,
+        storage_node_count: int = len(world.STORAGE_NODES),
     ) -> None:
         self.secret = seed.to_bytes(32)
         self.genesis = world.build_genesis(
@@ -51,6 +52,9 @@ class SimulatedPool:
         self.log: list[entries.Batch] = []
         self.is_entry_lost: Callable[[entries.Entry], bool] = lambda entry: False
         self._timing = timing or Timing()
+        self._storage_names = [f"storage-{index}" for index in range(storage_node_count)]
+        self._drain_ms = 0.0  # from which storage nodes report that they have logged every reveal
+        self._election_end_ms = 0.0
         self._rng = random.Random(seed)
         self._proposals: list[entries.Entry] = []
         self._unread: set[PublicKey] = set()
@@ -89,6 +93,17 @@ class SimulatedPool:
         self._context.view.set_commit_count(machine.get_status().commit_count)
         self._schedule_reveals([entry for key, entry in reveals.items() if key not in unrevealed])
 
+    def schedule_crash(self, lead_ms: int, election_ms: int) -> None:
+        """Kill a storage node and the log's leader, `lead_ms` before the reveal deadline."""
+        events = self._context.events
+
+        def crash_nodes() -> None:
+            self.down_storage_nodes.add(self._storage_names[0])
+            self._election_end_ms = events.now_ms + election_ms
+
+        crash_ms = self.machine.get_status().reveal_deadline_ms - lead_ms
+        events.schedule_call(crash_ms - events.now_ms, crash_nodes)
+
     def run_until_final(self, timeout_ms: int = 600_000) -> RoundRecord | None:
         """Return the open round's record, or None if `timeout_ms` passes first."""
         end_ms = self.machine.time_ms + timeout_ms
@@ -106,7 +121,7 @@ class SimulatedPool:
         events.run_until(min(tick_ms, machine.time_ms + interval_ms))
         while not self._proposals and events.now_ms < tick_ms:
             events.run_until(min(tick_ms, events.get_next_time_ms()))
-        events.run_until(now_ms := math.ceil(events.now_ms))
+        events.run_until(now_ms := math.ceil(max(events.now_ms, self._election_end_ms)))
         record = self._apply_proposals(now_ms)
         self._proposals += self.scheduler.plan_entries(machine)
         if (
@@ -124,7 +139,8 @@ class SimulatedPool:
 
     def _open_round(self) -> None:
         machine, events = self.machine, EventQueue()
-        self.propose_entry(entries.SetStorageNodes(world.STORAGE_NODES, is_initial=True))
+        nodes = tuple(StorageNode(name, "") for name in self._storage_names)
+        self.propose_entry(entries.SetStorageNodes(nodes, is_initial=True))
         self._apply_proposals(machine.time_ms)
         opening = machine.get_opening()
         assert opening is not None, machine.get_status().waiting_for
@@ -139,16 +155,26 @@ class SimulatedPool:
             events,
             self._rng,
             self.propose_entry,
+            self._storage_names,
             self.down_storage_nodes,
             self._replayed_token_counts,
         )
         self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
 
+    def _list_heartbeats(self, now_ms: int) -> list[entries.HeartbeatEntry]:
+        previous_ms, interval_ms = self.machine.time_ms, self._timing.heartbeat_interval_ms
+        drained_ms = now_ms if now_ms > self._drain_ms else now_ms - self._timing.reveal_ms
+        are_all_due = not interval_ms or previous_ms <= self._drain_ms < now_ms
+        heartbeats = []
+        for index, name in enumerate(self._storage_names):
+            offset_ms = index * interval_ms // len(self._storage_names)
+            is_due = are_all_due or (now_ms + offset_ms) % interval_ms < now_ms - previous_ms
+            if is_due and name not in self.down_storage_nodes:
+                heartbeats.append(entries.HeartbeatEntry(name, max(0, drained_ms)))
+        return heartbeats
+
     def _apply_proposals(self, now_ms: int) -> RoundRecord | None:
-        names = (
-            node.name for node in world.STORAGE_NODES if node.name not in self.down_storage_nodes
-        )
-        batch = [*self._proposals, *(entries.HeartbeatEntry(name, now_ms) for name in names)]
+        batch = [*self._proposals, *self._list_heartbeats(now_ms)]
         batch += map(entries.StorageStopped, sorted(self.down_storage_nodes))
         self._proposals = []
         self.log.append(
@@ -164,17 +190,19 @@ class SimulatedPool:
         deadline_ms = self.machine.get_status().reveal_deadline_ms
         window_ms = deadline_ms - self.machine.time_ms
         last_workers = set(sorted(self.coalition.worker_keys)[::4])
+        min_lead_ms, reveal_ms = self._timing.min_lead_ms, self._timing.reveal_ms
+        self._drain_ms = deadline_ms + max(0, reveal_ms - min_lead_ms)
         for reveal in reveals:
             if reveal.message.key in last_workers:
-                lead_ms = 0.0
+                lead_ms = float(min_lead_ms)
             elif self._rng.random() < BURST_SHARE:
-                lead_ms = self._rng.triangular(0, window_ms / 4, 0)
+                lead_ms = self._rng.triangular(min_lead_ms, window_ms / 4, min_lead_ms)
             else:
                 lead_ms = self._rng.uniform(window_ms / 4, window_ms)
             entry = world.build_reveal_entry(reveal.message, deadline_ms - int(lead_ms))
             if has_previews(self.machine.parameters, self.machine.spec.value_count):
                 entry = world.add_preview(self.machine.spec, entry)
-            self._schedule_entry(window_ms - int(lead_ms), entry)
+            self._schedule_entry(window_ms - int(lead_ms) + reveal_ms, entry)
 
     def _send_feeds(self) -> None:
         self._unread |= self.machine.pop_notified_validators()

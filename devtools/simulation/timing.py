@@ -28,6 +28,9 @@ class Timing:
 
     hop_ms: float = 10  # from an applied batch to a validator, and from an answer to the writer
     bytes_per_ms: float = 1_000_000  # of a validator's link
+    reveal_ms: int = 0  # from the start of a reveal's upload until its entry is proposed
+    min_lead_ms: int = 0  # from the start of the last upload to the deadline
+    heartbeat_interval_ms: int = 0  # 0 puts every node's heartbeat into every batch
     build_ms: float = 200  # from a recipe to its stored model
     speed_range: tuple[float, float] = (0.5, 1.0)  # of evaluation times, over `evaluation_time_ms`
 
@@ -44,6 +47,7 @@ class RoundContext:
     events: EventQueue
     rng: random.Random
     propose_entry: Callable[[Entry], None]
+    storage_names: list[str]
     down_storage_nodes: set[str]
     replayed_token_counts: Counter[tuple[PublicKey, Shard]]  # of all rounds, by auditor
     challenge: RoundChallenge | None = None
@@ -63,7 +67,6 @@ class TimedValidator:
         self._context = context
         self._key = key
         self._script = ScriptedValidator(context.pool_id, opening, key, spec, context.view)
-        self._storage_names = self._script.storage_names
         self._is_colluding = key in context.view.coalition.validator_keys
         self._open_tasks: dict[int, tasks.Task] = {}
         self._measured_indexes: set[int] = set()
@@ -182,7 +185,7 @@ class TimedValidator:
         context = self._context
         if self._open_tasks.get(task.task_id) is not task:
             return
-        names = [name for name in self._storage_names if name not in context.down_storage_nodes]
+        names = [name for name in context.storage_names if name not in context.down_storage_nodes]
         self._script.storage_names = names
         entry = self._script.build_answer(task, context.challenge, action)
         propose = functools.partial(context.propose_entry, entry)

@@ -60,9 +60,38 @@ def test_backups_for_slow_members_do_not_multiply_the_work():
     assert sum(leaf.answers.draw_count for leaf in leaves) < 1.25 * 7 * len(leaves)
 
 
+@pytest.mark.parametrize(("validator_count", "absent_count"), [(7, 1), (20, 3), (60, 9)])
+def test_grace_does_not_repeat_an_outage(validator_count, absent_count):
+    pool = create_pool(validator_count)
+    machine, keys = pool.machine, pool.validator_keys
+    pool.start_round(WORKERS[: 6 * validator_count])
+    run_until(pool, lambda: machine.time_ms >= machine.get_status().reveal_deadline_ms - 300)
+    pool.offline = set(keys[: validator_count * 4 // 5])
+    assert pool.run_until_final(61_000) is None
+    pool.offline = set(keys[:absent_count])
+    assert finish_round(pool, 10_000).header.accepted_count
+
+
+def test_leaf_does_not_wait_for_backups_that_its_quorum_does_not_need():
+    pool = create_pool(60, jury_size=5)
+    members = {pool.validator_keys[item] for item in predict_draws(pool, 1).committees[0]}
+    pool.start_round(WORKERS[:1])
+    attempt = pool.machine.committees.attempt
+    run_until(pool, lambda: attempt.waves.leaves and pool.machine.committees.gradient)
+    (leaf,) = attempt.waves.leaves
+    pool.offline = set(pool.validator_keys) - members
+    pool.propose_entry(AddAssignees(1, leaf.task_id, 30))
+    run_until(pool, lambda: leaf.results, timeout_ms=20_000)
+    pool.offline = set()
+    body = finish_round(pool).body
+    assert body.evidence.leaves[0].answers.draw_count == 30
+    assert not any(result.missed_seat_count for result in body.validators)
+
+
 def test_backups_do_not_shorten_the_grace_period_of_members():
     pool = create_pool(20, grace_ms=5000)
-    member = pool.validator_keys[predict_draws(pool, 22).committees[0][0]]
+    draws = predict_draws(pool, 22)
+    member = pool.validator_keys[draws.committees[0][0]]
     pool.offline = {member}
     pool.start_round(WORKERS[:22])
     run_until(pool, lambda: pool.machine.get_status().phase is Phase.SCORE)
@@ -71,7 +100,9 @@ def test_backups_do_not_shorten_the_grace_period_of_members():
     assert pool.run_until_final(4500) is None
     pool.offline = set()
     index = pool.validator_keys.index(member)
-    assert all(index in update.scorers for update in finish_round(pool).body.updates)
+    committees = [draws.committees[item] for item in draws.committee_indexes]
+    updates = zip(finish_round(pool).body.updates, committees, strict=True)
+    assert {index in update.scorers for update, members in updates if index in members} == {True}
 
 
 def test_a_pool_that_is_merely_slow_gets_few_backups():

@@ -5,11 +5,18 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.validator import ScriptedValidators
+from hearthline.protocol.committees.entries import AddAssignees
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.messages import decode_rows, encode_rows
 from hearthline.protocol.committees.records import Evidence
 from hearthline.protocol.errors import ErrorCode
-from tests.support.committees import run_hostile_round, run_round
+from tests.support.committees import (
+    finish_round,
+    predict_draws,
+    run_hostile_round,
+    run_round,
+    run_until,
+)
 from tests.support.simulation import create_pool
 
 
@@ -57,7 +64,7 @@ CHANGES = [
     (f"{LEAF}.update_indexes", lambda _: (10**6,), "does not exist"),
     (f"{LEAF}.answers.reports", lambda item: item[:3], "expected 4"),
     (f"{LEAF}.answers.reports", lambda item: item[:1] * 4, "two answers"),
-    (f"{LEAF}.answers.draw_count", lambda _: 10**9, "validators signed, expected"),
+    ("body.evidence.steps.0.reports", lambda item: item[:3], "validators signed, expected"),
     (f"{LEAF}.answers.overrides", lambda _: ((0, 99),), "has no result"),
     (f"{LEAF}.answers.reports.0.signature", lambda _: "0" * 128, "invalid signature"),
     (f"{LEAF}.answers.reports.0.body.values", lambda _: b"", "shape"),
@@ -92,6 +99,23 @@ def test_valid_signatures_of_validators_outside_the_committee_are_rejected(signe
 
     assert "was not drawn" in find_problems(
         signed_round, f"{LEAF}.answers.reports", sign_with_others
+    )
+
+
+def test_quorum_of_late_backups_is_rejected_although_all_validators_were_drawn():
+    pool = create_pool(20)
+    members = predict_draws(pool, 1).committees[0]
+    pool.start_round(world.build_keys("worker", 1))
+    leaves = pool.machine.committees.attempt.waves.leaves
+    run_until(pool, lambda: leaves and pool.machine.committees.gradient)
+    pool.offline = {pool.validator_keys[members[0]]}  # every backup reports during its grace
+    pool.propose_entry(AddAssignees(1, leaves[0].task_id, 20))
+    record = finish_round(pool)
+    late_keys = {pool.validator_keys[item] for item in leaves[0].backups[-7:]}
+    assert "7 validators signed, expected 10" in find_problems(
+        (pool.machine.pool_id, record),
+        f"{LEAF}.answers.reports",
+        lambda reports: tuple(item for item in reports if item.key in late_keys),
     )
 
 

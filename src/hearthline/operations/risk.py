@@ -2,7 +2,7 @@
 
 from math import comb
 
-from hearthline.protocol.committees.agreement import compute_quorum
+from hearthline.protocol.committees.lock import compute_quorum
 from hearthline.protocol.parameters import Parameters
 
 

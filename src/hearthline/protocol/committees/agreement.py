@@ -1,8 +1,4 @@
-"""A committee's agreement on one row per update: a quorum, no dissent, and a grace period.
-
-A wrong row is recorded only if no honest assignee reports within its grace period. Backups follow
-a fixed secret order and get a grace period too, so further draws never make that more likely.
-"""
+"""A committee's agreement on one row per update. `decide_lock` says when it is reached."""
 
 import functools
 import itertools
@@ -17,6 +13,7 @@ from hearthline.protocol.committees.context import AttemptContext, RevealedUpdat
 from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.grace import Progress
+from hearthline.protocol.committees.lock import Lock, compute_quorum, decide_lock
 from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
 from hearthline.protocol.committees.records import Answers
 from hearthline.protocol.committees.registry import OpenTask, Penalty
@@ -27,17 +24,8 @@ from hearthline.protocol.committees.reviews import (
 )
 from hearthline.protocol.committees.votes import Row, VoteResult, build_comparator
 from hearthline.protocol.crypto import Digest, Signed
-from hearthline.protocol.parameters import Parameters
 
 Rows = NDArray[np.int64]
-
-
-def compute_quorum(parameters: Parameters, assignee_count: int) -> int:
-    """Return the reports that a committee with `assignee_count` unsuspended assignees needs.
-
-    It grows with every second backup, or else enough draws would reach any validators at all.
-    """
-    return parameters.quorum_size + max(0, assignee_count - parameters.committee_size) // 2
 
 
 def compute_medians(reports: Iterable[Rows]) -> Rows:
@@ -65,6 +53,7 @@ class Agreement(OpenTask):
         super().__init__(context.registry, context.draws.iterate_committee(committee_index))
         self.leaf_index = leaf_index
         self.committee_index = committee_index
+        self.members = context.draws.committees[committee_index]
         self.checker = checker
         self.progress = progress
         self.updates: list[RevealedUpdate] = []
@@ -91,10 +80,16 @@ class Agreement(OpenTask):
         return tuple(update.update_index for update in self.updates)
 
     @property
+    def backups(self) -> list[int]:
+        """The assignees after the members, in the order of their draw."""
+        if self.draw_count <= len(self.members):
+            return []
+        return [validator for validator in self.assigned_ms if validator not in self.members]
+
+    @property
     def has_quorum(self) -> bool:
         """Whether enough unsuspended assignees have reported."""
-        quorum_size = self.registry.parameters.quorum_size
-        return len(self.reports) >= quorum_size and not self.count_missing(self.awaited)
+        return self._is_quorum(self.reports.keys())
 
     @abstractmethod
     def get_subject(self, validator: int) -> Digest | None:
@@ -102,6 +97,8 @@ class Agreement(OpenTask):
 
     def count_missing(self, absent: Set[int]) -> int:
         """Return the backups that complete the quorum, which grows with their number."""
+        if self._is_quorum(self.assigned_ms.keys() - absent):
+            return 0
         parameters = self.registry.parameters
         assignee_count = len(self.assigned_ms.keys() - self.registry.suspended)
         count, report_count = 0, assignee_count - len(absent)
@@ -128,16 +125,26 @@ class Agreement(OpenTask):
     def add_rows(self, validator: int, rows: Rows) -> None:
         """Record `rows`, and a conflict with each earlier report that they contradict."""
         self.reports[validator] = rows
+        self._context.changed_leaf_indexes.add(self.leaf_index)
         self._find_conflicts(validator, list(self.reports)[:-1])
 
-    def is_lockable(self) -> bool:
-        """Return whether a quorum has reported, no dissent is open, and grace is over."""
-        return (
-            self.has_quorum
-            and self.registry.clock_ms >= self._compute_grace_end_ms()
-            and self._is_undisputed()
-            and None not in self._get_reviewed_rows().values()
+    def find_lock(self) -> Lock | None:
+        """Return when the task locks, or None while it lacks a quorum or has dissent."""
+        suspended = self.registry.suspended
+        return decide_lock(
+            self.registry.opening,
+            self.members,
+            self.backups,
+            reporters=self.reports.keys() - suspended,
+            suspended=suspended,
+            has_dissent=not self._is_undisputed() or None in self._get_reviewed_rows().values(),
+            compute_grace_end_ms=self._compute_grace_end_ms,
         )
+
+    def compute_lock_ms(self) -> float:
+        """Return the time of `find_lock`, or infinity."""
+        lock = self.find_lock()
+        return lock.clock_ms if lock else math.inf
 
     def request_reviews(self) -> None:
         """Request a review of the conflicts that no dispute removes."""
@@ -153,6 +160,7 @@ class Agreement(OpenTask):
                 for index, update in updates.items()
                 if self.checker is not None
             }
+            self._context.reviewed_leaf_indexes.add(self.leaf_index)
             self._disputes.reviews.request_review([*updates.values()], self.checker, checker_rows)
 
     def lock_rows(self) -> Rows:
@@ -201,20 +209,29 @@ class Agreement(OpenTask):
             for index in list_inexact_conflicts(reports, self._review_tolerance)
         }
 
-    def _compute_grace_end_ms(self) -> float:
-        if not (awaited := self.awaited):
-            return 0
-        registry, parameters, progress = self.registry, self.registry.parameters, self.progress
+    def _is_quorum(self, validators: Set[int]) -> bool:
+        registry, suspended = self.registry, self.registry.suspended
+        if len(validators) < registry.parameters.quorum_size:
+            return False
+        lock = decide_lock(
+            registry.opening,
+            self.members,
+            self.backups,
+            reporters=validators - suspended,
+            suspended=suspended,
+        )
+        return lock is not None
+
+    def _compute_grace_end_ms(self, absent: list[int]) -> float:
+        registry, progress = self.registry, self.progress
         if progress.end_ms is None:
             return math.inf
         # An unresponsive validator has already had a whole grace period in this round.
-        due_ms = [self.due_ms[item] for item in awaited - registry.unresponsive]
+        due_ms = [self.due_ms[item] for item in absent if item not in registry.unresponsive]
         if not due_ms:
             return 0
-        end_ms = max(progress.end_ms, *due_ms) + parameters.grace_ms * len(due_ms)
-        if progress.missing_reporter_count:
-            end_ms += parameters.task_timeout_ms  # so few reporters may all collude
-        return end_ms
+        grace_ms = registry.parameters.grace_ms * len(due_ms) + progress.extra_grace_ms
+        return max(progress.end_ms, *due_ms) + grace_ms
 
     def _get_row(self, validator: int, row_index: int) -> Row:
         return tuple(self.reports[validator][row_index, : len(self._tolerance)].tolist())
@@ -254,6 +271,7 @@ class Agreement(OpenTask):
         validators = list(self.reports)
         if not result.is_conclusive and self.is_open:
             self._overrides[row_index] = (dispute_index, result.row)
+            self._context.changed_leaf_indexes.add(self.leaf_index)
             while self._conflicts:
                 self._conflicts.pop().is_obsolete = True
             for index, validator in enumerate(validators):

@@ -81,7 +81,7 @@ class Attempt:
         if self.step_batch is not None:
             self.waves.close_wave()
             self.tree.is_sealed = True
-        self._score_leaves(self.waves.advance_leaves())
+        self._score_leaves([leaf for leaf in self.waves.advance_leaves() if leaf.results])
         self.tree.advance_merges(self.waves.unlocked_count)
         if self.step_batch is not None and self.is_scored and self.tree.total_weight:
             self._step_search = self._step_search or StepSearch(self.context, self.step_batch)

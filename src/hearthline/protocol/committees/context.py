@@ -51,6 +51,8 @@ class AttemptContext:
         self.subjects = Subjects(registry.opening, challenge)
         self.backlog = Backlog(len(registry.keys))
         self.gradient: BlobRef | None = None
+        self.reviewed_leaf_indexes: set[int] = set()  # which the end of any review may lock
+        self.changed_leaf_indexes: set[int] = set()  # since the leaves were last advanced
         self.download_ms = registry.costs.estimate_transfer_ms(registry.costs.update_size)
         self.read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)
         token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update

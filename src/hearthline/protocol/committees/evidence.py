@@ -2,12 +2,12 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 
 from hearthline.protocol.committees import audits, reviews, step_search
-from hearthline.protocol.committees.agreement import Rows, compute_medians, compute_quorum
+from hearthline.protocol.committees.agreement import Rows, compute_medians
 from hearthline.protocol.committees.committees import compute_max_suspended_count
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
 from hearthline.protocol.committees.draws import Draws
@@ -16,6 +16,7 @@ from hearthline.protocol.committees.leaves import (
     ROW_CHECK_WIDTH,
     ROW_ERROR_COLUMN,
 )
+from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.messages import Report, decode_rows
 from hearthline.protocol.committees.pay import SignedAnswer, iterate_paid_answers
 from hearthline.protocol.committees.records import (
@@ -134,25 +135,49 @@ class _EvidenceChecker:
             )
         return signers
 
-    def _decode_answers(
+    def _decode_reports(
         self,
         answers: Answers,
-        order: Iterator[int],
+        drawn: Iterable[int],
         get_subject: Callable[[int], Digest],
         shape: tuple[int, int],
-        compute_required_count: Callable[[int], int] = lambda count: count // 2 + 1,
-        min_draw_count: int | None = None,
     ) -> dict[int, Rows]:
-        """Return the rows of each signer. The defaults are those of a majority vote."""
-        draw_count = max(answers.draw_count, min_draw_count or self._parameters.jury_size)
-        drawn = set(itertools.islice(order, min(draw_count, len(self._indexes))))
-        signers = self._check_signers(answers.reports, drawn, get_subject)
-        count = compute_required_count(len(drawn - self._suspended))
-        _require(len(signers) >= count, f"{len(signers)} validators signed, expected {count}")
+        """Return the rows of each signer."""
+        signers = self._check_signers(answers.reports, set(drawn), get_subject)
         return {
             signer: _decode_report(report, shape)
             for signer, report in zip(signers, answers.reports, strict=True)
         }
+
+    def _list_draws(self, answers: Answers, order: Iterator[int], min_count: int) -> list[int]:
+        count = min(max(answers.draw_count, min_count), len(self._indexes))
+        return list(itertools.islice(order, count))
+
+    def _decode_vote(
+        self, answers: Answers, order: Iterator[int], subject: Digest, shape: tuple[int, int]
+    ) -> Rows:
+        """Return the medians of a majority vote."""
+        drawn = self._list_draws(answers, order, self._parameters.jury_size)
+        reports = self._decode_reports(answers, drawn, lambda _: subject, shape)
+        count = len(set(drawn) - self._suspended) // 2 + 1
+        _require(len(reports) >= count, f"{len(reports)} validators signed, expected {count}")
+        return compute_medians(reports.values())
+
+    def _check_lock(
+        self, drawn: list[int], reporters: Collection[int], conflict: str | None = None
+    ) -> None:
+        """Require that the rule of the state machine locks a committee with `reporters`."""
+        size = self._draws.committee_size
+        lock = decide_lock(
+            self._opening,
+            drawn[:size],
+            drawn[size:],
+            reporters=reporters,
+            suspended=self._suspended,
+            has_dissent=conflict is not None,
+        )
+        count = compute_quorum(self._parameters, len(set(drawn) - self._suspended))
+        _require(lock, conflict or f"{len(reporters)} validators signed, expected {count}")
 
     def _list_updates(self, update_indexes: Sequence[int]) -> list[RevealedUpdate]:
         _require(update_indexes, "it has no update")
@@ -177,10 +202,11 @@ class _EvidenceChecker:
         gradient, batch = self._evidence.gradient, self._body.score_batches[0]
         return self._subjects.compute_update_subject(task_type, gradient, batch, events)
 
-    def _iterate_committee(self, update_indexes: Sequence[int]) -> Iterator[int]:
-        indexes = {self._draws.committee_indexes[index] for index in update_indexes}
+    def _list_committee(self, task: LeafEvidence | RepeatEvidence, min_count: int = 0) -> list[int]:
+        indexes = {self._draws.committee_indexes[index] for index in task.update_indexes}
         _require(len(indexes) == 1, "its updates were drawn for different committees")
-        return self._draws.iterate_committee(indexes.pop())
+        order = self._draws.iterate_committee(indexes.pop())
+        return self._list_draws(task.answers, order, min_count or self._draws.committee_size)
 
     def _check_dispute(self, index: int, dispute: RepeatEvidence) -> None:
         if not dispute.answers.reports:
@@ -193,8 +219,8 @@ class _EvidenceChecker:
         )
         shape = (1, ROW_CHECK_WIDTH if is_row else MEASUREMENT_WIDTH)
         order = self._draws.iterate_dispute_voters(index)
-        reports = self._decode_answers(dispute.answers, order, lambda _: subject, shape)
-        self._dispute_rows[index] = (dispute, compute_medians(reports.values())[0].tolist())
+        medians = self._decode_vote(dispute.answers, order, subject, shape)
+        self._dispute_rows[index] = (dispute, medians[0].tolist())
 
     def _check_review(self, review: RepeatEvidence) -> None:
         _require(self._opening.protocol_rules.slashes_only_exact_errors, "version 2 has none")
@@ -202,14 +228,11 @@ class _EvidenceChecker:
         task_type = MeasureTask if checker is None else RowTask
         subject = self._compute_subject(task_type, self._list_updates(indexes), checker)
         lead = reviews.compute_review_lead(self._parameters, review.answers.draw_count)
-        reports = self._decode_answers(
-            review.answers,
-            self._iterate_committee(indexes),
-            lambda _: subject,
-            (len(indexes), len(reviews.get_tolerance(self._rules, checker))),
-            lambda count: min(self._majority, (count + lead + 1) // 2),
-            reviews.compute_review_lead(self._parameters),
-        )
+        drawn = self._list_committee(review, reviews.compute_review_lead(self._parameters))
+        shape = (len(indexes), len(reviews.get_tolerance(self._rules, checker)))
+        reports = self._decode_reports(review.answers, drawn, lambda _: subject, shape)
+        count = min(self._majority, (len(set(drawn) - self._suspended) + lead + 1) // 2)
+        _require(len(reports) >= count, f"{len(reports)} validators signed, expected {count}")
         for index, row in zip(indexes, compute_medians(reports.values()).tolist(), strict=True):
             _require((checker, index) not in self._reviewed_rows, f"update {index} has two")
             self._reviewed_rows[checker, index] = row
@@ -229,14 +252,9 @@ class _EvidenceChecker:
     def _check_confirmation(self, confirmation: RepeatEvidence) -> None:
         indexes, checker = confirmation.update_indexes, confirmation.checker
         subject = self._compute_subject(RowTask, self._list_updates(indexes), checker)
-        reports = self._decode_answers(
-            confirmation.answers,
-            self._iterate_committee(indexes),
-            lambda _: subject,
-            (len(indexes), ROW_CHECK_WIDTH),
-            lambda count: compute_quorum(self._parameters, count) - 1,
-            self._draws.committee_size,
-        )
+        drawn, shape = self._list_committee(confirmation), (len(indexes), ROW_CHECK_WIDTH)
+        reports = self._decode_reports(confirmation.answers, drawn, lambda _: subject, shape)
+        self._check_lock(drawn, [item for item in drawn if item in reports or item == checker])
         _require(checker not in reports, "the checker confirms its own rows")
         overrides = self._list_overrides(confirmation, checker)
         for row_index, index in enumerate(indexes):
@@ -257,14 +275,14 @@ class _EvidenceChecker:
         is_distinct = len(set(indexes) - self._scored_indexes) == len(indexes)
         _require(is_distinct, "an update is scored twice")
         self._scored_indexes.update(indexes)
-        reports = self._decode_answers(
+        drawn = self._list_committee(leaf)
+        reports = self._decode_reports(
             leaf.answers,
-            self._iterate_committee(indexes),
+            drawn,
             lambda signer: self._compute_subject(ScoreTask, updates, signer),
             (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
-            lambda count: compute_quorum(self._parameters, count),
-            self._draws.committee_size,
         )
+        _require(reports, "no validator signed")
         values, scorers = np.array(list(reports.values())), tuple(reports)
         measurements = values[..., :MEASUREMENT_WIDTH]
         medians, overrides = (
@@ -277,12 +295,15 @@ class _EvidenceChecker:
                 medians[row_index] = reviews.apply_review(medians[row_index], reviewed, tolerance)
                 ranges[row_index, np.flatnonzero(tolerance)] = 0
         do_match = (ranges <= tolerance).all(axis=1)
+        conflicts = (
+            f"the reports on update {index} conflict"
+            for row_index, index in enumerate(indexes)
+            if not do_match[row_index] and row_index not in overrides
+        )
+        self._check_lock(drawn, reports, next(conflicts, None))
         are_failed = (values[..., ROW_ERROR_COLUMN] > self._rules.max_row_error).T.tolist()
         for row_index, index in enumerate(indexes):
             result, name = self._body.updates[index], f"update {index}"
-            _require(
-                do_match[row_index] or row_index in overrides, f"the reports on {name} conflict"
-            )
             expected = tuple(overrides.get(row_index, medians[row_index]))
             _require(
                 result.measurement == expected, f"the signed measurement of {name} is {expected}"
@@ -350,8 +371,7 @@ class _EvidenceChecker:
 
     def _decode_loss(self, answers: Answers, vote_index: int, subject: Digest) -> int:
         order = self._draws.iterate_loss_voters(vote_index)
-        reports = self._decode_answers(answers, order, lambda _: subject, (1, 1))
-        return int(compute_medians(reports.values())[0, 0])
+        return int(self._decode_vote(answers, order, subject, (1, 1))[0, 0])
 
     def _check_step_losses(self) -> None:
         evidence, steps = self._evidence, step_search.list_steps(self._opening)

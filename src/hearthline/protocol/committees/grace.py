@@ -1,5 +1,9 @@
 """The minimum time that honest members get, from each one's backlog and the pool's progress."""
 
+import math
+
+from hearthline.protocol.records import RoundOpening
+
 
 class Backlog:
     """Simulates each validator's downloads and model passes from the logged assignments.
@@ -11,12 +15,19 @@ class Backlog:
         self.end_ms = [0] * validator_count
         self._download_end_ms = [0] * validator_count
         self._total_compute_ms = [0] * validator_count
+        self._total_work_ms = 0
+
+    @property
+    def mean_work_ms(self) -> int:
+        """The time of one validator's downloads and model passes so far."""
+        return self._total_work_ms // len(self.end_ms)
 
     def add_work(self, validator: int, clock_ms: int, transfer_ms: int, compute_ms: int) -> None:
         """Queue a download at `clock_ms`, and a model pass after it."""
         download_end_ms = max(self._download_end_ms[validator], clock_ms) + transfer_ms
         self._download_end_ms[validator] = download_end_ms
         self._total_compute_ms[validator] += compute_ms
+        self._total_work_ms += transfer_ms + compute_ms
         self.end_ms[validator] = max(self.end_ms[validator], download_end_ms) + compute_ms
 
     def delay_passes(self, start_ms: int) -> None:
@@ -34,27 +45,61 @@ class Progress:
     start a grace period.
     """
 
-    def __init__(self, min_reporter_count: int) -> None:
-        self.missing_reporter_count = min_reporter_count
+    def __init__(self, opening: RoundOpening) -> None:
         self.start_ms: int | None = None  # when the wave closed
         self.end_ms: int | None = None
+        self.active_ms = 0  # from the start to the latest report, without outages
         self.assignment_count = 0
         self.report_count = 0
+        self._opening = opening
+        jury_size = min(len(opening.validators), opening.parameters.jury_size)
+        self._min_reporter_count = jury_size // 2 + 1
         self._reporters: set[int] = set()
+        self._reference: Progress | None = None
+        self._report_ms = 0
+        self._max_silence_ms = math.inf
+
+    @property
+    def missing_reporter_count(self) -> int:
+        """The distinct reporters that the wave lacks for the majority of a dispute."""
+        return max(0, self._min_reporter_count - len(self._reporters))
+
+    @property
+    def extra_grace_ms(self) -> int:
+        """The further grace of a wave with so few reporters that they may all collude."""
+        if not self.missing_reporter_count:
+            return 0
+        timeout_ms, other = self._opening.parameters.task_timeout_ms, self._reference
+        if other is None or other.start_ms is None or other.end_ms is None:
+            return timeout_ms
+        return min(timeout_ms, other.end_ms - other.start_ms + other.extra_grace_ms)
+
+    def start_wave(self, clock_ms: int, work_ms: int, reference: "Progress | None") -> None:
+        """Expect reports from `clock_ms` on. `reference` is the wave that its updates missed.
+
+        A silence beyond `work_ms`, a validator's whole work, and a task timeout is an outage.
+        """
+        self.start_ms = self._report_ms = clock_ms
+        self._reference = reference
+        if self._opening.protocol_rules.omits_outages_from_grace:
+            self._max_silence_ms = work_ms + self._opening.parameters.task_timeout_ms
 
     def add_report(self, validator: int, clock_ms: int) -> None:
         """Count one assignment of `validator`, which reported or was suspended at `clock_ms`."""
-        assert self.start_ms is not None
         self.report_count += 1
-        if self.missing_reporter_count and validator not in self._reporters:
-            self._reporters.add(validator)
-            self.missing_reporter_count -= 1
+        self._reporters.add(validator)
+        self._add_active_time(clock_ms)
         if 2 * self.report_count > self.assignment_count:
             self.record_majority(clock_ms)
         if self.end_ms is not None and 10 * self.report_count >= 9 * self.assignment_count:
-            self.end_ms = min(self.end_ms, clock_ms + (clock_ms - self.start_ms) // 4)
+            self.end_ms = min(self.end_ms, clock_ms + self.active_ms // 4)
 
     def record_majority(self, clock_ms: int) -> None:
         """Give the remaining members as long again as the majority took."""
-        if self.end_ms is None and self.start_ms is not None:
-            self.end_ms = 2 * clock_ms - self.start_ms
+        if self.end_ms is None:
+            self._add_active_time(clock_ms)
+            self.end_ms = clock_ms + self.active_ms
+
+    def _add_active_time(self, clock_ms: int) -> None:
+        self.active_ms += int(min(clock_ms - self._report_ms, self._max_silence_ms))
+        self._report_ms = clock_ms

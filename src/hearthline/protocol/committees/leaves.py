@@ -111,8 +111,9 @@ class Leaf(Agreement):
         self._uncounted_members = set(context.draws.committees[committee_index])
         self._failed_rows: dict[int, set[int]] = {}  # by reporter
         self._shared_rows: dict[tuple[int, int], list[int]] = {}  # by (member, seed owner)
-        self._checked_state: tuple[int | None, ...] = ()
-        self._next_check_ms = 0.0  # unless the state changes; this runs for every leaf and batch
+        self.next_check_ms = 0.0  # before which only a change of state can lock the leaf
+        self.absent: list[int] = []  # the assignees that missed their grace period
+        self._checked_counts: tuple[int, int] | None = None  # of reports and suspensions
         self.extend_draws(context.draws.committee_size)
         self.draw_missing(len(self.registry.keys))
 
@@ -133,31 +134,30 @@ class Leaf(Agreement):
 
     def advance_leaf(self) -> bool:
         """Open the confirmations and backups that are needed; return whether the leaf locks."""
-        registry, progress, suspended = self.registry, self.progress, self.registry.suspended
+        registry, suspended = self.registry, self.registry.suspended
         self.request_reviews()
-        state = (
-            len(self.reports),
-            len(suspended) + len(registry.penalized),
-            progress.end_ms,
-            progress.missing_reporter_count,
-            len(registry.unresponsive),
-        )
-        if state == self._checked_state and registry.clock_ms < self._next_check_ms:
-            return False
-        if state[:2] != self._checked_state[:2]:
+        counts = (len(self.reports), len(suspended) + len(registry.penalized))
+        if counts != self._checked_counts:
+            self._checked_counts = counts
             if not suspended.isdisjoint(self.assigned_ms.keys() | self._uncounted_members):
                 for validator in sorted(self._uncounted_members & suspended):
                     self._count_progress(validator)
                 self.draw_missing(len(registry.keys))
             self._open_confirmations()
-        self._checked_state, self._next_check_ms = state, self._compute_grace_end_ms()
+        self.next_check_ms = self.compute_lock_ms()
         if self.confirmations and not self.advance_confirmations():
-            self._next_check_ms = 0
-            if any(item.is_open and item.checker not in suspended for item in self.confirmations):
+            open_tasks = [item for item in self.confirmations if item.is_open]
+            lock_ms = min(item.compute_lock_ms() for item in open_tasks)
+            if any(item.checker not in suspended for item in open_tasks):
+                self.next_check_ms = lock_ms
                 return False
-        if registry.clock_ms < self._next_check_ms or not self.is_lockable():
+        if registry.clock_ms < self.next_check_ms:
             return False
-        for validator in self.awaited:
+        lock = self.find_lock()  # a confirmation may have suspended a reporter
+        if lock is None or registry.clock_ms < lock.clock_ms:
+            return False
+        self.absent = lock.absent
+        for validator in self.absent:
             registry.statistics[validator].missed_count += 1
             registry.unresponsive.add(validator)
         rows = self.lock_rows().tolist()
@@ -180,7 +180,7 @@ class Leaf(Agreement):
             is_void = self._has_reviews and confirmation.checker in registry.penalized
             if is_void or registry.statistics[confirmation.checker].is_slashable:
                 confirmation.close_task()
-            elif confirmation.is_lockable():
+            elif self.registry.clock_ms >= confirmation.compute_lock_ms():
                 confirmation.lock_rows()
             else:
                 confirmation.request_reviews()

@@ -155,6 +155,7 @@ class Reviews:
         """Count the answers, and penalize each checker whose rows a result contradicts."""
         for review in [item for item in self._open_reviews if item.advance_vote()]:
             checker_rows = self._open_reviews.pop(review)
+            self._context.changed_leaf_indexes |= self._context.reviewed_leaf_indexes
             if review.checker is None:
                 continue
             is_close = build_comparator(self._context.rules.row_tolerance)

@@ -4,6 +4,10 @@ The scheduler closes waves before the deadline, and the seal closes the last one
 and sums of earlier waves are then off the critical path.
 """
 
+import heapq
+import math
+from collections import defaultdict
+
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.disputes import Disputes
 from hearthline.protocol.committees.grace import Progress
@@ -23,11 +27,13 @@ class Waves:
         self.closed_ms = 0  # when the last wave closed
         self.open_update_count = 0  # of the wave that takes reveals
         self._context = context
-        registry = context.registry
-        self._min_reporter_count = min(len(registry.keys), registry.parameters.jury_size) // 2 + 1
-        self._progress = self._closed_progress = Progress(self._min_reporter_count)
+        self._progress = self._closed_progress = Progress(context.registry.opening)
+        self._deadline_progress: Progress | None = None  # of the first wave after the deadline
         self._filling_leaves: dict[int, Leaf] = {}  # by committee index
-        self._unlocked_leaves: dict[Progress, list[Leaf]] = {}  # by closed wave
+        self._unlocked_leaves: dict[Progress, dict[int, Leaf]] = {}  # by closed wave and index
+        self._checked_states: dict[Progress | Leaf, tuple[int | None, ...]] = {}
+        self._timers: list[tuple[float, int]] = []  # a heap of (end of grace, leaf index)
+        self._waiting_indexes: dict[int, set[int]] = defaultdict(set)  # by awaited validator
         self._confirming_leaves: list[Leaf] = []  # locked, with a suspended checker's confirmation
 
     @property
@@ -45,34 +51,48 @@ class Waves:
         self._filling_leaves[index].add_update(update)
         self.open_update_count += 1
 
-    def close_wave(self) -> None:
+    def close_wave(self, *, is_after_deadline: bool = False) -> None:
         """Request the reports on the open wave, if it has updates, and open the next."""
         if not self._filling_leaves:
             return
-        self._progress.start_ms = self.closed_ms = self._context.registry.clock_ms
-        leaves = self._unlocked_leaves[self._progress] = list(self._filling_leaves.values())
+        context, progress = self._context, self._progress
+        self.closed_ms = context.registry.clock_ms
+        progress.start_wave(self.closed_ms, context.backlog.mean_work_ms, self._deadline_progress)
+        if is_after_deadline:
+            self._deadline_progress = self._deadline_progress or progress
+        leaves = self._filling_leaves.values()
+        self._unlocked_leaves[progress] = {leaf.leaf_index: leaf for leaf in leaves}
         for leaf in leaves:
             leaf.request_reports()
-        self._closed_progress, self._progress = self._progress, Progress(self._min_reporter_count)
+        self._closed_progress, self._progress = progress, Progress(context.registry.opening)
         self._filling_leaves, self.open_update_count = {}, 0
         self.closed_count += 1
 
     def advance_leaves(self) -> list[Leaf]:
-        """Advance the disputes and the leaves, and return the newly locked leaves."""
+        """Advance the disputes, and each leaf whose state has changed; return those leaves."""
         self.disputes.advance_disputes()
-        locked = []
+        registry, advanced = self._context.registry, []
+        changed_indexes = self._pop_changed_indexes()
         for progress, leaves in list(self._unlocked_leaves.items()):
+            indexes = {index for index in changed_indexes if index in leaves}
+            if self._has_state_changed(progress, progress):
+                indexes = set(leaves)
             # Backups can complete every quorum although most members of a small wave are absent.
-            if progress.end_ms is None and all(leaf.has_quorum for leaf in leaves):
-                progress.record_majority(self._context.registry.clock_ms)
-            locked += [leaf for leaf in leaves if leaf.advance_leaf()]
-            leaves[:] = [leaf for leaf in leaves if not leaf.results]
+            may_have_quorums = indexes and progress.end_ms is None
+            if may_have_quorums and all(leaf.has_quorum for leaf in leaves.values()):
+                progress.record_majority(registry.clock_ms)
+                indexes = set(leaves)
+            due_leaves = (leaves[index] for index in sorted(indexes))
+            if not registry.opening.protocol_rules.locks_on_prefix:
+                due_leaves = (item for item in list(leaves.values()) if self._is_polled(item))
+            for leaf in due_leaves:
+                advanced.append(leaf)
+                self._advance_leaf(leaf)
             if not leaves:
                 del self._unlocked_leaves[progress]
-        self._confirming_leaves = [
-            leaf for leaf in self._confirming_leaves + locked if not leaf.advance_confirmations()
-        ]
-        return locked
+        locked = self._confirming_leaves + [leaf for leaf in advanced if leaf.results]
+        self._confirming_leaves = [leaf for leaf in locked if not leaf.advance_confirmations()]
+        return advanced
 
     def get_milestones(self) -> dict[str, int]:
         """Return the milestones of the last closed wave."""
@@ -117,3 +137,40 @@ class Waves:
             for item in leaf.confirmations
             if item.counted
         )
+
+    def _pop_changed_indexes(self) -> set[int]:
+        context = self._context
+        indexes, context.changed_leaf_indexes = context.changed_leaf_indexes, set()
+        while self._timers and self._timers[0][0] <= context.registry.clock_ms:
+            indexes.add(heapq.heappop(self._timers)[1])
+        return indexes
+
+    def _has_state_changed(self, owner: Progress | Leaf, progress: Progress, *counts: int) -> bool:
+        registry = self._context.registry
+        penalty_count = len(registry.suspended) + len(registry.penalized)
+        state = (penalty_count, progress.end_ms, progress.extra_grace_ms, *counts)
+        previous_state, self._checked_states[owner] = self._checked_states.get(owner), state
+        return state != previous_state
+
+    def _is_polled(self, leaf: Leaf) -> bool:
+        """Return whether version 2 examines `leaf`. It compared counts, and so missed changes."""
+        registry, progress = self._context.registry, leaf.progress
+        counts = (len(leaf.reports), progress.missing_reporter_count, len(registry.unresponsive))
+        return (
+            self._has_state_changed(leaf, progress, *counts)
+            or not registry.clock_ms < leaf.next_check_ms < math.inf
+            or any(item.is_open for item in leaf.confirmations)
+        )
+
+    def _advance_leaf(self, leaf: Leaf) -> None:
+        """Lock `leaf`, or note the time and the validators that it waits for."""
+        if leaf.advance_leaf():
+            del self._unlocked_leaves[leaf.progress][leaf.leaf_index]
+            self._context.reviewed_leaf_indexes.discard(leaf.leaf_index)
+            for validator in leaf.absent:
+                self._context.changed_leaf_indexes |= self._waiting_indexes.pop(validator, set())
+        elif leaf.next_check_ms < math.inf:
+            heapq.heappush(self._timers, (leaf.next_check_ms, leaf.leaf_index))
+            for task in (leaf, *leaf.confirmations):
+                for validator in task.awaited:
+                    self._waiting_indexes[validator].add(leaf.leaf_index)
