@@ -46,7 +46,7 @@ class VirtualHostNodes(MachineNodes):
             self.set_clock_offset(name, 0)
         host_config = build_config(
             [str(self.network.get_address(node.name)) for node in config.coordinators],
-            [str(self.network.get_address(node.name)) for node in config.storage],
+            [(str(self.network.get_address(node.name)), "") for node in config.storage],
             scenario.placement.base_port,
             context.run_directory if scenario.tls else None,
         )

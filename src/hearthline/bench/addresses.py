@@ -20,15 +20,16 @@ _ETCD_PORT_COUNT = 3
 
 def build_config(
     coordinator_hosts: Sequence[str],
-    storage_hosts: Sequence[str],
+    storage_locations: Sequence[tuple[str, str]],
     base_port: int | None,
     run_directory: Path | None,
 ) -> PoolConfig:
     """Give every node its own ports: from `base_port` on, or else free ones of this machine.
 
-    With `run_directory`, the nodes serve TLS under a new authority, whose files are written there.
+    `storage_locations` has each storage node's host and site. With `run_directory`, the nodes
+    serve TLS under a new authority, whose files are written there.
     """
-    port_count = (2 + _ETCD_PORT_COUNT) * len(coordinator_hosts) + len(storage_hosts)
+    port_count = (2 + _ETCD_PORT_COUNT) * len(coordinator_hosts) + len(storage_locations)
     ports = count(base_port) if base_port else iter(find_free_ports(port_count))
 
     def allocate_addresses(host: str) -> tuple[str, str]:
@@ -43,12 +44,12 @@ def build_config(
         addresses = [*public, *etcd_urls, *internal]
         coordinators.append(CoordinatorConfig(f"coordinator-{index}", *addresses))
     storage = tuple(
-        StorageConfig(f"storage-{index}", *allocate_addresses(host))
-        for index, host in enumerate(storage_hosts)
+        StorageConfig(f"storage-{index}", *allocate_addresses(host), site=site)
+        for index, (host, site) in enumerate(storage_locations)
     )
     if run_directory is None:
         return PoolConfig(tuple(coordinators), storage, allow_cleartext=True)
-    tls = _write_tls_files(run_directory, {*coordinator_hosts, *storage_hosts})
+    tls = _write_tls_files(run_directory, {*coordinator_hosts, *dict(storage_locations)})
     return PoolConfig(tuple(coordinators), storage, tls=tls)
 
 

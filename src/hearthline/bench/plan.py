@@ -25,6 +25,7 @@ class MachineShare(msgspec.Struct, omit_defaults=True):
     """The indexes of the nodes and clients that one machine runs."""
 
     host: str
+    site: str = ""
     coordinators: list[int] = msgspec.field(default_factory=list)
     storage_nodes: list[int] = msgspec.field(default_factory=list)
     validators: list[int] = msgspec.field(default_factory=list)
@@ -104,9 +105,9 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def assign_machines(scenario: Scenario, hosts: Sequence[str]) -> list[MachineShare]:
-    """Assign roles: dedicated coordinators first, then storage, validators and the rest."""
+    """Assign roles to each HOST[@SITE]: dedicated coordinators, storage, validators, the rest."""
     placement = scenario.placement
-    machines = [MachineShare(host) for host in hosts]
+    machines = [MachineShare(*host.partition("@")[::2]) for host in hosts]
     coordinator_count = server_count = dedicated_count = 0
     if len(hosts) > 1:
         coordinator_count = scenario.coordinators if placement.dedicated_coordinators else 0

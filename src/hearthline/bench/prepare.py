@@ -94,10 +94,12 @@ def build_host_config(plan: RunPlan, run_directory: Path, has_free_ports: bool) 
     """Return the addresses of the servers of `plan`, and write their certificates."""
     machines, scenario = plan.machines, plan.scenario
     coordinators = sorted((i, share.host) for share in machines for i in share.coordinators)
-    storage_nodes = sorted((i, share.host) for share in machines for i in share.storage_nodes)
+    storage_nodes = sorted(
+        (i, share.host, share.site) for share in machines for i in share.storage_nodes
+    )
     return build_config(
         [host for _, host in coordinators],
-        [host for _, host in storage_nodes],
+        [(host, site) for _, host, site in storage_nodes],
         None if has_free_ports else scenario.placement.base_port,
         run_directory if scenario.tls else None,
     )

@@ -102,14 +102,14 @@ def prepare_run_directory(
     context: typer.Context,
     run: RunArgument,
     hosts: Annotated[
-        str, Option(help="Host names or IPv4 addresses, separated by commas or spaces.")
+        str, Option(help="HOST or HOST@SITE for each machine, separated by commas or spaces.")
     ] = "",
 ) -> None:
     """Write a run directory to copy to every machine. Scenario options precede `prepare`."""
     from hearthline.bench.prepare import prepare_run
 
     names = hosts.replace(",", " ").split()
-    if invalid := [name for name in names if not re.fullmatch(r"[\w.-]+", name)]:
+    if invalid := [name for name in names if not re.fullmatch(r"[\w.-]+(@[\w.-]+)?", name)]:
         raise typer.BadParameter(f"{invalid[0]!r} is not a host name", param_hint="--hosts")
     plan = prepare_run(run, context.obj, names, _print_message)
     print_table(
