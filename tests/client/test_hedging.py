@@ -35,7 +35,7 @@ class ScriptedNodes:
     async def run_operation(self, names, stall_timeout_s=0.05, fallback_names="", **options):
         policy = HedgePolicy(stall_timeout_s, **{"abandon_timeout_s": 600} | options)
         operation = HedgedOperation(
-            names.split(), self.run_attempt, policy, self.health, fallback_names.split()
+            names.split(), self.run_attempt, policy, self.health, fallback_names.split
         )
         return await operation.collect_results("the item")
 

@@ -28,7 +28,7 @@ async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts
     async with run_cluster(tmp_path, storage_count=5) as cluster:
         submissions = await cluster.reveal_before_seal(30)
         assert min(len(cluster.list_holders(item.blob)) for item in submissions) >= 3
-        for name in cluster.rank_nodes(submissions[0].blob)[:2]:
+        for name in sorted(cluster.list_holders(submissions[0].blob))[:2]:
             cluster.processes.kill_node(name)
             shutil.rmtree(cluster.pool.get_node_directory(name))
         header = await cluster.finish_round()

@@ -19,9 +19,15 @@ async def run_round(cluster, update_count, **overrides):
 
 async def wait_for_placement(cluster, submissions, model, excluded=frozenset()):
     """Wait until each update is on exactly, and the model on at least, its first three nodes."""
+    placement = cluster.client.placement
 
     def list_targets(blob):
-        return set([name for name in cluster.rank_nodes(blob) if name not in excluded][:3])
+        ranking = cluster.rank_nodes(blob)
+        for name in cluster.names:
+            for path in cluster.find_files(name, blob, "update-*-*"):
+                _, round_number, copyset = path.parent.name.split("-", 2)
+                ranking = placement.rank_copyset(copyset.split(","), int(round_number))
+        return set([name for name in ranking if name not in excluded][:3])
 
     def is_placed():
         return cluster.list_holders(model, DURABLE) >= list_targets(model) and all(

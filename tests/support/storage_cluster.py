@@ -147,7 +147,7 @@ async def run_cluster(
 
 
 @contextlib.asynccontextmanager
-async def run_proxied_cluster(path, storage_count=3, **options):
+async def run_proxied_cluster(path, storage_count=3, sites=None, **options):
     """Run storage nodes whose inbound connections pass `cluster.proxies[name]`."""
     config = build_local_config(1, 2 * storage_count, PARAMETERS)
     async with contextlib.AsyncExitStack() as stack:
@@ -155,7 +155,7 @@ async def run_proxied_cluster(path, storage_count=3, **options):
         for node, spare in zip(config.storage, config.storage[storage_count:], strict=False):
             proxy = TcpProxy(*(int(item.listen.split(":")[1]) for item in (spare, node)))
             proxies[node.name] = await stack.enter_async_context(proxy)
-            nodes.append(replace(node, url=spare.url))
+            nodes.append(replace(node, url=spare.url, site=sites[len(nodes)] if sites else ""))
         async with run_cluster(
             path, config=replace(config, storage=tuple(nodes)), **options
         ) as cluster:

@@ -101,7 +101,7 @@ class Attempt:
 class HedgedOperation(Generic[ResultT]):
     """Runs `run_attempt` on `names` in order. A stalled attempt keeps running beside its hedge.
 
-    `fallback_names` are unlikely to help, so they are tried only after all of `names` have failed.
+    The nodes of `list_fallback_names` are tried only after all of `names` have failed.
     """
 
     def __init__(
@@ -110,11 +110,12 @@ class HedgedOperation(Generic[ResultT]):
         run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
         policy: HedgePolicy,
         health: NodeHealth,
-        fallback_names: Iterable[str] = (),
+        list_fallback_names: Callable[[], list[str]] = list,
     ) -> None:
         self._queue = deque(names)
         self._untried_count = len(self._queue)
-        self._fallback_names = [name for name in fallback_names if name not in self._queue]
+        self._first_names = set(self._queue)
+        self._list_fallback_names = list_fallback_names
         self._run_attempt = run_attempt
         self._policy = policy
         self._health = health
@@ -202,9 +203,10 @@ class HedgedOperation(Generic[ResultT]):
     def _start_attempts(self) -> float:
         """Start the attempts that are due, and return the time of the next check."""
         now_s, wake_s, policy = time.monotonic(), math.inf, self._policy
-        if self._fallback_names and not self._untried_count and not self._running:
-            self._queue.extendleft(reversed(self._health.sort_nodes(self._fallback_names)))
-            self._fallback_names.clear()
+        if not self._untried_count and not self._running:
+            names = [name for name in self._list_fallback_names() if name not in self._first_names]
+            self._queue.extendleft(reversed(self._health.sort_nodes(names)))
+            self._list_fallback_names = list
         missing_count = policy.required_count - len(self._results) - self._count_active_attempts()
         for _ in range(min(missing_count, len(self._queue))):
             if self._queue[0] in self._failures:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import math
 import os
-import random
 import uuid
 from collections.abc import (
     AsyncGenerator,
@@ -23,7 +22,7 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
-from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
+from hearthline.client.hedging import REQUEST_ERRORS, Attempt, HedgedOperation, HedgePolicy
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import (
     CHUNK_SIZE,
@@ -31,16 +30,17 @@ from hearthline.client.storage_transport import (
     read_file,
     split_buffer,
 )
+from hearthline.client.warmup import warm_reader
 from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.messages import SumClaim
-from hearthline.protocol.crypto import Count, Signed
+from hearthline.protocol.crypto import Count, Digest, Signed
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.protocol.placement import list_relay_leaves
+from hearthline.protocol.placement import COPYSET_SIZE
 
 ResultT = TypeVar("ResultT")
 
@@ -53,8 +53,8 @@ _SUM_STALL_TIMEOUT_S = 1.5  # includes the time to log the sum
 # A node answers a file's upload when its copies exist, and shows no progress until then.
 _FILE_STALL_S_PER_BYTE = 2e-7
 _RELAY_ATTEMPT_COUNT = 2
-_USUAL_HOLDER_COUNT = 3
-_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+_CONCURRENT_LISTINGS = 64
+_LISTING_TIMEOUT = aiohttp.ClientTimeout(sock_connect=3, sock_read=3)
 
 
 class ItemsRequest(msgspec.Struct, frozen=True):
@@ -83,20 +83,27 @@ class StorageClient(StorageTransport):
         super().__init__(nodes, peer_token, session)
         self.byte_count = 0  # blob bytes downloaded, including those of abandoned attempts
         self._retry_timeout_s = math.inf if timeout_s is None else timeout_s
+        self._update_holders: tuple[int, dict[Digest, list[str]]] = (0, {})  # of one round
+        self._listing_lock = asyncio.Lock()
+
+    async def warm_connections(self) -> None:
+        """Prepare the connections for a round's reads. Nodes that fail are skipped."""
+        await warm_reader(self)
 
     async def upload_reveal(self, message: Signed[Reveal], data: Buffer) -> Signed[Receipt]:
         """Upload an update and return its receipt. Retries until refused or cancelled."""
         return await RevealUpload(self, message, data).obtain_receipt()
 
-    async def upload_sum(self, message: Signed[SumClaim], data: Buffer) -> None:
-        """Upload a sum or a gradient to one node, which logs it."""
+    async def upload_sum(
+        self, message: Signed[SumClaim], data: Buffer, names: Iterable[str] = ()
+    ) -> None:
+        """Upload a sum or a gradient to a near node, preferably of `names`, which logs it."""
 
         async def run_attempt(attempt: Attempt) -> BlobRef:
             chunks = split_buffer(data)
             return await self.put_chunks(attempt, "/v1/sums", chunks, len(data), BlobRef, message)
 
-        # Unlike the digest, the signature differs between the assignees of one task.
-        names = self.placement.rank_nodes(message.signature)
+        names = [*self.sort_by_distance(names), *self.sort_by_distance(self.urls)]
         description = f"the sum of task {message.body.task_id}"
         await self._run_hedged(names, run_attempt, description, _SUM_STALL_TIMEOUT_S)
 
@@ -119,6 +126,17 @@ class StorageClient(StorageTransport):
         relay_names = self._choose_relays(blob) if is_popular else []
         return await self.read_blob(blob, _collect_chunks, relay_names)
 
+    async def fetch_final_update(self, reveal: Reveal) -> Buffer:
+        """Return the verified update of a final round, whose record does not name its holders."""
+        async with self._listing_lock:
+            if self._update_holders[0] != (number := reveal.round_number):
+                self._update_holders = (number, await self._fetch_update_holders(number))
+            holders = self._update_holders[1].get(reveal.digest, [])
+        if holders:
+            with contextlib.suppress(RefusedError):  # a repair may have moved it
+                return await self.fetch_blob(BlobRef(reveal.digest, reveal.size, tuple(holders)))
+        return await self.fetch_blob(BlobRef(reveal.digest, reveal.size))
+
     async def fetch_part(self, blob: BlobRef, part: SumPart) -> Buffer:
         """Return the verified bytes of `part` of the sum `blob`."""
         return await self.read_blob(blob, _collect_chunks, part=part)
@@ -133,7 +151,7 @@ class StorageClient(StorageTransport):
 
         async def run_attempt(attempt: Attempt) -> bytes:
             path = f"/v1/blobs/{blob.digest}/items"
-            async with self._open_response(attempt.name, "POST", path, data=body) as response:
+            async with self.open_response(attempt.name, "POST", path, data=body) as response:
                 return await self._read_body(attempt, response, item_size * len(indexes))
 
         return await self._search_blob(blob, run_attempt)
@@ -166,7 +184,7 @@ class StorageClient(StorageTransport):
         """
         path = f"/v1/means/{round_number}?wait_ms={MAX_WAIT_MS}"
         timeout = aiohttp.ClientTimeout(sock_read=2 * MAX_WAIT_MS / 1000)
-        async with self._open_response(
+        async with self.open_response(
             attempt.name, "GET", path, timeout=timeout, read_bufsize=CHUNK_SIZE
         ) as response:
             if response.status == HTTPStatus.NO_CONTENT:
@@ -175,7 +193,7 @@ class StorageClient(StorageTransport):
 
     def choose_node(self) -> str:
         """Return a random node, and one that is down or suspected only if all are."""
-        return self.health.sort_nodes(_shuffle(self.urls))[0]
+        return self.sort_by_distance(self.urls)[0]
 
     async def read_blob(
         self,
@@ -206,12 +224,40 @@ class StorageClient(StorageTransport):
         run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
         relay_names: Sequence[str] = (),
     ) -> ResultT:
-        """Ask `relay_names`, the named holders, the usual holders, and finally all other nodes."""
-        ranking = self.placement.rank_nodes(blob.digest)
-        names = [*relay_names, *_shuffle(blob.holders), *_shuffle(ranking[:_USUAL_HOLDER_COUNT])]
+        """Ask `relay_names`, the holders, and then the nodes to which a repair copies `blob`.
+
+        Only a blob without named holders is sought on every node.
+        """
+        holders = blob.holders or self.rank_live_nodes(blob.digest)[:COPYSET_SIZE]
+        names = [*relay_names, *self.sort_by_distance(holders)]
+
+        def list_fallback_names() -> list[str]:
+            placement, down_names = self.placement, self.health.down_names
+            if not blob.holders:
+                return placement.rank_nodes(blob.digest)
+            copyset = placement.copysets.get(blob.holders[0], ())
+            ranking = placement.rank_copyset(copyset, self.round_number)
+            targets = placement.spread_nodes(name for name in ranking if name not in down_names)
+            return targets[:COPYSET_SIZE] + self.rank_live_nodes(blob.digest)[:COPYSET_SIZE]
+
         return await self._run_hedged(
-            names, run_attempt, f"blob {blob.digest}", fallback_names=ranking
+            names, run_attempt, f"blob {blob.digest}", list_fallback_names=list_fallback_names
         )
+
+    async def _fetch_update_holders(self, round_number: int) -> dict[Digest, list[str]]:
+        holders: dict[Digest, list[str]] = {}
+        slots, path = asyncio.Semaphore(_CONCURRENT_LISTINGS), f"/v1/updates/{round_number}"
+
+        async def add_node(name: str) -> None:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                async with slots:
+                    for digest in await self.send_request(
+                        name, "GET", path, list[Digest], timeout=_LISTING_TIMEOUT
+                    ):
+                        holders.setdefault(digest, []).append(name)
+
+        await asyncio.gather(*map(add_node, self.urls.keys() - self.health.down_names))
+        return holders
 
     async def _run_hedged(
         self,
@@ -219,7 +265,7 @@ class StorageClient(StorageTransport):
         run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
         description: str,
         stall_timeout_s: float = _STALL_TIMEOUT_S,
-        fallback_names: Iterable[str] = (),
+        list_fallback_names: Callable[[], list[str]] = list,
     ) -> ResultT:
         policy = HedgePolicy(
             stall_timeout_s,
@@ -228,13 +274,14 @@ class StorageClient(StorageTransport):
             skips_not_found=True,
         )
         names = self.health.sort_nodes(names)
-        operation = HedgedOperation(names, run_attempt, policy, self.health, fallback_names)
+        operation = HedgedOperation(names, run_attempt, policy, self.health, list_fallback_names)
         return (await operation.collect_results(description))[0]
 
     def _choose_relays(self, blob: BlobRef) -> list[str]:
-        live_names = self.rank_live_nodes(blob.digest)
-        leaves = list_relay_leaves(live_names, blob.holders)
-        return self.health.sort_nodes(_shuffle(leaves))[:_RELAY_ATTEMPT_COUNT]
+        """Prefer leaves: a parent that served clients would delay its children."""
+        tree = self.placement.build_relay_tree(blob.size)
+        leaves = tree.keys() - {parents[0] for parents in tree.values() if parents}
+        return self.sort_by_distance(leaves)[:_RELAY_ATTEMPT_COUNT]
 
     async def _read_body(
         self, attempt: Attempt, response: aiohttp.ClientResponse, size: int
@@ -284,9 +331,3 @@ class StorageClient(StorageTransport):
 
 async def _collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:
     return bytearray().join([chunk async for chunk in chunks])
-
-
-def _shuffle(names: Iterable[str]) -> list[str]:
-    shuffled_names = list(names)
-    _RANDOM.shuffle(shuffled_names)
-    return shuffled_names

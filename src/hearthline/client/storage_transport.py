@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import random
 import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from http import HTTPStatus
@@ -32,6 +33,8 @@ MESSAGE_HEADER = "Hearthline-Message"
 CHUNK_SIZE = 256 * 1024
 RESUME_TIMEOUT_S = 3.0  # without bytes of a body before its remainder is requested again
 
+_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+
 
 class StorageTransport:
     """Addresses storage nodes by name. It closes the HTTP session unless one is supplied."""
@@ -44,8 +47,11 @@ class StorageTransport:
     ) -> None:
         self.health = NodeHealth()
         self.peer_token = peer_token
+        self.site: str | None = None  # the nearest one, once it is known
+        self.warm_names: set[str] = set()  # to which connections are past TCP's slow start
         self._session = session
         self._owns_session = session is None
+        self.round_number = 0  # of the latest status
         self._storage_version: int | None = None
         self.set_nodes(nodes)
 
@@ -58,8 +64,9 @@ class StorageTransport:
 
     def set_nodes(self, nodes: Iterable[StorageNode], down: Iterable[str] = ()) -> None:
         """Replace the list of nodes. Nodes named in `down` are tried last."""
+        nodes = list(nodes)
         self.urls = {node.name: node.url.rstrip("/") for node in nodes}
-        self.placement = Placement(self.urls)
+        self.placement = Placement(nodes)
         self.health.down_names = frozenset(down)
 
     async def follow_status(self, status: Status, coordinator_client: CoordinatorClient) -> None:
@@ -68,22 +75,30 @@ class StorageTransport:
             if nodes := (await coordinator_client.get_pool()).storage_nodes:
                 self.set_nodes(nodes)
             self._storage_version = status.storage_version
+        self.round_number = status.round_number
         self.health.down_names = frozenset(status.down_storage_nodes)
 
     def rank_live_nodes(self, digest: Digest) -> list[str]:
-        """Return the nodes that are not down, in the rendezvous order of `digest`."""
-        ranking = self.placement.rank_nodes(digest)
-        return [name for name in ranking if name not in self.health.down_names]
+        """Return one node of each host that is not down, starting with the holders of `digest`."""
+        ranking, down_names = self.placement.rank_nodes(digest), self.health.down_names
+        return self.placement.spread_nodes(name for name in ranking if name not in down_names)
+
+    def sort_by_distance(self, names: Iterable[str]) -> list[str]:
+        """Return `names` in random order, but healthy, near and then warm nodes first."""
+        sites, names = self.placement.sites, list(names)
+        _RANDOM.shuffle(names)
+        names.sort(key=lambda name: (sites.get(name, "") != self.site, name not in self.warm_names))
+        return self.health.sort_nodes(names)
 
     async def send_request(
         self, name: str, method: str, path: str, result_type: type[ResultT], **options: Any
     ) -> ResultT:
         """Send one request to the node `name` and decode its response."""
-        async with self._open_response(name, method, path, **options) as response:
+        async with self.open_response(name, method, path, **options) as response:
             return _decode_body(await response.read(), result_type, response.status)
 
     @contextlib.asynccontextmanager
-    async def _open_response(
+    async def open_response(
         self,
         name: str,
         method: str,
@@ -116,7 +131,7 @@ class StorageTransport:
         while True:
             start_offset, last = offset, "" if end is None else end - 1
             headers = {"Range": f"bytes={offset}-{last}"} if offset or end else None
-            async with self._open_response(
+            async with self.open_response(
                 name, "GET", path, headers, params=query, read_bufsize=CHUNK_SIZE
             ) as response:
                 if headers and response.status != HTTPStatus.PARTIAL_CONTENT:

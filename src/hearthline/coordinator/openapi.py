@@ -11,6 +11,7 @@ from hearthline.client.storage import ItemsRequest
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
+from hearthline.client.warmup import MAX_WARMUP_SIZE, WARMUP_PATH
 from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.committees.messages import SumClaim
@@ -85,6 +86,22 @@ _STORAGE_OPERATIONS = (
         "Download the open round's mean. The status is 204 if it has none after `wait_ms`.",
         bytes,
         {"round_number": Count, "wait_ms": Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]},
+    ),
+    _Operation(
+        "GET",
+        WARMUP_PATH,
+        "warm_connection",
+        "Download up to `size` zeros, unless this connection has already carried as many.",
+        bytes,
+        {"size": Annotated[int, Meta(ge=0, le=MAX_WARMUP_SIZE)]},
+    ),
+    _Operation(
+        "GET",
+        "/v1/updates/{round_number}",
+        "list_updates",
+        "List the digests of a final round's updates that this node holds.",
+        list[Digest],
+        {"round_number": Count},
     ),
     _Operation(
         "GET",

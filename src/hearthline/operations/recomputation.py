@@ -1,7 +1,6 @@
 """Recomputes a round's model and velocity from its record and the stored blobs."""
 
 import asyncio
-import itertools
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,10 +24,12 @@ from hearthline.protocol.arithmetic.tensors import (
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.messages import Reveal
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundRecord, UpdateResult
 
-_CONCURRENT_FETCH_COUNT = 8
-_GROUP_SIZE = 2**25  # bytes of updates that one fetcher collects before it adds them to the sum
+_MAX_CONCURRENT_FETCHES = 64
+_MAX_FETCHED_SIZE = 2**28  # bytes in flight, which fill 10 Gbit/s at a round trip of 200 ms
+_GROUP_SIZE = 2**25  # bytes of updates that are added to the sum at once
 
 
 class MissingBlobError(HearthlineError):
@@ -40,9 +41,13 @@ def get_outputs(header: RoundHeader) -> dict[str, BlobRef]:
     return {"model": header.model} | ({"velocity": header.velocity} if header.velocity else {})
 
 
-async def fetch_recorded_blob(storage: StorageClient, blob: BlobRef, description: str) -> Buffer:
+async def fetch_recorded_blob(
+    storage: StorageClient, blob: BlobRef | Reveal, description: str
+) -> Buffer:
     """Return the bytes of `blob`, which `description` names in an error."""
     try:
+        if isinstance(blob, Reveal):
+            return await storage.fetch_final_update(blob)
         return await storage.fetch_blob(blob)
     except RefusedError as error:
         if error.code is not ErrorCode.NOT_FOUND:
@@ -81,27 +86,33 @@ async def _sum_updates(
     """Stream the accepted updates into their weighted sum, in constant memory."""
     total = np.zeros(spec.value_count, np.int64)
     remaining = (update for update in body.updates if update.weight)
-    group_length = 1 + _GROUP_SIZE // (2 * spec.value_count)
+    group: list[tuple[NDArray[np.int16], int]] = []
+    update_size = 2 * spec.value_count
 
     async def fetch_values(update: UpdateResult) -> NDArray[np.int16]:
         assert update.reveal is not None  # only a revealed update has a weight
-        blob = BlobRef(update.reveal.digest, update.reveal.size)
-        data = await fetch_recorded_blob(storage, blob, f"the update of worker {update.commit.key}")
+        description = f"the update of worker {update.commit.key}"
+        data = await fetch_recorded_blob(storage, update.reveal, description)
         if body.opening.protocol_version == 1:
             return decode_v1_update(spec.value_count, data)
         return decode_update(spec, update.commit.body.sequence_count, data)[0]
 
-    async def add_groups() -> None:
-        while group := list(itertools.islice(remaining, group_length)):
-            terms = [(await fetch_values(update), update.weight) for update in group]
-            subtotal = await asyncio.to_thread(compute_weighted_sum, spec.value_count, terms)
-            np.add(total, subtotal, out=total)
-            del terms, subtotal
+    async def add_group() -> None:
+        terms, group[:] = list(group), []
+        subtotal = await asyncio.to_thread(compute_weighted_sum, spec.value_count, terms)
+        np.add(total, subtotal, out=total)
+
+    async def add_updates() -> None:
+        for update in remaining:
+            group.append((await fetch_values(update), update.weight))
+            if len(group) * update_size >= _GROUP_SIZE:
+                await add_group()
 
     try:
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(_CONCURRENT_FETCH_COUNT):
-                tasks.create_task(add_groups())
+            for _ in range(min(_MAX_CONCURRENT_FETCHES, 1 + _MAX_FETCHED_SIZE // update_size)):
+                tasks.create_task(add_updates())
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from None
+    await add_group()
     return total

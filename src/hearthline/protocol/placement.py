@@ -1,55 +1,115 @@
-"""Rendezvous placement of blobs on storage nodes, and the tree through which they relay a blob."""
+"""Which storage nodes hold a blob, and the tree through which all nodes obtain a relayed one.
 
-from collections.abc import Iterable, Sequence
+An upload stays in the copyset of the node that received it, so a node has few peers, and a reader
+needs one node of each copyset. Other blobs are placed by rendezvous hashing. Neither depends on
+committees.
+"""
+
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable
+from functools import cached_property
 
 import numpy as np
 
 from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.genesis import StorageNode
 
-# Relays forward while they receive, so the whole tree takes about this many transfer times.
-RELAY_FAN_OUT = 2
+COPYSET_SIZE = 3
+MIN_RELAY_FAN_OUT = 2
+
+# Per parent. Relays forward while they receive, so a level costs a round trip, and the whole tree
+# as many transfer times as a parent has children.
+_MAX_RELAYED_SIZE = 2**25
 
 
 class Placement:
-    """Ranks storage nodes per digest. The order of two nodes never depends on a third node."""
+    """The placement of blobs on `nodes`."""
 
-    def __init__(self, names: Iterable[str]) -> None:
-        self._names = sorted(names)
+    def __init__(self, nodes: Iterable[StorageNode]) -> None:
+        nodes = sorted(nodes, key=lambda node: node.name)
+        self.hosts = {node.name: node.host or node.name for node in nodes}
+        self.sites = {node.name: node.site or "" for node in nodes}
+        self.host_count = len(set(self.hosts.values()))
+        self._names = list(self.hosts)
         seeds = [int(hash_tagged("placement", name)[:16], 16) for name in self._names]
         self._seeds = np.array(seeds, np.uint64)
 
     def rank_nodes(self, digest: Digest) -> list[str]:
-        """Return all node names, starting with those that should hold `digest`."""
+        """Return all nodes in the rendezvous order of `digest`, which no third node changes."""
         scores = self._seeds ^ np.uint64(int(digest[:16], 16))
         for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):
             scores = (scores ^ (scores >> np.uint64(30))) * np.uint64(multiplier)
         return [self._names[index] for index in scores.argsort(kind="stable").tolist()]
 
+    def rank_copyset(self, copyset: Iterable[str], round_number: int) -> list[str]:
+        """Return the remaining members of `copyset`, and then their substitutes in one round."""
+        members = list(copyset)
+        substitutes = self.rank_nodes(hash_tagged("copyset", round_number, *members))
+        return [name for name in dict.fromkeys(members + substitutes) if name in self.hosts]
 
-def find_relay_parent(ranking: Sequence[str], holders: Sequence[str], name: str) -> str | None:
-    """Return the node from which `name` pulls a relayed blob, or None if it has no parent."""
-    roots, relays = _split_relay_roots(ranking, holders)
-    if name not in relays:
-        return None
-    index = relays.index(name)
-    if index < RELAY_FAN_OUT * len(roots):
-        return roots[index % len(roots)]
-    return relays[index // RELAY_FAN_OUT - len(roots)]
+    def spread_nodes(self, ranking: Iterable[str]) -> list[str]:
+        """Return the first node of each host in `ranking`, with the sites taking turns."""
+        names_by_host: dict[str, str] = {}
+        for name in ranking:
+            names_by_host.setdefault(self.hosts[name], name)
+        return _interleave_groups(names_by_host.values(), self.sites.__getitem__)
+
+    @cached_property
+    def copysets(self) -> dict[str, tuple[str, ...]]:
+        """The copyset of each node: itself and nodes of other hosts, in as many sites as possible.
+
+        Copysets overlap only where the nodes do not divide evenly.
+        """
+        queues = self._group_by_site(_interleave_groups(self._names, self.hosts.__getitem__))
+        unassigned_counts = Counter(self.sites.values())
+        copysets: dict[str, tuple[str, ...]] = {}
+        while len(copysets) < len(self._names):
+            members: list[str] = []
+            for _ in range(min(COPYSET_SIZE, self.host_count)):
+                used_hosts = {self.hosts[name] for name in members}
+                used_sites = {self.sites[name] for name in members}
+                sites = sorted(
+                    queues, key=lambda site: (site in used_sites, -unassigned_counts[site])
+                )
+                candidates = (name for site in sites for name in queues[site])
+                member = next(name for name in candidates if self.hosts[name] not in used_hosts)
+                queues[site := self.sites[member]].remove(member)
+                queues[site].append(member)
+                unassigned_counts[site] -= member not in copysets
+                members.append(member)
+            for member in members:
+                copysets.setdefault(member, tuple(sorted(members)))
+        return copysets
+
+    def build_relay_tree(self, size: int) -> dict[str, list[str]]:
+        """Return each node's parent for a blob of `size` bytes, and then the parent's substitute.
+
+        Nodes without a parent read from the blob's holders; only they cross sites. The tree does
+        not depend on the blob or on failures, so that its connections can be opened in advance.
+        """
+        two_level_fan_out = math.ceil(math.sqrt(len(self._names)))
+        fan_out = max(MIN_RELAY_FAN_OUT, min(two_level_fan_out, _MAX_RELAYED_SIZE // max(1, size)))
+        parents: dict[str, list[str]] = {}
+        for queue in self._group_by_site(self.rank_nodes(hash_tagged("relay-tree"))).values():
+            names, root_count = list(queue), max(1, fan_out * len(queue) // len(self._names))
+            for index, name in enumerate(names):
+                first = (index - root_count) // fan_out
+                indexes = (first, first - 1 if first else 1) if first >= 0 else ()
+                parents[name] = [names[other] for other in indexes if other < index]
+        return parents
+
+    def _group_by_site(self, names: Iterable[str]) -> dict[str, deque[str]]:
+        groups: dict[str, deque[str]] = defaultdict(deque)
+        for name in names:
+            groups[self.sites[name]].append(name)
+        return groups
 
 
-def list_relay_leaves(ranking: Sequence[str], holders: Sequence[str]) -> list[str]:
-    """Return the nodes that are no node's relay parent, from which clients should read.
-
-    A parent that also served clients would give its children only a small share of its link.
-    """
-    roots, relays = _split_relay_roots(ranking, holders)
-    parent_count = max(0, -(-len(relays) // RELAY_FAN_OUT) - len(roots))
-    return [*roots[len(relays) :], *relays[parent_count:]]
-
-
-def _split_relay_roots(
-    ranking: Sequence[str], holders: Sequence[str]
-) -> tuple[list[str], list[str]]:
-    """Return the roots of the relay forest over the live nodes `ranking`, and the other nodes."""
-    roots = [name for name in holders if name in ranking] or list(ranking[:1])
-    return roots, [name for name in ranking if name not in roots]
+def _interleave_groups(names: Iterable[str], get_group: Callable[[str], str]) -> list[str]:
+    """Return the first of `names` of each group, then the second of each group, and so on."""
+    counts: Counter[str] = Counter()
+    indexes = {}
+    for name in names:
+        indexes[name] = counts[get_group(name)] = counts[get_group(name)] + 1
+    return sorted(indexes, key=indexes.__getitem__)

@@ -68,7 +68,8 @@ class Archiver:
         context, store, number = self._context, self._context.store, location.round_number
 
         def is_first_holder(blob: BlobRef) -> bool:
-            return context.peers.rank_live_nodes(blob.digest)[:1] == [context.name]
+            holders = self._repairer.list_holders(blob, location, context.peers.health.down_names)
+            return holders[:1] == [context.name]
 
         async def archive_blob(blob: BlobRef) -> bool:
             if not self._repairer.is_pool_idle():

@@ -71,7 +71,7 @@ class NodeContext:
     @property
     def write_quorum(self) -> int:
         """The least number of fsynced copies that an acknowledgement needs."""
-        return compute_write_quorum(self.parameters.replica_count, len(self.peers.urls))
+        return compute_write_quorum(self.parameters.replica_count, self.peers.placement.host_count)
 
     def is_expired(self, location: Location) -> bool:
         """Return whether the blobs of `location` are due for deletion."""

@@ -17,6 +17,7 @@ from hearthline.client.sessions import create_session
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.uplink import PROBE_PATH
+from hearthline.client.warmup import PEER_WARMUP_PATH, WARMUP_PATH
 from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
@@ -37,14 +38,15 @@ from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reads import BlobSender
-from hearthline.storage.relay import BlobRelay
+from hearthline.storage.relay import STATUS_LAG_S, BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import find_recorded_blob
 from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
-from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
+from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Copyset, Location
 from hearthline.storage.sums import SumReceiver
+from hearthline.storage.warmup import ConnectionWarmer
 
 MessageT = TypeVar("MessageT")
 
@@ -61,7 +63,16 @@ class _BlobQuery(msgspec.Struct, frozen=True):
     size: Count | None = None  # if set, a node that lacks the blob may relay it
     kind: BlobKind = BlobKind.PERMANENT
     round_number: Count = 0
+    copyset: Copyset = ""
     worker: PublicKey | None = None
+
+    @property
+    def location(self) -> Location:
+        return Location(self.kind, self.round_number, self.copyset)
+
+
+class _RoundQuery(msgspec.Struct, frozen=True):
+    round_number: Count
 
 
 class _UploadQuery(msgspec.Struct, frozen=True):
@@ -91,6 +102,7 @@ class StorageServer:
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
         self._sender = BlobSender(context, relay, bucket)
         self._means = MeanSender(context, relay, self._sender)
+        self._warmer = ConnectionWarmer(context, replicator, self._sender)
         self._sums = SumReceiver(context, ingress)
         self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)
@@ -106,6 +118,8 @@ class StorageServer:
                 web.put("/v1/reveals", self._put_reveal),
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
                 web.put(PROBE_PATH, ProbeReceiver().discard_probe),
+                web.get(WARMUP_PATH, self._warmer.answer_request),
+                web.get("/v1/updates/{round_number}", self._list_updates),
                 web.put("/v1/sums", self._put_sum),
                 web.get("/v1/means/{round_number}", self._get_mean),
                 web.get("/v1/blobs/{digest}", self._get_blob),
@@ -116,6 +130,7 @@ class StorageServer:
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
                 web.post("/internal/v1/inventory", self._compare_inventory),
+                web.put(PEER_WARMUP_PATH, self._put_warmup),
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
@@ -148,6 +163,7 @@ class StorageServer:
                 self._heartbeats.send_heartbeats,
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
+                self._warmer.warm_peers,
                 self._models.follow_recipes,
                 self._repairer.follow_pool,
                 self._repairer.run_repairs,
@@ -216,6 +232,18 @@ class StorageServer:
         with self._means.prioritize_read(query.digest):
             return await self._sender.send_blob(request, query.digest, query.size)
 
+    async def _list_updates(self, request: web.Request) -> web.Response:
+        number = service.read_parameters(request, _RoundQuery).round_number
+        context, store = self._context, self._context.store
+        await context.wait_for_status(lambda item: item.final_round_number >= number, STATUS_LAG_S)
+        if context.status.final_round_number < number:
+            raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} is not final")
+        locations = [item for item in store.list_locations() if item.round_number == number]
+        locations = [item for item in locations if item.kind is BlobKind.UPDATE]
+        return service.encode_response(
+            [blob.digest for location in locations for blob in store.list_blobs(location)]
+        )
+
     async def _get_items(self, request: web.Request) -> web.StreamResponse:
         digest = service.read_parameters(request, _BlobQuery).digest
         items = await service.read_message(request, ItemsRequest, 20 * MAX_ITEM_COUNT)
@@ -256,15 +284,20 @@ class StorageServer:
         self._require_peer(request)
         query = service.read_parameters(request, _BlobQuery)
         blob = BlobRef(query.digest, request.content_length or 0)
-        await self._replicator.receive_blob(request, blob, Location(query.kind, query.round_number))
+        await self._replicator.receive_blob(request, blob, query.location)
         await self._context.store.sync_blob(blob.digest)
         return service.encode_response(None)
 
     async def _retain_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)
         query = service.read_parameters(request, _BlobQuery)
-        location = Location(query.kind, query.round_number)
-        return service.encode_response(await self._replicator.retain_blob(query.digest, location))
+        return service.encode_response(
+            await self._replicator.retain_blob(query.digest, query.location)
+        )
+
+    async def _put_warmup(self, request: web.Request) -> web.StreamResponse:
+        self._require_peer(request)
+        return await self._warmer.answer_request(request)
 
     async def _compare_inventory(self, request: web.Request) -> web.Response:
         self._require_peer(request)
@@ -294,6 +327,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         coordinator = CoordinatorClient(urls, operator_token=token, session=session, role="storage")
         stack.push_async_callback(coordinator.close)
         peers = StorageClient(nodes, session=session, timeout_s=0)
+        peers.site = addresses.site
         context = NodeContext(pool, name, store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)
         server = StorageServer(context, bucket)

@@ -13,12 +13,11 @@ from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.placement import find_relay_parent
 from hearthline.protocol.records import Phase, Status
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
 
-_STATUS_LAG_S = 0.4  # by which a client may learn of a blob before this node does
+STATUS_LAG_S = 0.4  # by which a client may learn of a blob before this node does
 
 
 class _Pull:
@@ -70,7 +69,7 @@ class BlobRelay:
 
         is_round_ending = context.status.phase not in (Phase.COMMIT, Phase.FINAL)
         if is_round_ending and claimed_size in self._new_blob_sizes:
-            await context.wait_for_status(find_in_status, _STATUS_LAG_S)
+            await context.wait_for_status(find_in_status, STATUS_LAG_S)
         return find_in_status(context.status)
 
     async def cache_round_blobs(self) -> None:
@@ -120,10 +119,8 @@ class BlobRelay:
             async with context.build_lock:
                 if context.store.get_path(blob.digest) is not None:
                     return
-            parent = find_relay_parent(
-                peers.rank_live_nodes(blob.digest), blob.holders, context.name
-            )
-            await peers.read_blob(blob, pull.append_chunks, [parent] if parent else [])
+            parents = peers.placement.build_relay_tree(blob.size).get(context.name, [])
+            await peers.read_blob(blob, pull.append_chunks, parents)
             if pull.file.get_blob().digest != blob.digest:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"a source of {blob.digest} was corrupt")
             location = Location(BlobKind.RELAYED, context.status.round_number)

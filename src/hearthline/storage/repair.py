@@ -1,4 +1,4 @@
-"""Anti-entropy and retention: every holder keeps its blobs on their first rendezvous nodes."""
+"""Anti-entropy and retention: every holder keeps its blobs on the nodes of their placement."""
 
 import asyncio
 import contextlib
@@ -15,6 +15,7 @@ from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.placement import COPYSET_SIZE
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import run_concurrently
@@ -72,6 +73,14 @@ class Repairer:
         """Return how many locations may still lack copies."""
         return self._is_repairing + len(self.pending_locations)
 
+    def list_holders(
+        self, blob: BlobRef, location: Location, down_names: frozenset[str] = frozenset()
+    ) -> list[str]:
+        """Return the nodes that should hold `blob` of `location` while `down_names` are down."""
+        context, ranking = self._context, self._replicator.rank_nodes(blob.digest, location)
+        live_names = (name for name in ranking if name not in down_names)
+        return context.peers.placement.spread_nodes(live_names)[: context.parameters.replica_count]
+
     def list_missing_digests(self, request: InventoryRequest) -> list[Digest]:
         """Answer another node's inventory `request`."""
         locations = map(self._context.store.get_location, request.digests)
@@ -115,7 +124,7 @@ class Repairer:
                 self._schedule_repairs()
             if status.final_round_number != previous.final_round_number:
                 self._schedule_repairs(
-                    Location(BlobKind.UPDATE, previous.final_round_number).__lt__
+                    Location(BlobKind.UPDATE, previous.final_round_number + 1).__le__
                 )
                 delay_s = min(_MAX_MODEL_DOWNLOAD_S, context.parameters.commit_window_ms / 10_000)
                 self._idle_from_s = time.monotonic() + delay_s
@@ -154,7 +163,9 @@ class Repairer:
         return now_ms > status.reveal_deadline_ms + _STALLED_ROUND_MS
 
     def _may_copy(self) -> bool:
-        is_high_priority = len(self._faulty_names) >= max(1, self._context.write_quorum - 1)
+        hosts = self._context.peers.placement.hosts
+        faulty_hosts = {hosts.get(name, name) for name in self._faulty_names}
+        is_high_priority = len(faulty_hosts) >= max(1, self._context.write_quorum - 1)
         return is_high_priority or self.is_pool_idle()
 
     def _schedule_repairs(self, predicate: Callable[[Location], bool] = bool) -> None:
@@ -197,10 +208,11 @@ class Repairer:
         """Put each blob on its first `replica_count` live nodes; return whether that succeeded."""
         context, peers = self._context, self._context.peers
         down_names = peers.health.down_names
-        concurrency = max(1, _COPIES_PER_TARGET // len(peers.urls))
+        source_count = COPYSET_SIZE if location.copyset else len(peers.urls)
+        concurrency = max(1, _COPIES_PER_TARGET // source_count)
         blobs_by_node: dict[str, list[BlobRef]] = defaultdict(list)
         for blob in context.store.list_blobs(location):
-            for name in peers.rank_live_nodes(blob.digest)[: context.parameters.replica_count]:
+            for name in self.list_holders(blob, location, down_names):
                 blobs_by_node[name].append(blob)
             await asyncio.sleep(0)
         blobs_by_node.pop(context.name, None)
@@ -242,9 +254,9 @@ class Repairer:
         return [blob for blob in blobs if blob.digest in missing_digests]
 
     async def _remove_surplus(self, location: Location) -> bool:
-        """Delete each update that `replica_count` nodes of a higher rank have verified and fsynced.
+        """Delete each update that its `replica_count` holders have verified and fsynced.
 
-        The order of two nodes is the same in every view, so two holders never defer to each other.
+        The order of two nodes is the same in every view, so the first holder never defers.
         """
         context, peers = self._context, self._context.peers
         if location == PERMANENT or location.round_number > context.status.final_round_number:
@@ -252,7 +264,7 @@ class Repairer:
 
         async def remove_if_surplus(blob: BlobRef) -> bool:
             await asyncio.sleep(0)
-            names = peers.placement.rank_nodes(blob.digest)[: context.parameters.replica_count]
+            names = self.list_holders(blob, location)
             if context.name in names or peers.health.down_names.intersection(names):
                 return True
             if not self.is_pool_idle():

@@ -14,7 +14,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.ingress import Ingress
-from hearthline.storage.store import Location
+from hearthline.storage.store import BlobKind, Location
 
 _STALL_TIMEOUT_S = 0.6  # a new TLS connection between continents, or an fsync
 _RETRY_TIMEOUT_S = 1.0  # peers learn of a new peer token at different times
@@ -29,17 +29,37 @@ class Replicator:
         self._ingress = ingress
         self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
 
+    def get_update_location(self, round_number: int) -> Location:
+        """Return where the updates that this node receives in a round are kept."""
+        copyset = self._context.peers.placement.copysets.get(self._context.name, ())
+        return Location(BlobKind.UPDATE, round_number, ",".join(copyset))
+
+    def rank_nodes(self, digest: Digest, location: Location) -> list[str]:
+        """Return all nodes in the order in which they qualify to hold `digest` of `location`."""
+        placement = self._context.peers.placement
+        if location.kind is BlobKind.SUM:  # never repaired, so its directory needs no copyset
+            location = self.get_update_location(location.round_number)
+        if location.copyset:
+            return placement.rank_copyset(location.copyset.split(","), location.round_number)
+        return placement.rank_nodes(digest)
+
+    def list_targets(self, digest: Digest, location: Location, first_names: list[str]) -> list[str]:
+        """Return one node of each host, in the order in which they are sent a copy."""
+        peers = self._context.peers
+        names = peers.health.sort_nodes(first_names + self.rank_nodes(digest, location))
+        return peers.health.sort_nodes(peers.placement.spread_nodes(names))
+
     async def store_copies(
         self, blob: BlobRef, location: Location, *, is_cached: bool = False
     ) -> BlobRef:
-        """Fsync the local `blob` on `replica_count` nodes, and return it with these holders.
+        """Fsync the local `blob` on `replica_count` hosts, and return it with these holders.
 
         A write quorum suffices if no further node responds. Set `is_cached` if the other nodes
         probably have the bytes.
         """
         context, peers = self._context, self._context.peers
         own_names = [context.name] if context.is_member and not is_cached else []
-        names = peers.health.sort_nodes(own_names + peers.placement.rank_nodes(blob.digest))
+        names = self.list_targets(blob.digest, location, own_names)
         live_count = sum(name not in peers.health.down_names for name in names)
         names = names[: max(live_count, context.write_quorum)]
         count = min(context.parameters.replica_count, len(names))
@@ -48,7 +68,7 @@ class Replicator:
         )
         if len(holders) < count:
             self.incomplete_locations.add(location)
-        return BlobRef(blob.digest, blob.size, tuple(holders))
+        return BlobRef(blob.digest, blob.size, tuple(sorted(holders, key=names.index)))
 
     async def copy_blob(
         self,
@@ -119,7 +139,7 @@ class Replicator:
     ) -> None:
         peers = self._context.peers
         query = f"kind={location.kind.value}&round_number={location.round_number}"
-        route = f"/internal/v1/replicas/{blob.digest}?{query}"
+        route = f"/internal/v1/replicas/{blob.digest}?{query}&copyset={location.copyset}"
         if is_cached and await peers.send_request(attempt.name, "POST", route, bool):
             return
         path = self._context.store.get_whole_file(blob.digest)

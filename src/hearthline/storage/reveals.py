@@ -204,7 +204,7 @@ class RevealReceiver:
 
     async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:
         context, reveal = self._context, upload.message.body
-        location = Location(BlobKind.UPDATE, reveal.round_number)
+        location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
         # Outbound copies would delay the TCP acknowledgements of the last uploads.

@@ -1,4 +1,4 @@
-"""Content-addressed files on one node: `blobs-v1/<kind>-<round number>/<digest>`.
+"""Content-addressed files on one node: `blobs-v1/<kind>-<round number>[-<copyset>]/<digest>`.
 
 The directory tree is the only durable state. The index in memory is rebuilt from it at start.
 """
@@ -12,6 +12,7 @@ import shutil
 from collections import defaultdict
 from enum import IntEnum
 from pathlib import Path
+from typing import Annotated
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -24,7 +25,9 @@ from hearthline.storage.disk import Disk, PartialFile
 
 _WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
-_LOCATION_PATTERN = re.compile("(sum|relayed|update|permanent)-([0-9]+)")
+_LOCATION_PATTERN = re.compile("(sum|relayed|update|permanent)-([0-9]+)-?(.*)")
+
+Copyset = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.@,-]{0,220}\Z")]  # joined by commas
 
 
 class BlobKind(IntEnum):
@@ -41,6 +44,7 @@ class Location(msgspec.Struct, frozen=True, order=True):
 
     kind: BlobKind
     round_number: Count = 0
+    copyset: Copyset = ""  # that keeps its updates; empty: each blob's rendezvous nodes do
 
 
 PERMANENT = Location(BlobKind.PERMANENT)
@@ -66,7 +70,7 @@ class BlobStore:
         self._locks: WeakValueDictionary[Digest, asyncio.Lock] = WeakValueDictionary()
         for path in self._root.iterdir():
             if match := _LOCATION_PATTERN.fullmatch(path.name):
-                location = Location(BlobKind[match[1].upper()], int(match[2]))
+                location = Location(BlobKind[match[1].upper()], int(match[2]), match[3])
                 self._sizes.setdefault(location, {})
                 for digest, size in _scan_directory(path).items():
                     self._index_blob(BlobRef(digest, size), location)
@@ -188,7 +192,8 @@ class BlobStore:
         )
 
     def _get_directory(self, location: Location) -> Path:
-        return self._root / f"{location.kind.name.lower()}-{location.round_number}"
+        name = f"{location.kind.name.lower()}-{location.round_number}"
+        return self._root / (f"{name}-{location.copyset}" if location.copyset else name)
 
     def _get_lock(self, digest: Digest) -> asyncio.Lock:
         return self._locks.setdefault(digest, asyncio.Lock())

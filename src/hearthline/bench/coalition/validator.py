@@ -16,7 +16,6 @@ from hearthline.protocol.committees.messages import Report
 from hearthline.protocol.committees.votes import Row, split_sketches
 from hearthline.protocol.crypto import PublicKey, derive_seed, sign_message
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import RoundOpening
 from hearthline.validator.auditor import Auditor
 from hearthline.validator.context import ValidatorContext
@@ -97,7 +96,7 @@ class ColludingRound(ValidatorRound):
             return [split_sketches(row)[0] for row in await self.compute_rows(task)]
         result = await coordinator.get_update_result(number, shard.worker)
         assert result.reveal is not None
-        data = await self.downloads.fetch_blob(BlobRef(result.reveal.digest, result.reveal.size))
+        data = await self.context.storage.fetch_final_update(result.reveal)
         values = decode_update(self.spec, shard.sequence_count, data)[0]
         return [compute_sketch((await coordinator.get_challenge(number)).seed, values)]
 

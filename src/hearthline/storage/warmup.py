@@ -1,0 +1,75 @@
+"""Both sides of the transfers that take new connections past TCP's slow start."""
+
+from collections.abc import AsyncGenerator
+from typing import Annotated
+from weakref import WeakKeyDictionary
+
+import msgspec
+from aiohttp import web
+
+from hearthline import service
+from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.client.warmup import MAX_WARMUP_SIZE, Warmup, run_warmups
+from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
+from hearthline.protocol.placement import MIN_RELAY_FAN_OUT
+from hearthline.protocol.records import Phase
+from hearthline.storage.bodies import read_chunks
+from hearthline.storage.context import NodeContext
+from hearthline.storage.reads import BlobSender
+from hearthline.storage.replication import Replicator
+
+_CONNECTIONS_PER_PEER = 4  # concurrent copies at the peak of a burst
+_ZEROS = memoryview(bytes(CHUNK_SIZE))
+
+
+class _WarmupQuery(msgspec.Struct, frozen=True):
+    size: Annotated[int, msgspec.Meta(ge=0, le=MAX_WARMUP_SIZE)]
+
+
+class ConnectionWarmer:
+    """Answers warm-up requests, and warms the connections on which a round waits."""
+
+    def __init__(self, context: NodeContext, replicator: Replicator, sender: BlobSender) -> None:
+        self._context = context
+        self._replicator = replicator
+        self._sender = sender
+        self._mean_size = build_mean_header(context.genesis.model)[1]  # about that of an update
+        self._sent_sizes: WeakKeyDictionary[object, int] = WeakKeyDictionary()
+
+    async def answer_request(self, request: web.Request) -> web.StreamResponse:
+        """Discard the body, and send `size` zeros unless the connection has already had as many."""
+        size = min(service.read_parameters(request, _WarmupQuery).size, self._mean_size)
+        async for _ in read_chunks(request, min(request.content_length or 0, MAX_WARMUP_SIZE)):
+            pass
+        if size <= self._sent_sizes.get(request.task, 0):  # aiohttp runs one task per connection
+            return web.Response()
+        self._sent_sizes[request.task] = size
+
+        async def generate_zeros() -> AsyncGenerator[Buffer, None]:
+            for offset in range(0, size, CHUNK_SIZE):
+                yield _ZEROS[: size - offset]
+
+        return await self._sender.send_chunks(request, web.StreamResponse(), generate_zeros(), size)
+
+    async def warm_peers(self) -> None:
+        """Warm the connections for copies and for the relay in each round, until cancelled."""
+        context = self._context
+        while True:
+            await context.wait_for_status(lambda status: status.phase is Phase.REVEAL)
+            if context.is_member:
+                await run_warmups(context.peers, self._list_warmups())
+            await context.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+
+    def _list_warmups(self) -> list[Warmup]:
+        context, peers = self._context, self._context.peers
+        tree = peers.placement.build_relay_tree(self._mean_size)
+        sources = peers.health.sort_nodes(tree[context.name])[:1]
+        # A root reads from any node. In a narrow tree, the transfer dwarfs the slow start.
+        if not sources and sum(not parents for parents in tree.values()) > MIN_RELAY_FAN_OUT:
+            sources = list(peers.urls)
+        warmups = {name: Warmup(name) for name in sources}
+        location = self._replicator.get_update_location(context.status.round_number)
+        targets = self._replicator.list_targets(context.pool_id, location, [context.name])
+        for name in targets[: context.parameters.replica_count + 1]:  # with the first substitute
+            warmups[name] = Warmup(name, _CONNECTIONS_PER_PEER, is_for_uploads=True)
+        return [warmup for name, warmup in warmups.items() if name != context.name]
