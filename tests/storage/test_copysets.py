@@ -74,7 +74,9 @@ async def test_updates_without_a_copyset_are_found_and_move_to_their_rendezvous_
             cluster.processes.restart_node(name)
         await cluster.wait_until_healthy(*cluster.names)
         for submission in (old, new):
-            assert await cluster.client.fetch_final_update(submission.reveal) == submission.data
+            assert (
+                await cluster.client.fetch_final_update(submission.reveal.body) == submission.data
+            )
         await wait_until(lambda: cluster.list_holders(old.blob) == set(ranking[:3]))
 
 

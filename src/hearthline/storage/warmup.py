@@ -70,6 +70,7 @@ class ConnectionWarmer:
         warmups = {name: Warmup(name) for name in sources}
         location = self._replicator.get_update_location(context.status.round_number)
         targets = self._replicator.list_targets(context.pool_id, location, [context.name])
-        for name in targets[: context.parameters.replica_count + 1]:  # with the first substitute
+        replica_count = context.parameters.replica_count
+        for name in targets[: replica_count + (replica_count > 1)]:  # with the first substitute
             warmups[name] = Warmup(name, _CONNECTIONS_PER_PEER, is_for_uploads=True)
         return [warmup for name, warmup in warmups.items() if name != context.name]
