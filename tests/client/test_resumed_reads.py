@@ -9,7 +9,7 @@ from hearthline.client import storage, storage_transport
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
-from hearthline.service import serve_application
+from hearthline.service import create_application, serve_application
 
 DATA = np.random.default_rng(0).bytes(300_000)
 BLOB = BlobRef(compute_digest(DATA), len(DATA))
@@ -30,7 +30,7 @@ async def connect_to_faulty_node(fault, supports_range=True):
             request.transport.close()
         return response
 
-    application = web.Application()
+    application = create_application("storage")
     application.router.add_get("/v1/blobs/{digest}", send_blob)
     async with (
         serve_application(application, "127.0.0.1:0") as port,

@@ -3,7 +3,6 @@ import contextlib
 import random
 
 import msgspec
-import psutil
 import pytest
 from msgspec.structs import replace
 

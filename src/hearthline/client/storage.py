@@ -14,7 +14,6 @@ from collections.abc import (
     Iterable,
     Sequence,
 )
-from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -25,13 +24,11 @@ from blake3 import blake3
 from hearthline.client.hedging import REQUEST_ERRORS, Attempt, HedgedOperation, HedgePolicy
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import (
-    CHUNK_SIZE,
     StorageTransport,
     read_file,
     split_buffer,
 )
 from hearthline.client.warmup import warm_reader
-from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.entries import SumPart
@@ -176,24 +173,6 @@ class StorageClient(StorageTransport):
                 temporary_path.unlink(missing_ok=True)
 
         await self.read_blob(blob, write_chunks, self._choose_relays(blob) if is_popular else [])
-
-    async def poll_mean(self, attempt: Attempt, round_number: int, size: int) -> Buffer | None:
-        """Long-poll one node for a round's mean of `size` bytes, which is not verified.
-
-        Returns None if the poll expires, and raises `not_found` if the round is over.
-        """
-        path = f"/v1/means/{round_number}?wait_ms={MAX_WAIT_MS}"
-        timeout = aiohttp.ClientTimeout(sock_read=2 * MAX_WAIT_MS / 1000)
-        async with self.open_response(
-            attempt.name, "GET", path, timeout=timeout, read_bufsize=CHUNK_SIZE
-        ) as response:
-            if response.status == HTTPStatus.NO_CONTENT:
-                return None
-            return await self._read_body(attempt, response, size)
-
-    def choose_node(self) -> str:
-        """Return a random node, and one that is down or suspected only if all are."""
-        return self.sort_by_distance(self.urls)[0]
 
     async def read_blob(
         self,

@@ -26,7 +26,6 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
-from hearthline.service.relay import PublicationRelay
 from hearthline.storage.archive import Archiver
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
@@ -135,7 +134,6 @@ class StorageServer:
             ]
         )
         HomeService(self._context, self._replicator).add_routes(application)
-        PublicationRelay(self._context.coordinator).add_routes(application)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
             ("blobs", "Stored blobs.", lambda: store.blob_count),
