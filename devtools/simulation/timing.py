@@ -12,13 +12,13 @@ from hearthline.bench.coalition.strategies import HONEST, Action
 from hearthline.bench.coalition.view import CoalitionView
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
-from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.crypto import Digest, PublicKey, Seed
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
-_HIGH, _NORMAL, _IDLE = range(3)
+_HIGH, _NORMAL, _LOW, _IDLE = range(4)
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
 
 
@@ -70,6 +70,8 @@ class TimedValidator:
         self._is_colluding = key in context.view.coalition.validator_keys
         self._open_tasks: dict[int, tasks.Task] = {}
         self._measured_indexes: set[int] = set()
+        self._revealed_seeds: set[Seed] = set()
+        self._precomputed_seeds: set[Seed] = set()
         self._has_gradient = False
         self._waiting: list[Callable[[], None]] = []  # for the gradient or for a measurement
 
@@ -78,13 +80,17 @@ class TimedValidator:
         for event in events:
             self._script.feed.add_event(event)
             match event:
+                case tasks.CommitsAssigned():
+                    for commit in event.commits:
+                        self._precompute_gradients(commit.check_seed)
                 case tasks.ScoringStarted():
                     if self._is_available(event.gradient):
                         self.link.submit_job(
                             _HIGH, event.gradient.size, lambda: True, self._start_scoring
                         )
                 case tasks.UpdateRevealed():
-                    measure = functools.partial(self._measure_update, event.update_index)
+                    self._revealed_seeds.add(event.check_seed)
+                    measure = functools.partial(self._measure_update, event)
                     self.link.submit_job(_NORMAL, event.measured_blob.size, lambda: True, measure)
                 case tasks.TaskClosed():
                     self._open_tasks.pop(event.task_id, None)
@@ -103,16 +109,27 @@ class TimedValidator:
         for resume in waiting:
             resume()
 
-    def _measure_update(self, update_index: int) -> None:
+    def _precompute_gradients(self, check_seed: Seed) -> None:
+        assert self._context.challenge is not None
+        self.thread.submit_job(
+            _LOW,
+            self._context.challenge.rules.row_tokens_per_update,
+            lambda: check_seed not in self._revealed_seeds,
+            functools.partial(self._precomputed_seeds.add, check_seed),
+        )
+
+    def _measure_update(self, update: tasks.UpdateRevealed) -> None:
         if not self._has_gradient or (challenge := self._context.challenge) is None:
-            self._waiting.append(functools.partial(self._measure_update, update_index))
+            self._waiting.append(functools.partial(self._measure_update, update))
             return
 
         def finish_update() -> None:
-            self._measured_indexes.add(update_index)
+            self._measured_indexes.add(update.update_index)
             self._resume_waiting()
 
-        token_count = challenge.rules.tokens_per_update + challenge.rules.row_tokens_per_update
+        token_count = challenge.rules.tokens_per_update
+        if update.check_seed not in self._precomputed_seeds:
+            token_count += challenge.rules.row_tokens_per_update
         self.thread.submit_job(_NORMAL, token_count, lambda: True, finish_update)
 
     def _start_task(self, task: tasks.Task) -> None:

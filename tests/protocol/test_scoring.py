@@ -21,7 +21,6 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.scoring.credit import compute_credit, explain_zero
 from hearthline.protocol.scoring.declarations import (
-    compute_dot_product,
     select_row_indexes,
     summarize_row_gains,
 )
@@ -298,11 +297,6 @@ def test_row_checks_mostly_select_the_rows_that_carry_the_excess(false_count):
     )
     assert 900 < len(rows) < 1100
     assert 0.75 < np.mean(rows < false_count) < 0.95
-
-
-def test_dot_product_is_exact_beyond_float64():
-    values = np.full(2**24 + 1, -32767, np.int16)
-    assert compute_dot_product(values, values) == len(values) * 32767**2
 
 
 def test_every_reason_has_its_own_explanation():

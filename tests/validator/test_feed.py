@@ -1,24 +1,49 @@
 """How a validator handles sequences of feed events."""
 
 import asyncio
+import contextlib
+import functools
 from types import SimpleNamespace
 
 import numpy as np
+from msgspec.structs import replace
 
 from devtools.simulation import world
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
+from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
 from hearthline.validator.auditor import Auditor
 from hearthline.validator.round import ValidatorRound
 from tests.support.simulation import open_machine
 
 UPDATE = tasks.UpdateRevealed(0, Shard("a" * 64, "a" * 64, 1), BlobRef("b" * 64, 3), "c" * 64)
+BATCH_SIZE = 4
 SCORE_TASK = tasks.ScoreTask(1, (0,))
 
 
 def start_scoring(gradient_size):
     return tasks.ScoringStarted(BlobRef(f"{gradient_size:064x}", gradient_size), (0, 0))
+
+
+class StubbedThreads:
+    """Is its own executor. A loss is the sum of the tokens, and a scorer is a function."""
+
+    token_count = 0
+    pause_replays = contextlib.nullcontext
+
+    def __init__(self):
+        self.executors = [self]
+
+    def reserve_executor(self, priority):
+        return contextlib.nullcontext(self)
+
+    async def run_job(self, function, adapter, tokens):
+        return tokens.sum() / LOSS_SCALE
+
+    async def call_with_scorer(self, score_updates, function, requests=None):
+        return BATCH_SIZE if requests is None else score_updates(requests)
 
 
 class StubbedRound(ValidatorRound):
@@ -30,12 +55,7 @@ class StubbedRound(ValidatorRound):
     def __init__(self, directory, events):
         context = SimpleNamespace(
             pool=SimpleNamespace(genesis=SimpleNamespace(model=world.SPEC)),
-            threads=SimpleNamespace(
-                token_count=0,
-                run_task=asyncio.to_thread,
-                processes=None,
-                run_job=lambda function, adapter, tokens: asyncio.to_thread(tokens.tolist),
-            ),
+            threads=StubbedThreads(),
             signing_key=None,
             directory=directory,
             coordinator=self,
@@ -43,7 +63,7 @@ class StubbedRound(ValidatorRound):
         )
         super().__init__(context, Auditor(context), open_machine().get_opening())
         self.events, self.reports, self.is_final = events, {}, asyncio.Event()
-        self.measurement_count = 0
+        self.batch_sizes = []
 
     async def collect_reports(self):
         await asyncio.wait_for(self.run_until_final(), 60)
@@ -63,17 +83,13 @@ class StubbedRound(ValidatorRound):
     async def submit_report(self, report):
         self.is_final.set()
 
-    def measure_update(self, shard, data):
-        self.measurement_count += 1
-        return (len(data),)
+    def score_updates(self, gradient_size, requests):
+        self.batch_sizes.append(len(requests))
+        return [((len(request.data),), (gradient_size,)) for request in requests]
 
     async def _build_scorer(self, event, file):
-        scorer = SimpleNamespace(
-            measure_update=self.measure_update,
-            select_rows=lambda *_: [],
-            check_rows=lambda *_: (event.gradient.size,),
-        )
-        self._measurer.set_scorer(scorer, file)
+        scorer = functools.partial(self.score_updates, event.gradient.size)
+        await self._measurer.set_scorer(scorer, file)
 
     async def _fetch_model(self):
         return None, None
@@ -81,8 +97,8 @@ class StubbedRound(ValidatorRound):
     async def _fetch_batch(self, batch_id, score_index):
         return np.arange(8).reshape(4, 2)
 
-    async def _prepare_burst(self):
-        pass
+    async def _fetch_check_inputs(self):
+        return None, compute_rules(world.SPEC, self.opening, 1)
 
 
 async def test_new_attempt_measures_cancelled_updates_with_its_own_gradient(tmp_path):
@@ -101,9 +117,16 @@ async def test_restart_reuses_only_the_rows_of_the_same_inputs(tmp_path):
     ]:
         round_ = StubbedRound(tmp_path, [start_scoring(gradient_size), update, SCORE_TASK])
         assert await round_.collect_reports() == {1: [(update.blob.size, gradient_size)]}
-        assert round_.measurement_count == expected_count
+        assert sum(round_.batch_sizes) == expected_count
+
+
+async def test_updates_share_passes_and_a_report_needs_no_full_pass(tmp_path):
+    updates = [replace(UPDATE, update_index=index) for index in range(6)]
+    round_ = StubbedRound(tmp_path, [start_scoring(10), *updates, tasks.ScoreTask(1, (0, 5))])
+    assert await round_.collect_reports() == {1: [(3, 10), (3, 10)]}
+    assert round_.batch_sizes == [4, 2]
 
 
 async def test_step_zero_needs_no_mean_and_measures_its_part_of_the_batch(tmp_path):
     task = tasks.StepTask(1, (0, 1), None, 0, part_index=1, part_count=2)
-    assert await StubbedRound(tmp_path, [task]).collect_reports() == {1: [([[4, 5], [6, 7]],)]}
+    assert await StubbedRound(tmp_path, [task]).collect_reports() == {1: [(4 + 5 + 6 + 7,)]}

@@ -23,7 +23,7 @@ async def run_flooded_round(live_pool):
     async with connect_pool(live_pool.urls) as connection:
         round_ = await ScriptedRound(live_pool, connection).prepare_training()
         round_.add_worker("honest")
-        round_.files |= {f"unrevealed-{index}": b"" for index in range(100)}
+        round_.files |= {f"unrevealed-{index}": round_.files["honest"] for index in range(100)}
         await round_.open_round()
         await asyncio.gather(*map(round_.send_commit, round_.files))
         status = await connection.coordinator.get_status()
@@ -34,19 +34,19 @@ async def run_flooded_round(live_pool):
         return round_.record
 
 
-def test_unrevealed_commitments_cost_no_model_pass_and_no_download(live_pool):
+def test_unrevealed_commitments_cost_only_their_row_gradients(live_pool):
     record = asyncio.run(run_flooded_round(live_pool))
     assert (record.header.commit_count, record.header.accepted_count) == (101, 1)
     spec, rules = live_pool.pool.genesis.model, record.body.challenge.rules
-    token_count = rules.shared_token_count + 2 * (
-        rules.tokens_per_update + rules.row_tokens_per_update
-    )
+    token_count = rules.shared_token_count + rules.tokens_per_update
+    token_count += 101 * -(-rules.row_check_percent // 100) * 3 * spec.sequence_length
     max_count = 3 * rules.gradient_batch_count + 1 + len(record.header.step_losses)
     for name in VALIDATOR_NAMES:
         live_pool.wait_for_log(name, f"served round {record.header.round_number}")
         lines = (live_pool.pool.get_node_directory(name) / "usage.jsonl").read_text().splitlines()
         usage = json.loads(lines[-1])
         assert 0 < usage["evaluation_count"] <= max_count + token_count / spec.batch_token_count
+        assert usage["evaluation_count"] <= 64
         assert usage["byte_count"] < 50 * 2 * spec.value_count
 
 

@@ -3,7 +3,7 @@
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.validator import downloads
+from hearthline.validator import buffers, downloads
 from hearthline.validator.measurer import MeasurementFile
 
 
@@ -35,10 +35,11 @@ class SingleUseStorage:
 
 
 async def test_updates_past_the_memory_limit_are_kept_on_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(downloads, "MEMORY_LIMIT", 25_000)
+    monkeypatch.setattr(buffers, "MEMORY_LIMIT", 25_000)
     contents = [bytes([index]) * 10_000 for index in range(4)]
-    cache = downloads.Downloads(SingleUseStorage(contents), tmp_path)
-    await cache.reserve_buffers(1, 12_000)
+    store = buffers.BufferStore(tmp_path)
+    cache = downloads.Downloads(SingleUseStorage(contents), store)
+    await store.reserve_memory(12_000)
     blobs = [BlobRef(compute_digest(data), len(data)) for data in contents]
     assert [bytes(await cache.fetch_update(blob)) for blob in blobs * 2] == contents * 2
-    cache.close()
+    store.close()

@@ -24,7 +24,7 @@ async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_resul
     adapters = rng.normal(0, 0.01, (2, spec.value_count)).astype(np.float32)
     tokens = rng.integers(0, 200, (2, spec.sequence_length), np.int32)
     threads, has_started, gradients = ModelThreads(network, 1), threading.Event(), set()
-    expected_loss = await threads.run_task(network.compute_loss, adapters[1], tokens)
+    expected_loss = await threads.run_job(Network.compute_loss, adapters[1], tokens)
 
     def replay_forever(replay_network):
         assert replay_network.layers[0][0].weight is network.layers[0][0].weight
@@ -32,7 +32,7 @@ async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_resul
             gradients.add(replay_network.compute_gradient(adapters[0], tokens).tobytes())
             has_started.set()
 
-    def run_long_task():
+    def run_long_task(_network):
         start_count = threads.token_count - network.token_count
         losses = {network.compute_loss(adapters[1], tokens) for _ in range(20)}
         return losses, threads.token_count - network.token_count - start_count
@@ -41,7 +41,7 @@ async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_resul
     try:
         for _ in range(3):
             assert await asyncio.to_thread(has_started.wait, 60)
-            losses, replayed_count = await threads.run_task(run_long_task)
+            losses, replayed_count = await threads.run_job(run_long_task)
             assert losses == {expected_loss} and replayed_count <= 3 * tokens.size
             has_started.clear()
         replay.cancel()

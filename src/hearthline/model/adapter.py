@@ -37,10 +37,10 @@ def build_lora_config(spec: ModelSpec) -> "LoraConfig":
 
 
 def split_vector(spec: ModelSpec, vector: Tensor) -> dict[str, Tensor]:
-    """Return views of a flat `vector` by tensor name."""
-    parts = vector.split_with_sizes([math.prod(tensor.shape) for tensor in spec.layout])
+    """Return views of a flat `vector`, or of a stack of them, by tensor name."""
+    parts = vector.split_with_sizes([math.prod(tensor.shape) for tensor in spec.layout], -1)
     return {
-        tensor.name: part.view(tensor.shape)
+        tensor.name: part.view(*vector.shape[:-1], *tensor.shape)
         for tensor, part in zip(spec.layout, parts, strict=True)
     }
 

@@ -40,7 +40,6 @@ from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
-    ROW_PASS_COUNT,
     Reference,
     ScoringRules,
 )
@@ -213,7 +212,7 @@ def _estimate_trial_tokens(network: Network, trial: TrainingProcedure, tokens: T
     count, batch_size = trial.shard_sequence_count, network.spec.batch_sequence_count
     gradient_count = _TRIAL_COUNT * (count + count_public_sequences(trial))
     gradient_count += max(count, 2 * batch_size)
-    row_count = GRADIENT_PASS_COST * gradient_count + ROW_PASS_COUNT * _TRIAL_COUNT * count
+    row_count = GRADIENT_PASS_COST * (gradient_count + _TRIAL_COUNT * count)
     passes = network.split_passes(tokens[:batch_size])
     return row_count * statistics.fmean(trim_padding(rows).shape[1] for rows in passes)
 
@@ -306,7 +305,7 @@ def calibrate_model(
     inputs = ((adapter, adapter), training_tokens, evaluation_tokens)
     configuration = _build_configuration(network, parameters, *inputs, report_progress)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
-    pass_count = (GRADIENT_PASS_COST + ROW_PASS_COUNT) * training.shard_sequence_count
+    pass_count = 2 * GRADIENT_PASS_COST * training.shard_sequence_count  # train and declare
     return Calibration(
         spec,
         adapter,

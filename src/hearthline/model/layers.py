@@ -62,20 +62,53 @@ class _LoraProduct(torch.autograd.Function):
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> Any:
         rows, reduced, a, b = context.saved_tensors
-        layer, output_gradient = context.layer, gradients[0].contiguous()
-        reduced_gradient = multiply_transposed(output_gradient, b.T).mul_(layer.scale)
-        row_gradient = None
-        if context.needs_input_grad[0]:
-            row_gradient = apply_transposed_weight(output_gradient, layer.weight)
-            row_gradient.add_(multiply_transposed(reduced_gradient, a.T))
+        output_gradient = gradients[0].contiguous()
+        row_gradient, reduced_gradient = _backpropagate(context, output_gradient, a, b)
         a_gradient = multiply_transposed(reduced_gradient.T, rows.T)
         return row_gradient, a_gradient, multiply_transposed(reduced.T, output_gradient.T).T, None
+
+
+class _LoraStep(torch.autograd.Function):
+    """Computes a LoRA layer's outputs, and the gradients of its input `rows` and of `steps`.
+
+    Each sequence's factors move along `layer.direction` by its own step, which must be 0.
+    """
+
+    @staticmethod
+    def forward(context: Any, rows: Tensor, steps: Tensor, layer: "LoraLinear") -> Any:
+        outputs, reduced = layer.compute_outputs(rows)
+        a_change, b_change, _ = layer.direction
+        reduced_change = multiply_transposed(rows, a_change)
+        context.save_for_backward(reduced, reduced_change, *layer.factors, b_change)
+        context.layer, context.sequence_count = layer, len(steps)
+        return outputs
+
+    @staticmethod
+    def backward(context: Any, *gradients: Tensor) -> Any:
+        reduced, reduced_change, a, b, b_change = context.saved_tensors
+        output_gradient = gradients[0].contiguous()
+        row_gradient, reduced_gradient = _backpropagate(context, output_gradient, a, b)
+        terms = multiply_transposed(output_gradient, b_change.T).mul_(reduced)
+        terms.addcmul_(reduced_gradient, reduced_change)
+        return row_gradient, terms.reshape(context.sequence_count, -1).sum(1), None
+
+
+def _backpropagate(
+    context: Any, output_gradient: Tensor, a: Tensor, b: Tensor
+) -> tuple[Tensor | None, Tensor]:
+    """Return the gradients of a LoRA layer's input rows, if needed, and of `rows @ a.T`."""
+    reduced_gradient = multiply_transposed(output_gradient, b.T).mul_(context.layer.scale)
+    if not context.needs_input_grad[0]:
+        return None, reduced_gradient
+    row_gradient = apply_transposed_weight(output_gradient, context.layer.weight)
+    return row_gradient.add_(multiply_transposed(reduced_gradient, a.T)), reduced_gradient
 
 
 class LoraLinear(nn.Module):
     """A frozen linear layer plus `scale * B @ A`, where `factors` is (A, B).
 
-    For a pass without gradients, `factors` may hold the result of `merge_factors` instead.
+    For a pass without gradients, `factors` may hold the result of `merge_factors` instead, or
+    stacks of factors, each of which applies to an equal run of the sequences.
     """
 
     def __init__(self, base: nn.Linear | Conv1D, scale: float) -> None:
@@ -85,6 +118,8 @@ class LoraLinear(nn.Module):
         self.bias = base.bias
         self.scale = scale
         self.factors: list[Tensor] = []
+        self.direction: list[Tensor] = []  # if set, the changes of A and B, and the steps
+        self.last_input_shape: list[int] = []
 
     def merge_factors(self, a: Tensor, b: Tensor) -> Tensor:
         """Return the weight plus `scale * b @ a`."""
@@ -97,13 +132,24 @@ class LoraLinear(nn.Module):
         outputs.add_(multiply_transposed(reduced, self.factors[1]))
         return outputs if self.bias is None else outputs.add_(self.bias), reduced
 
+    def _apply_stacked_factors(self, rows: Tensor) -> Tensor:
+        (a, b), outputs = self.factors, apply_weight(rows, self.weight)
+        reduced = torch.bmm(rows.reshape(len(a), -1, self.in_features), a.mT)
+        outputs.view(len(a), -1, self.out_features).baddbmm_(reduced, b.mT, alpha=self.scale)
+        return outputs if self.bias is None else outputs.add_(self.bias)
+
     def forward(self, inputs: Tensor) -> Tensor:
         rows = inputs.reshape(-1, inputs.shape[-1])
-        if torch.is_grad_enabled():
-            outputs: Tensor = _LoraProduct.apply(rows, *self.factors, self)  # type: ignore[no-untyped-call]
+        self.last_input_shape[:] = inputs.shape
+        if self.direction:
+            outputs: Tensor = _LoraStep.apply(rows, self.direction[-1], self)  # type: ignore[no-untyped-call]
+        elif torch.is_grad_enabled():
+            outputs = _LoraProduct.apply(rows, *self.factors, self)  # type: ignore[no-untyped-call]
         elif len(self.factors) == 1:
             outputs = apply_weight(rows, self.factors[0])
             outputs = outputs if self.bias is None else outputs.add_(self.bias)
+        elif self.factors[0].ndim == 3:
+            outputs = self._apply_stacked_factors(rows)
         else:
             outputs = self.compute_outputs(rows)[0]
         return outputs.view(*inputs.shape[:-1], -1)

@@ -1,7 +1,8 @@
 """The model boundary: every pass through the base model starts here and is counted here."""
 
+import contextlib
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,7 @@ _CPU_PASS_TOKEN_COUNTS = (1024, 512, 256)  # the first within `_CPU_PASS_VALUE_C
 _CPU_PASS_VALUE_COUNT = 2**24  # bounds the activations that a pass keeps in memory
 _ACCELERATOR_PASS_TOKEN_COUNT = 2048
 _MAX_MERGED_SIZE_RATIO = 10  # of a weight to its factors; merging a larger one gains under 10%
+_MAX_SMALL_PARAMETER_COUNT = 2**25
 _WEIGHTS_PER_THREAD = 2**16  # with less of a layer per thread, synchronization dominates
 
 
@@ -136,6 +138,12 @@ class Network:
         return next(counts, _CPU_PASS_TOKEN_COUNTS[-1])
 
     @property
+    def is_small(self) -> bool:
+        """Whether the overhead of each operation dominates, so that threads gain little."""
+        parameter_count = sum(tensor.numel() for tensor in self.model.parameters())
+        return self.device.type == "cpu" and bool(parameter_count <= _MAX_SMALL_PARAMETER_COUNT)
+
+    @property
     def max_thread_count(self) -> int:
         """The number of threads that the model's largest layer can keep busy."""
         return max(1, *(layer.weight.numel() // _WEIGHTS_PER_THREAD for layer, *_ in self.layers))
@@ -145,7 +153,7 @@ class Network:
         return torch.tensor(vector, dtype=self.model.dtype, device=self.device)
 
     def split_adapter(self, adapter: Tensor) -> dict[str, Tensor]:
-        """Return differentiable views of a flat `adapter` for `compute_logits`."""
+        """Return differentiable views of a flat `adapter`, or of a stack, for `compute_logits`."""
         return split_vector(self.spec, adapter)
 
     def merge_adapter(self, adapter: Tensor) -> dict[str, Tensor]:
@@ -169,6 +177,30 @@ class Network:
         """Split `tokens` into groups of sequences that one pass can hold after `trim_padding`."""
         row_count = max(1, self._pass_token_count // trim_padding(tokens).shape[1])
         return np.array_split(tokens, max(1, len(tokens) // row_count))
+
+    def has_kept_order(self, tokens: Tokens) -> bool:
+        """Return whether every layer of the last pass got all of `tokens`, in their order.
+
+        An expert of a mixture does not, so it cannot treat sequences differently.
+        """
+        shapes = {tuple(layer.last_input_shape[:-1]) for layer, *_ in self.layers}
+        return shapes <= {tokens.shape, (tokens.size,)}
+
+    def count_adapters_per_pass(self, tokens: Tokens) -> int:
+        """Return how many stacked adapters should share a pass, after one on `tokens` alone."""
+        can_share = self.is_small and self.has_kept_order(tokens)
+        return max(1, self._pass_token_count // tokens.size) if can_share else 1
+
+    @contextlib.contextmanager
+    def add_direction(self, direction: Mapping[str, Tensor], steps: Tensor) -> Iterator[None]:
+        """Make passes differentiable in `steps`: one zero per sequence, times `direction`."""
+        for layer, a_name, b_name in self.layers:
+            layer.direction[:] = direction[a_name], direction[b_name], steps
+        try:
+            yield
+        finally:
+            for layer, *_ in self.layers:
+                layer.direction.clear()
 
     def compute_logits(self, factors: Mapping[str, Tensor], tokens: Tokens) -> Tensor:
         """Run one forward pass with the adapter `factors`."""
@@ -220,7 +252,6 @@ class Network:
         return gradient.cpu().numpy()
 
 
-def compute_merged_loss(network: Network, adapter: Adapter, tokens: Tokens) -> int:
-    """Return `Network.compute_loss` up to rounding, in less time."""
-    factors = network.merge_adapter(network.load_vector(adapter))
-    return quantize_loss(network.compute_mean_loss(factors, tokens))
+def compute_merged_loss(network: Network, adapter: Adapter, tokens: Tokens) -> float:
+    """Return the mean next-token loss in nats, with `adapter` merged into the weights."""
+    return network.compute_mean_loss(network.merge_adapter(network.load_vector(adapter)), tokens)

@@ -1,26 +1,26 @@
 """A validator's measurements of one round's updates."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.model.adapter import Adapter, compute_update_norm
+from hearthline.model.adapter import Adapter
 from hearthline.model.effects import DivergenceEstimator
 from hearthline.model.network import Network, count_targets
+from hearthline.model.row_gradients import RowGradients, compute_products, round_row_gradient
 from hearthline.model.slices import draw_slice
 from hearthline.model.training import RowReader
-from hearthline.model.updates import average_token_gains, measure_token_gains
 from hearthline.protocol.arithmetic.previews import decode_preview
 from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
 from hearthline.protocol.crypto import Seed
-from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.genesis import ModelSpec, count_training_sequences
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.declarations import (
-    compute_dot_product,
-    select_row_indexes,
+    RowSelection,
+    read_row_gains,
+    select_rows,
     summarize_row_gains,
 )
 from hearthline.protocol.scoring.measurements import (
@@ -31,16 +31,27 @@ from hearthline.protocol.scoring.measurements import (
     RowCheck,
     ScoringRules,
 )
-from hearthline.protocol.shards import Shard, compute_shard_indexes
+from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
 
 _MAX_GAIN = 1000 * LOSS_SCALE  # keeps every field within the range of a report
+_WITNESS_PART_COUNT = 16  # with more signs, the terms would cancel to within the tolerance
 
 
 def compute_gain_gradient(network: Network, adapter: Adapter, tokens: Tokens) -> Adapter:
     """Return the gradient of the loss per stored token, which is the mean of the rows'."""
     share = count_targets(tokens) / tokens[:, 1:].size
     return network.compute_gradient(adapter, tokens) * np.float32(share)
+
+
+def compute_row_gradients(
+    network: Network, adapter: Adapter, tokens: Tokens, check_seed: Seed
+) -> RowGradients:
+    """Return the gradient of each row of `tokens`, rounded under `check_seed`."""
+    gradients = (compute_gain_gradient(network, adapter, row[None]) for row in tokens)
+    return np.concatenate(
+        [round_row_gradient(item, check_seed, index) for index, item in enumerate(gradients)]
+    )
 
 
 def quantize_gradient(gradient: Adapter, exponent: int) -> NDArray[np.int16]:
@@ -57,27 +68,33 @@ def compute_batch_gradient(
     return quantize_gradient(gradient, rules.gradient_exponent)
 
 
+class CheckInputs(NamedTuple):
+    """What a row check needs besides the update."""
+
+    selection: RowSelection
+    gradients: RowGradients
+
+
+class ScoringRequest(NamedTuple):
+    """An update to score. `data` is an update file, its preview, or any other bytes."""
+
+    shard: Shard
+    data: NDArray[np.uint8]
+    check: CheckInputs | None = None
+
+
 class _Update(NamedTuple):
-    values: NDArray[np.int16]
-    row_gains: NDArray[np.int32]
-    norm: int
-    gain: int
+    values: NDArray[np.int16] | None  # None if the update is invalid
+    measurement: Measurement  # without the divergence
+    row_check: RowCheck = RowCheck()
 
 
-def _decode_file(
-    spec: ModelSpec, sequence_count: int, data: Buffer
-) -> tuple[NDArray[np.int16], NDArray[np.int32], int | None]:
-    """Return the values and row gains of an update file, or of a preview with its norm."""
-    if len(data) == build_update_header(spec, sequence_count)[1]:
-        return *decode_update(spec, sequence_count, data), None
-    return decode_preview(spec, sequence_count, data)
+def _clip_gain(gain: float) -> int:
+    return round(max(-_MAX_GAIN, min(_MAX_GAIN, gain)))
 
 
 class UpdateScorer:
-    """Measures updates against `adapter`, the pooled `gradient` and a slice of `batch_tokens`.
-
-    A shard has one update file: results that read all of its values are cached by shard.
-    """
+    """Measures updates against `adapter`, the pooled `gradient` and a slice of `batch_tokens`."""
 
     def __init__(
         self,
@@ -88,52 +105,74 @@ class UpdateScorer:
         gradient: NDArray[np.int16],
     ) -> None:
         self._network = network
-        self._adapter = adapter
         self._gradient = gradient
-        self._products: dict[Shard, tuple[int, int]] = {}  # the norm and the gain
         self._rules = rules = challenge.rules
         slice_tokens = draw_slice(
             batch_tokens, challenge.seed, rules.slice_sequence_count, rules.slice_length
         )
         self._estimator = DivergenceEstimator(network, adapter, slice_tokens)
 
-    def _decode_update(self, shard: Shard, data: Buffer) -> _Update | None:
-        rules, spec = self._rules, self._network.spec
-        if not rules.min_sequence_count <= shard.sequence_count <= rules.shard_sequence_count:
-            return None
-        try:
-            values, row_gains, norm = _decode_file(spec, shard.sequence_count, data)
-        except RefusedError:
-            return None
-        if shard not in self._products:
-            product = -compute_dot_product(values, self._gradient) * LOSS_SCALE
-            gain = round(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
-            self._products[shard] = (
-                compute_update_norm(values) if norm is None else norm,
-                max(-_MAX_GAIN, min(_MAX_GAIN, gain)),
-            )
-        return _Update(values, row_gains, *self._products[shard])
+    def get_batch_size(self) -> int:
+        """Return how many of the requests of `score_updates` share a model pass."""
+        return self._estimator.batch_size
+
+    def score_updates(
+        self, requests: Sequence[ScoringRequest]
+    ) -> list[tuple[Measurement, RowCheck]]:
+        """Return the measurement and the row check of each of `requests`."""
+        updates = [self._read_update(request) for request in requests]
+        valid_values = [update.values for update in updates if update.values is not None]
+        divergences, results = iter(self._estimator.measure_divergences(valid_values)), []
+        for values, measurement, row_check in updates:
+            divergence = 0 if values is None else next(divergences) * LOSS_SCALE
+            divergence = round(min(divergence, self._rules.divergence_ceiling))
+            results.append((measurement._replace(divergence=divergence), row_check))
+        return results
 
     def measure_update(self, shard: Shard, data: Buffer) -> Measurement:
         """Return the measurement of `data`: an update file, its preview, or any other bytes."""
-        update = self._decode_update(shard, data)
-        if update is None:
-            return Measurement(MALFORMED_NORM)
-        if update.norm > self._rules.max_update_norm:
-            return Measurement(update.norm)
-        divergence = self._estimator.measure_divergence(update.values) * LOSS_SCALE
-        row_gain, spread = summarize_row_gains(update.row_gains)
-        return Measurement(
-            norm=update.norm,
-            gain=update.gain,
-            divergence=round(min(divergence, self._rules.divergence_ceiling)),
-            excess=row_gain - update.gain,
-            spread=spread,
+        return self.score_updates([ScoringRequest(shard, np.frombuffer(data, np.uint8))])[0][0]
+
+    def check_update(self, request: ScoringRequest) -> RowCheck:
+        """Return only the row check of `request`, which needs no model pass."""
+        return self._read_update(request).row_check
+
+    def _read_update(self, request: ScoringRequest) -> _Update:
+        rules, spec, check = self._rules, self._network.spec, request.check
+        data, count = request.data.data, request.shard.sequence_count
+        if (row_gains := read_row_gains(spec, rules, count, data)) is None:
+            return _Update(None, Measurement(MALFORMED_NORM))
+        if len(data) == build_update_header(spec, count)[1]:
+            values, exact_norm = decode_update(spec, count, data)[0], None
+        else:
+            values, _, exact_norm = decode_preview(spec, count, data)
+        gradients = check.gradients if check else np.empty(0, np.uint8)
+        products = compute_products(values, self._gradient, gradients)
+        norm = products.norm if exact_norm is None else exact_norm
+        if norm > rules.max_update_norm:
+            return _Update(None, Measurement(norm))
+        product = -products.pooled_product * LOSS_SCALE
+        gain = _clip_gain(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
+        row_gain, spread = summarize_row_gains(row_gains)
+        measurement = Measurement(norm=norm, gain=gain, excess=row_gain - gain, spread=spread)
+        if check is None:
+            return _Update(values, measurement)
+        return _Update(values, measurement, self._check_terms(check.selection, products.row_terms))
+
+    def _check_terms(self, selection: RowSelection, row_terms: NDArray[np.float64]) -> RowCheck:
+        parts = np.array_split(row_terms, _WITNESS_PART_COUNT, axis=1)
+        gains = np.stack([part.sum(axis=1) for part in parts], axis=1)
+        gains *= -LOSS_SCALE * 2.0**-self._network.spec.scale_exponent
+        errors = gains.sum(axis=1) - ROW_GAIN_UNIT * np.array(selection.declared_gains, np.int64)
+        signs = 2 * draw_integers(selection.check_seed, gains.size, 2, "witness") - 1
+        return RowCheck(
+            error=round(min(np.abs(errors).max(), 4 * self._rules.max_row_error)),
+            witness=_clip_gain(float(gains.ravel() @ signs) / len(gains) ** 0.5),
         )
 
 
 class RoundScorer(UpdateScorer):
-    """Also checks the gains that the updates of the round of `opening` declare."""
+    """Also runs all steps of a row check in one call, for the round of `opening`."""
 
     def __init__(
         self,
@@ -146,39 +185,20 @@ class RoundScorer(UpdateScorer):
         read_rows: RowReader,
     ) -> None:
         super().__init__(network, adapter, challenge, batch_tokens, gradient)
-        self._training_sequence_count = count_training_sequences(opening.data)
+        self._opening = opening
+        self._adapter = adapter
         self._read_rows = read_rows
 
-    def _select_indexes(self, update: _Update | None, check_seed: Seed) -> NDArray[np.int64]:
-        if update is None or update.norm > self._rules.max_update_norm:
-            return np.empty(0, np.int64)
-        return select_row_indexes(self._rules, update.row_gains, update.gain, check_seed)
-
-    def _locate_rows(self, shard: Shard, indexes: NDArray[np.int64]) -> list[int]:
-        if not len(indexes):  # `shard.sequence_count` may be invalid
-            return []
-        rows: list[int] = compute_shard_indexes(shard, self._training_sequence_count)[
-            indexes
-        ].tolist()
-        return rows
-
-    def select_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> list[int]:
-        """Return the indexes of the training rows that `check_rows` reads. It runs no model."""
-        update = self._decode_update(shard, data)
-        return self._locate_rows(shard, self._select_indexes(update, check_seed))
+    def select_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> RowSelection | None:
+        """Return the rows that `check_rows` reads, if there are any. It runs no model."""
+        row_gains = read_row_gains(self._network.spec, self._rules, shard.sequence_count, data)
+        return select_rows(self._opening, self._rules, shard, row_gains, check_seed)
 
     def check_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> RowCheck:
         """Recompute the declared gains that `check_seed` selects."""
-        update = self._decode_update(shard, data)
-        indexes = self._select_indexes(update, check_seed)
-        if update is None or not len(indexes):
+        if (selection := self.select_rows(shard, data, check_seed)) is None:
             return RowCheck()
-        tokens = self._read_rows(self._locate_rows(shard, indexes))
-        gains = measure_token_gains(self._network, self._adapter, update.values, tokens)
-        errors = average_token_gains(gains).astype(np.int64) - update.row_gains[indexes]
-        signs = 2 * draw_integers(check_seed, gains.size, 2, "witness") - 1
-        witness = (gains.ravel() @ signs) / (gains.shape[1] * len(gains) ** 0.5)
-        return RowCheck(
-            error=min(ROW_GAIN_UNIT * int(np.abs(errors).max()), 4 * self._rules.max_row_error),
-            witness=round(witness * LOSS_SCALE),
-        )
+        tokens = self._read_rows(list(selection.training_indexes))
+        gradients = compute_row_gradients(self._network, self._adapter, tokens, check_seed)
+        check = CheckInputs(selection, gradients)
+        return self.check_update(ScoringRequest(shard, np.frombuffer(data, np.uint8), check))

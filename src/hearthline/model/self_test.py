@@ -4,13 +4,15 @@ A stored test is a row of tolerances, followed by one row of answers per case.
 """
 
 import numpy as np
+import torch
+from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter, compute_update_norm, dequantize_update
 from hearthline.model.effects import DivergenceEstimator
-from hearthline.model.network import MAX_LOSS, Network
+from hearthline.model.network import MAX_LOSS, Network, compute_token_losses
 from hearthline.model.scorer import compute_gain_gradient
 from hearthline.model.slices import pack_targets
-from hearthline.model.updates import measure_row_gains
+from hearthline.model.updates import quantize_row_gains
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.sampling import draw_integers
@@ -22,6 +24,8 @@ _SEED = hash_tagged("self-test")
 _CASE_COUNT = 3
 _SEQUENCE_COUNT = 2
 _MAX_VALUE = 512  # of a case's update, in int16 units
+_DIFFERENCE_STEP = 1 / 8
+_MAX_TOKEN_GAIN = 20.0  # in nats
 _TOLERANCE_DIVISOR = 32  # two validators that pass differ by at most a sixteenth
 
 
@@ -29,18 +33,36 @@ def _convert_nats(value: float) -> int:
     return round(LOSS_SCALE * (value if abs(value) < MAX_LOSS else MAX_LOSS))
 
 
+@torch.inference_mode()
+def _measure_differences(
+    network: Network, adapter: Adapter, values: NDArray[np.int16], tokens: Tokens
+) -> NDArray[np.int32]:
+    """Return each row's gain as a central difference, which exposes imprecise losses."""
+    offset = dequantize_update(network.spec, values) * np.float32(_DIFFERENCE_STEP)
+    losses = []
+    for moved in (adapter - offset, adapter + offset):
+        logits = network.compute_logits(network.split_adapter(network.load_vector(moved)), tokens)
+        losses.append(compute_token_losses(logits, tokens).cpu().double())
+    token_gains = (losses[0] - losses[1]) / (2 * _DIFFERENCE_STEP)
+    return quantize_row_gains(token_gains.clip(-_MAX_TOKEN_GAIN, _MAX_TOKEN_GAIN).sum(1), tokens)
+
+
 def _compute_answers(network: Network, adapter: Adapter, batch: Tokens) -> list[Measurement]:
     """Measure fixed pseudorandom updates on the first sequences of `batch`."""
     tokens = batch[:_SEQUENCE_COUNT]
     estimator = DivergenceEstimator(network, adapter, pack_targets(tokens))
     gradient = compute_gain_gradient(network, adapter, tokens).astype(np.float64)
-    answers = []
+    updates, answers = [], []
     for index in range(_CASE_COUNT):
         integers = draw_integers(_SEED, len(adapter), 2 * _MAX_VALUE + 1, "values", index)
-        values = (integers - _MAX_VALUE).astype(np.int16)
+        updates.append((integers - _MAX_VALUE).astype(np.int16))
+    for values, divergence_nats in zip(
+        updates, estimator.measure_divergences(updates), strict=True
+    ):
         gain = _convert_nats(-float(gradient @ dequantize_update(network.spec, values)))
-        divergence = _convert_nats(estimator.measure_divergence(values))
-        row_gain, spread = summarize_row_gains(measure_row_gains(network, adapter, values, tokens))
+        divergence = _convert_nats(divergence_nats)
+        row_gains = _measure_differences(network, adapter, values, tokens)
+        row_gain, spread = summarize_row_gains(row_gains)
         norm = compute_update_norm(values)
         answers.append(Measurement(norm, gain, divergence, row_gain - gain, spread))
     return answers

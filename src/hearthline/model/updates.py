@@ -3,53 +3,44 @@
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch import Tensor
 
-from hearthline.model.adapter import Adapter
+from hearthline.model.adapter import Adapter, dequantize_update
 from hearthline.model.kernels import use_reproducible_kernels
-from hearthline.model.network import (
-    Network,
-    compute_token_losses,
-    trim_padding,
-)
+from hearthline.model.network import Network, compute_token_losses, trim_padding
 from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_UNIT
 from hearthline.protocol.tokens import Tokens
 
-_DIFFERENCE_STEP = 0.125  # a smaller step amplifies rounding errors; a larger one is not linear
-_MIN_MERGED_TOKEN_COUNT = 1024  # fewer do not repay merging the adapter into the weights
-_MAX_TOKEN_GAIN = 20.0  # in nats; keeps a row's gain within int32
+
+def quantize_row_gains(loss_drops: Tensor, tokens: Tokens) -> NDArray[np.int32]:
+    """Convert the drop of each row's total loss to a mean over its tokens, in ROW_GAIN_UNIT."""
+    gains = loss_drops.cpu().double().numpy() * (LOSS_SCALE / ROW_GAIN_UNIT / (tokens.shape[1] - 1))
+    return np.asarray(np.rint(np.nan_to_num(gains).clip(-(2**31), 2**31 - 1)), np.int32)
 
 
-@torch.inference_mode()
-def measure_token_gains(
-    network: Network, adapter: Adapter, values: NDArray[np.int16], tokens: Tokens
-) -> NDArray[np.float32]:
-    """Return the first-order drop of each token's loss under the update `values`, in nats."""
-    gains = np.zeros((len(tokens), tokens.shape[1] - 1), np.float32)
-    offset = np.multiply(values, _DIFFERENCE_STEP * 2.0**-network.spec.scale_exponent, dtype="f")
-    is_long = tokens.size >= _MIN_MERGED_TOKEN_COUNT
-    load_factors = network.merge_adapter if is_long else network.split_adapter
-    for sign, moved in ((1, adapter - offset), (-1, adapter + offset)):
-        factors, start = load_factors(network.load_vector(moved)), 0
-        for rows in map(trim_padding, network.split_passes(tokens)):
-            losses = compute_token_losses(network.compute_logits(factors, rows), rows)
-            gains[start:][: len(rows), : losses.shape[1]] += sign * losses.float().cpu().numpy()
-            start += len(rows)
-    return np.nan_to_num(gains / (2 * _DIFFERENCE_STEP)).clip(-_MAX_TOKEN_GAIN, _MAX_TOKEN_GAIN)
-
-
-def average_token_gains(token_gains: NDArray[np.float32]) -> NDArray[np.int32]:
-    """Return the mean of each row, in units of ROW_GAIN_UNIT."""
-    means = token_gains.mean(axis=1, dtype=np.float64)
-    return np.asarray(np.rint(means * (LOSS_SCALE / ROW_GAIN_UNIT)), np.int32)
-
-
+@torch.inference_mode(False)
 def measure_row_gains(
     network: Network, adapter: Adapter, values: NDArray[np.int16], tokens: Tokens
 ) -> NDArray[np.int32]:
-    """Return the gains that the update `values` must declare for the rows `tokens`."""
-    with use_reproducible_kernels():  # splitting small operations among threads is slower
-        return average_token_gains(measure_token_gains(network, adapter, values, tokens))
+    """Return the gains that the update `values` must declare for the rows `tokens`.
+
+    These are exact derivatives. A finite difference fails row checks where the loss is not smooth.
+    """
+    factors = network.split_adapter(network.load_vector(adapter))
+    direction = network.split_adapter(network.load_vector(dequantize_update(network.spec, values)))
+
+    def differentiate_losses(rows: Tokens) -> Tensor:
+        steps = torch.zeros(len(rows), device=network.device, requires_grad=True)
+        with network.add_direction(direction, steps):
+            losses = compute_token_losses(network.compute_logits(factors, rows), rows)
+        if len(rows) > 1 and not network.has_kept_order(rows):
+            return torch.cat([differentiate_losses(row[None]) for row in rows])
+        return torch.autograd.grad(losses.sum(), steps)[0]
+
+    with use_reproducible_kernels(), torch.enable_grad():  # small operations are slower on threads
+        passes = map(trim_padding, network.split_passes(tokens))
+        return quantize_row_gains(-torch.cat(list(map(differentiate_losses, passes))), tokens)
 
 
 def build_update_file(

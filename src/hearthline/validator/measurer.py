@@ -1,26 +1,26 @@
 """Measures and checks updates as they are revealed, at most once across restarts."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from hearthline.model.scorer import RoundScorer
-from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.model.scorer import ScoringRequest, UpdateScorer
+from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
 from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
 from hearthline.protocol.committees.votes import Row
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.shards import Shard
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
-from hearthline.validator.processes import score_in_child, score_update
+from hearthline.validator.executors import ScorerFactory
+from hearthline.validator.row_checks import RowChecks
+from hearthline.validator.threads import Priority
 from hearthline.validator.usage import append_line
-
-MAX_PREPARED_COUNT = 16  # updates whose training rows are being fetched, or wait for the model
-MAX_QUEUED_COUNT = 2  # per thread or process: it never idles, and other tasks wait for only these
 
 
 class _SavedRow(msgspec.Struct, frozen=True):
@@ -63,9 +63,10 @@ class MeasurementFile:
 
 
 class Measurer:
-    """A pipeline from revealed updates, through downloads, to the model thread.
+    """A pipeline from revealed updates, through downloads, to the model.
 
-    It serves one pooled gradient. Downloads start before that gradient exists.
+    It serves one pooled gradient. Downloads start before that gradient exists. Updates wait to
+    share a pass until they fill it, or until a report needs one of them.
     """
 
     def __init__(
@@ -73,22 +74,28 @@ class Measurer:
         context: ValidatorContext,
         opening: RoundOpening,
         downloads: Downloads,
+        row_checks: RowChecks,
         group: asyncio.TaskGroup,
     ) -> None:
         self._context = context
         self._opening = opening
         self._downloads = downloads
+        self._row_checks = row_checks
         self._group = group
-        self._scorer: asyncio.Future[tuple[RoundScorer, MeasurementFile]] = asyncio.Future()
+        self._scorer: asyncio.Future[tuple[ScorerFactory, MeasurementFile]] = asyncio.Future()
+        self._batch_size = 1
         self._saved_rows: dict[Digest, Row] = {}
         self._rows: dict[int, asyncio.Task[Row]] = {}  # by update index
-        queued_count = MAX_QUEUED_COUNT * (len(context.threads.processes or ()) or 1)
-        self._preparation_slots = asyncio.Semaphore(MAX_PREPARED_COUNT + queued_count)
-        self._model_slots = asyncio.Semaphore(queued_count)
+        self._rows_by_file: dict[tuple[Shard, Digest], Row] = {}
+        self._queue: dict[int, tuple[ScoringRequest, asyncio.Future[Row]]] = {}  # ready for a pass
+        self._requested_indexes: set[int] = set()
+        # Bounds the memory of the gradients that are computed on arrival.
+        batch_count = len(context.threads.executors) + 2
+        self._request_slots = asyncio.Semaphore(batch_count * MAX_UPDATES_PER_PASS)
 
     @property
     def has_scorer(self) -> bool:
-        """Whether `set_scorer` has been called."""
+        """Whether `set_scorer` has finished."""
         return self._scorer.done()
 
     def load_file(self, scoring: ScoringStarted) -> MeasurementFile:
@@ -100,13 +107,19 @@ class Measurer:
         self._saved_rows = file.load_rows()
         return file
 
-    def set_scorer(self, scorer: RoundScorer, file: MeasurementFile) -> None:
-        """Start measuring with `scorer`, and save the rows in `file`."""
-        self._scorer.set_result((scorer, file))
+    async def set_scorer(self, create_scorer: ScorerFactory, file: MeasurementFile) -> None:
+        """Build the scorer in every executor, start measuring, and save the rows in `file`."""
+        jobs = [
+            executor.call_with_scorer(create_scorer, UpdateScorer.get_batch_size)
+            for executor in self._context.threads.executors
+        ]
+        self._batch_size = min(await asyncio.gather(*jobs))
+        self._scorer.set_result((create_scorer, file))
 
     def add_update(self, update: UpdateRevealed) -> "asyncio.Task[Row]":
         """Return the task that yields the measurement and the row check of `update`."""
         if update.update_index not in self._rows:
+            self._row_checks.skip_precomputation(update)
             self._rows[update.update_index] = self._group.create_task(self._score_update(update))
         return self._rows[update.update_index]
 
@@ -115,45 +128,76 @@ class Measurer:
         for index in update_indexes:
             if index in self._rows and self._rows[index].cancel():
                 del self._rows[index]
+                self._queue.pop(index, None)
+
+    async def score_updates(self, updates: Sequence[UpdateRevealed]) -> list[Row]:
+        """Return the measurement and the row check of each of `updates`."""
+        self._requested_indexes.update(update.update_index for update in updates)
+        self._group.create_task(self._score_batches())
+        return await asyncio.gather(*map(self.add_update, updates))
 
     async def measure_update(self, update: UpdateRevealed) -> Row:
         """Return the measurement of `update`, ahead of the backlog."""
+        if row := self._rows_by_file.get((update.shard, update.measured_blob.digest)):
+            return row[: len(Measurement._fields)]
         data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
-        scorer, _ = await asyncio.shield(self._scorer)
-        return await self._context.threads.run_task(scorer.measure_update, update.shard, data)
+        requests = [ScoringRequest(update.shard, np.frombuffer(data, np.uint8))]
+        create_scorer, _ = await asyncio.shield(self._scorer)
+        async with self._context.threads.reserve_executor(Priority.VOTE) as executor:
+            rows = await executor.call_with_scorer(
+                create_scorer, UpdateScorer.score_updates, requests
+            )
+        return rows[0][0]
 
     async def check_rows(self, update: UpdateRevealed) -> Row:
         """Return the row check of `update`, ahead of the backlog."""
-        scorer, _ = await asyncio.shield(self._scorer)
-        data, _ = await self._fetch_inputs(scorer, update)
-        arguments = (update.shard, data, update.check_seed)
-        return await self._context.threads.run_task(scorer.check_rows, *arguments)
+        create_scorer, _ = await asyncio.shield(self._scorer)
+        request = await self._prepare_request(update, Priority.VOTE)
+        async with self._context.threads.reserve_executor(Priority.VOTE) as executor:
+            return await executor.call_with_scorer(
+                create_scorer, UpdateScorer.check_update, request
+            )
 
-    async def _fetch_inputs(
-        self, scorer: RoundScorer, update: UpdateRevealed
-    ) -> tuple[Buffer, Tokens]:
-        """Return the update file and its checked rows, which the model thread finds cached."""
+    async def _prepare_request(self, update: UpdateRevealed, priority: Priority) -> ScoringRequest:
         data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
-        indexes = await asyncio.to_thread(scorer.select_rows, update.shard, data, update.check_seed)
-        if indexes:
-            return data, await self._context.assets.fetch_rows(self._opening.data, indexes)
-        return data, np.empty((0, 0), np.int32)
+        check = await self._row_checks.prepare_check(update, data, priority)
+        return ScoringRequest(update.shard, np.frombuffer(data, np.uint8), check)
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
-        shard, seed = update.shard, update.check_seed
-        key = hash_tagged("saved-update", shard, update.measured_blob.digest, seed)
+        key = hash_tagged(
+            "saved-update", update.shard, update.measured_blob.digest, update.check_seed
+        )
         if key not in self._saved_rows:
-            await self._downloads.fetch_update(update.measured_blob)
-        scorer, file = await asyncio.shield(self._scorer)
+            with self._context.threads.pause_replays():
+                await self._downloads.fetch_update(update.measured_blob)
+        _, file = await asyncio.shield(self._scorer)
         if key in self._saved_rows:
             return self._saved_rows[key]
-        threads = self._context.threads
-        async with self._preparation_slots:
-            data, rows = await self._fetch_inputs(scorer, update)
-            async with self._model_slots:
-                if threads.processes:
-                    row = await threads.run_job(score_in_child, update, bytes(data), rows)
-                else:
-                    row = await threads.run_task(score_update, scorer, update, data)
+        async with self._request_slots:
+            request = await self._prepare_request(update, Priority.ARRIVAL)
+            result: asyncio.Future[Row] = asyncio.Future()
+            self._queue[update.update_index] = request, result
+            self._group.create_task(self._score_batches())
+            row = await result
+        self._rows_by_file[update.shard, update.measured_blob.digest] = row
         file.append_row(key, row)
         return row
+
+    def _is_batch_due(self) -> bool:
+        is_requested = not self._requested_indexes.isdisjoint(self._queue)
+        return is_requested or len(self._queue) >= self._batch_size
+
+    async def _score_batches(self) -> None:
+        """Score the oldest queued updates, which are chosen only when an executor is free."""
+        while self._is_batch_due():
+            async with self._context.threads.reserve_executor(Priority.SLICE) as executor:
+                if not self._is_batch_due():
+                    return
+                batch = [self._queue.pop(index) for index in list(self._queue)[: self._batch_size]]
+                create_scorer, requests = self._scorer.result()[0], [item[0] for item in batch]
+                rows = await executor.call_with_scorer(
+                    create_scorer, UpdateScorer.score_updates, requests
+                )
+            for (_, result), (measurement, row_check) in zip(batch, rows, strict=True):
+                if not result.done():
+                    result.set_result((*measurement, *row_check))

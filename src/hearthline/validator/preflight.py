@@ -1,5 +1,6 @@
 """Checks of a validator's numerics, speed and bandwidth against the pool's requirements."""
 
+import asyncio
 import logging
 import time
 
@@ -20,15 +21,15 @@ async def run_preflight(context: ValidatorContext) -> bool:
 
     Return whether this machine reproduces the pool's replay test exactly.
     """
-    genesis, network = context.pool.genesis, context.threads.network
+    genesis, executors = context.pool.genesis, context.threads.executors
     parameters = await context.coordinator.get_parameters()
     warn_about_missing_address(await context.coordinator.get_account(context.key))
     adapter = await context.assets.fetch_adapter(genesis.initial_model)
     tokens = await context.assets.fetch_evaluation_tokens()
     arguments = (adapter, tokens, context.pool.self_test)
-    await context.threads.run_task(check_self_test, network, *arguments)
-    if processes := context.threads.processes:
-        await processes.broadcast_job(check_self_test, *arguments)
+    await asyncio.gather(
+        *(item.call_with_network(check_self_test, *arguments) for item in executors)
+    )
     replay_test, tolerance = context.pool.replay_test, parameters.audit_tolerance
     assert replay_test is not None
     is_exact = await context.threads.run_replay(

@@ -10,14 +10,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import compute_merged_loss
-from hearthline.model.scorer import RoundScorer, compute_batch_gradient
+from hearthline.model.network import compute_merged_loss, count_targets, quantize_loss
+from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.previews import compute_preview_size, has_previews
 from hearthline.protocol.arithmetic.tensors import build_update_header, decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.costs import compute_updates_per_validator
+from hearthline.protocol.committees.costs import (
+    compute_row_gradients_size,
+    compute_updates_per_validator,
+)
 from hearthline.protocol.committees.messages import Report, encode_rows
 from hearthline.protocol.committees.subjects import FeedState, Subjects, build_claim
 from hearthline.protocol.committees.votes import Row
@@ -25,12 +28,14 @@ from hearthline.protocol.crypto import Digest, compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
+from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.tokens import Tokens
 from hearthline.validator.auditor import Auditor
+from hearthline.validator.buffers import BufferStore
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
-from hearthline.validator.processes import set_child_scorer
+from hearthline.validator.row_checks import RowChecks
 from hearthline.validator.sums import SumValues, compute_sum
 
 ResultT = TypeVar("ResultT")
@@ -50,11 +55,13 @@ class ValidatorRound:
         self.opening = opening
         self.spec = context.pool.genesis.model
         self.feed = FeedState()
-        self.downloads = Downloads(context.storage, context.directory)
+        self._buffers = BufferStore(context.directory)
+        self.downloads = Downloads(context.storage, self._buffers)
+        self._row_checks = RowChecks(context, opening, self._buffers, self._fetch_check_inputs)
         self._auditor = auditor
         self._initial_token_count = context.threads.token_count
         self._group = asyncio.TaskGroup()
-        self._measurer = Measurer(context, opening, self.downloads, self._group)
+        self._measurer = self._create_measurer()
         self._scorer_task: asyncio.Task[None] | None = None
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
         self._shared_calls: dict[tuple[object, ...], asyncio.Task[Any]] = {}
@@ -77,11 +84,13 @@ class ValidatorRound:
         except* _RoundFinishedError:
             pass
         finally:
-            await asyncio.to_thread(self.downloads.close)
+            await asyncio.to_thread(self._buffers.close)
 
     def process_event(self, event: tasks.Event) -> None:
         """Start or stop the work that `event` calls for."""
         match event:
+            case tasks.CommitsAssigned():
+                self._group.create_task(self._prepare_burst(event.commits))
             case tasks.ScoringStarted():
                 self._start_scoring(event)
             case tasks.UpdateRevealed():
@@ -114,7 +123,7 @@ class ValidatorRound:
         measurer = self._measurer
         match task:
             case tasks.ScoreTask():
-                return await asyncio.gather(*map(measurer.add_update, self.feed.list_updates(task)))
+                return await measurer.score_updates(self.feed.list_updates(task))
             case tasks.MeasureTask():
                 return await asyncio.gather(*map(measurer.measure_update, task.updates))
             case tasks.RowTask():
@@ -178,6 +187,10 @@ class ValidatorRound:
             opening.velocity
         )
 
+    async def _fetch_check_inputs(self) -> tuple[Adapter, ScoringRules]:
+        adapter, _ = await self._call_once(self._fetch_model)
+        return adapter, (await self.fetch_challenge()).rules
+
     async def _fetch_batch(self, batch_id: BatchId, score_index: int | None) -> Tokens:
         """Return the score batch with `score_index`, else the step batch."""
         batch = await self.context.coordinator.get_batch(
@@ -205,10 +218,13 @@ class ValidatorRound:
                     apply_step, self.spec, adapter, direction, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
-        return await threads.run_job(compute_merged_loss, adapter, tokens)
+        parts = np.array_split(tokens, min(len(tokens), len(threads.executors)))
+        jobs = [threads.run_job(compute_merged_loss, adapter, part) for part in parts]
+        total = np.dot(await asyncio.gather(*jobs), [count_targets(part) for part in parts])
+        return quantize_loss(float(total) / count_targets(tokens))
 
-    async def _prepare_burst(self) -> None:
-        """Reserve memory and fetch small training files, for the share of the commitments."""
+    async def _prepare_burst(self, commits: Sequence[tasks.AssignedCommit]) -> None:
+        """Do everything for the share of the commitments that needs no update's bytes."""
         context, opening = self.context, self.opening
         commit_count = (await context.coordinator.get_status()).commit_count
         count = compute_updates_per_validator(
@@ -217,22 +233,26 @@ class ValidatorRound:
         _, size = build_update_header(self.spec, opening.procedure.shard_sequence_count)
         if has_previews(opening.parameters, self.spec.value_count):
             size = compute_preview_size(self.spec, opening.procedure.shard_sequence_count)
-        await self.downloads.reserve_buffers(count, size)
+        gradients_size = compute_row_gradients_size(self.spec, (await self.fetch_challenge()).rules)
+        await self._buffers.reserve_memory(count * size + len(commits) * gradients_size)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
         if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * size:
             await context.assets.fetch_training_set(opening.data)
+        await self._row_checks.precompute_gradients(commits)
+
+    def _create_measurer(self) -> Measurer:
+        return Measurer(self.context, self.opening, self.downloads, self._row_checks, self._group)
 
     def _start_scoring(self, event: tasks.ScoringStarted) -> None:
         previous = self.feed.scoring
-        if previous is None:
-            self._group.create_task(self._prepare_burst())
-        elif (previous.gradient.digest, previous.batch) != (event.gradient.digest, event.batch):
+        inputs = (event.gradient.digest, event.batch)
+        if previous and (previous.gradient.digest, previous.batch) != inputs:
             # No answer may combine rows from the old inputs with the subject of the new ones.
             for task, _ in list(self._tasks.values()):
                 if isinstance(task, tasks.UpdateTask):
                     self._cancel_task(task.task_id)
             self._measurer.cancel_updates(self.feed.updates)
-            self._measurer = Measurer(self.context, self.opening, self.downloads, self._group)
+            self._measurer = self._create_measurer()
         if self._scorer_task is not None:
             self._scorer_task.cancel()
         if not self._measurer.has_scorer:
@@ -240,30 +260,20 @@ class ValidatorRound:
             self._scorer_task = self._group.create_task(self._build_scorer(event, file))
 
     async def _build_scorer(self, event: tasks.ScoringStarted, file: MeasurementFile) -> None:
-        context, opening = self.context, self.opening
         (adapter, _), challenge, tokens, data = await asyncio.gather(
             self._call_once(self._fetch_model),
             self.fetch_challenge(),
             self._call_once(self._fetch_batch, event.batch, 0),
             self.downloads.fetch_blob(event.gradient, is_popular=True),
         )
-        gradient, read_rows = (
-            decode_mean(self.spec, data),
-            context.assets.build_row_reader(opening.data),
-        )
-        build_scorer = functools.partial(
-            RoundScorer,
-            opening=opening,
+        create_scorer = functools.partial(
+            UpdateScorer,
             adapter=adapter,
             challenge=challenge,
             batch_tokens=tokens,
-            gradient=gradient,
+            gradient=decode_mean(self.spec, data),
         )
-        threads = context.threads
-        scorer = await threads.run_task(lambda: build_scorer(threads.network, read_rows=read_rows))
-        if threads.processes:
-            await threads.processes.broadcast_job(set_child_scorer, build_scorer)
-        self._measurer.set_scorer(scorer, file)
+        await self._measurer.set_scorer(create_scorer, file)
 
     def _cancel_task(self, task_id: int) -> None:
         if task_id not in self._tasks:

@@ -1,20 +1,32 @@
-"""The threads that run the model: one for a round's tasks, and one for replays, which yields."""
+"""Schedules the model: a round's jobs by priority, and replays in the time that remains."""
 
 import asyncio
+import contextlib
 import copy
+import enum
+import heapq
 import itertools
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.network import Network
-from hearthline.validator.processes import ScoringProcesses, count_scoring_processes
+from hearthline.validator.executors import ChildExecutor, ModelExecutor
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
+
+
+class Priority(enum.IntEnum):
+    """The order in which waiting jobs get an executor."""
+
+    VOTE = 0
+    SLICE = 1
+    ARRIVAL = 2  # the row gradients of a revealed update
+    PRECOMPUTATION = 3
 
 
 class _ReplayCancelledError(Exception):
@@ -22,9 +34,9 @@ class _ReplayCancelledError(Exception):
 
 
 class ModelThreads:
-    """Runs tasks on `network`, and replays on a copy that shares its weights.
+    """Runs jobs on `executors`, and replays on a copy of `network` that shares its weights.
 
-    A replay pauses before each layer while a task is queued or running, so no task waits for it.
+    A replay pauses before each layer while a job is queued or running, so no job waits for it.
     """
 
     def __init__(
@@ -33,18 +45,23 @@ class ModelThreads:
         thread_count: int,
         create_network: Callable[[], Network] | None = None,
     ) -> None:
-        """With the picklable `create_network`, a small model's jobs run in `processes`."""
-        self.network = network
-        self.processes: ScoringProcesses | None = None
-        if create_network and (process_count := count_scoring_processes(network, thread_count)):
-            self.processes, thread_count = ScoringProcesses(create_network, process_count), 1
+        """With the picklable `create_network`, a small model gets one process per thread."""
+        self.executors: list[ModelExecutor]
+        if create_network and thread_count > 1 and network.is_small:
+            self.executors = [ChildExecutor(network, create_network) for _ in range(thread_count)]
+            thread_count = 1
+        else:
+            self.executors = [ModelExecutor(network, thread_count)]
+        self._network = network
+        self._idle_executors = list(self.executors)
+        self._waiters: list[tuple[Priority, int, asyncio.Future[ModelExecutor]]] = []  # a heap
+        self._sequence_numbers = itertools.count()
         weights = itertools.chain(network.model.parameters(), network.model.buffers())
         self._replay_network = copy.deepcopy(network, {id(tensor): tensor for tensor in weights})
         for layer, *_ in self._replay_network.layers:
             layer.register_forward_pre_hook(self._wait_until_idle)
-        self._task_executor, self._replay_executor = (
-            ThreadPoolExecutor(1, initializer=set_thread_count, initargs=(thread_count,))
-            for _ in range(2)
+        self._replay_executor = ThreadPoolExecutor(
+            1, initializer=set_thread_count, initargs=(thread_count,)
         )
         self._changed = threading.Condition()
         self._pause_count = 0
@@ -52,22 +69,21 @@ class ModelThreads:
 
     @property
     def token_count(self) -> int:
-        """The tokens through the model on both threads and in `processes`."""
-        own_count = self.network.token_count + self._replay_network.token_count
-        return own_count + (self.processes.token_count if self.processes else 0)
+        """The tokens through the model, for every purpose."""
+        own_count = self._network.token_count + self._replay_network.token_count
+        return own_count + sum(executor.child_token_count for executor in self.executors)
 
     @property
     def cpu_s(self) -> float:
-        """The CPU time of this process and of the jobs of `processes`."""
-        return time.process_time() + (self.processes.cpu_s if self.processes else 0)
+        """The CPU time of this process and of its children's jobs."""
+        return time.process_time() + sum(executor.child_cpu_s for executor in self.executors)
 
     def close(self) -> None:
         """Cancel all work without waiting, since a thread may be waiting for the event loop."""
         self._cancel_replay(self._cancellation)
-        for executor in (self._task_executor, self._replay_executor):
-            executor.shutdown(wait=False, cancel_futures=True)
-        if self.processes:
-            self.processes.close()
+        self._replay_executor.shutdown(wait=False, cancel_futures=True)
+        for executor in self.executors:
+            executor.close()
 
     def change_pause_count(self, change: int) -> None:
         """Add `change` to the number of reasons for which replays pause."""
@@ -75,26 +91,35 @@ class ModelThreads:
             self._pause_count += change
             self._changed.notify()
 
-    async def run_task(
-        self, function: Callable[[*ArgumentTs], ResultT], *arguments: *ArgumentTs
-    ) -> ResultT:
-        """Run `function` on the only thread that may use `network`."""
+    @contextlib.contextmanager
+    def pause_replays(self) -> Iterator[None]:
+        """Run no replay inside the block."""
         self.change_pause_count(1)
-        future = self._task_executor.submit(function, *arguments)
-        future.add_done_callback(lambda _: self.change_pause_count(-1))
-        return await asyncio.wrap_future(future)
+        try:
+            yield
+        finally:
+            self.change_pause_count(-1)
+
+    @contextlib.asynccontextmanager
+    async def reserve_executor(self, priority: Priority) -> AsyncIterator[ModelExecutor]:
+        """Wait for an executor, behind the earlier callers with the same or a higher `priority`."""
+        waiter: asyncio.Future[ModelExecutor] = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._waiters, (priority, next(self._sequence_numbers), waiter))
+        with self.pause_replays():
+            try:
+                self._assign_executors()
+                yield await waiter
+            finally:
+                if not (waiter.cancel() or waiter.cancelled()):
+                    self._idle_executors.append(waiter.result())
+                    self._assign_executors()
 
     async def run_job(
         self, function: Callable[[Network, *ArgumentTs], ResultT], *arguments: *ArgumentTs
     ) -> ResultT:
-        """Call the picklable `function` with a network: in a child process, if there are any."""
-        if not self.processes:
-            return await self.run_task(lambda: function(self.network, *arguments))
-        self.change_pause_count(1)
-        try:
-            return await self.processes.run_job(function, *arguments)
-        finally:
-            self.change_pause_count(-1)
+        """Call the picklable `function` with a network, ahead of the backlog."""
+        async with self.reserve_executor(Priority.VOTE) as executor:
+            return await executor.call_with_network(function, *arguments)
 
     async def run_replay(self, function: Callable[[Network], ResultT]) -> ResultT:
         """Run `function` with the replay network. Cancellation stops it at the next layer."""
@@ -108,6 +133,11 @@ class ModelThreads:
             return await asyncio.wrap_future(self._replay_executor.submit(run_function))
         finally:
             self._cancel_replay(cancellation)
+
+    def _assign_executors(self) -> None:
+        while self._idle_executors and self._waiters:
+            if not (waiter := heapq.heappop(self._waiters)[-1]).done():
+                waiter.set_result(self._idle_executors.pop())
 
     def _cancel_replay(self, cancellation: threading.Event) -> None:
         cancellation.set()

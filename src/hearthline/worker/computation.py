@@ -25,16 +25,15 @@ class _TrainingResult(NamedTuple):
     update: TrainedUpdate
 
 
-def _check_precision() -> None:
+def _check_precision(device: torch.device) -> None:
     """Refuse a setting that a program may change after `check_machine`."""
     backends: Any = torch.backends
-    if {backends.cuda.matmul.fp32_precision, backends.mkldnn.matmul.fp32_precision} - {
-        "none",
-        "ieee",
-    }:
+    backend = backends.cuda if device.type == "cuda" else backends.mkldnn
+    if backend.matmul.fp32_precision not in ("none", "ieee"):
         raise HearthlineError(
             "auditors repeat training in full float32; call "
-            'torch.set_float32_matmul_precision("highest")'
+            'torch.set_float32_matmul_precision("highest"), '
+            "and unset TORCH_ALLOW_TF32_CUBLAS_OVERRIDE"
         )
 
 
@@ -68,7 +67,7 @@ class UpdateBuilder:
     ) -> TrainedUpdate:
         """Run the round's procedure on `tokens`."""
         if training_round.opening.procedure.mode == "replayed":
-            _check_precision()
+            _check_precision(self._network.device)
         trainer = Trainer(self._network, training_round.opening, training_round.adapter, read_rows)
         update = trainer.train_shard(tokens, should_stop)
         self._last_result = _TrainingResult(training_round, trainer, update)

@@ -73,6 +73,7 @@ class Attempt:
 
     def advance_tasks(self) -> None:
         """Make every transition that the answers and the clock allow."""
+        self.context.precomputation.publish_assignments()
         self.evaluation.advance_vote()
         self.refresh_sums()
         self._advance_gradient()

@@ -29,6 +29,7 @@ from hearthline.protocol.committees.entries import (
 from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.committees.pay import iterate_paid_answers
+from hearthline.protocol.committees.precomputation import Precomputation
 from hearthline.protocol.committees.records import (
     AuditRequest,
     AuditResult,
@@ -83,7 +84,7 @@ class Committees:
         self.is_complete = False  # once set, no answer changes a result
         self._seed = round_seed
         self._audits = Audits(self.registry, round_seed)
-        self._inputs: tuple[Draws, RoundChallenge, Sequence[BatchId]] | None = None
+        self._inputs: tuple[Draws, RoundChallenge, Sequence[BatchId], Precomputation] | None = None
         self._reveals: list[RevealedUpdate] = []
         self._step_batch: BatchId | None = None
         self._retry_ms: int | None = None
@@ -124,6 +125,7 @@ class Committees:
     def close_commits(
         self,
         shards: Sequence[Shard],
+        declarations: Sequence[BlobRef],
         challenge: RoundChallenge,
         score_batches: Sequence[BatchId],
         established_workers: Container[PublicKey],
@@ -131,7 +133,10 @@ class Committees:
         """Draw the committees of at least one commitment, and open the first tasks."""
         registry = self.registry
         draws = Draws(self._seed, registry.parameters, len(registry.keys), len(shards))
-        self._inputs = (draws, challenge, score_batches)
+        precomputation = Precomputation(
+            registry, draws, challenge.rules, shards, declarations, established_workers
+        )
+        self._inputs = (draws, challenge, score_batches, precomputation)
         self._start_attempt()
         self._audits.open_in_round_audits(shards, established_workers)
 

@@ -3,8 +3,10 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.grace import Backlog
+from hearthline.protocol.committees.precomputation import Precomputation
 from hearthline.protocol.committees.registry import TaskRegistry
 from hearthline.protocol.committees.subjects import Subjects
 from hearthline.protocol.committees.tasks import UpdateRevealed, UpdateTask
@@ -43,11 +45,13 @@ class AttemptContext:
         draws: Draws,
         challenge: RoundChallenge,
         score_batches: Sequence[BatchId],
+        precomputation: Precomputation,
     ) -> None:
         self.registry = registry
         self.draws = draws
         self.rules = challenge.rules
         self.score_batches = score_batches
+        self.precomputation = precomputation
         self.subjects = Subjects(registry.opening, challenge)
         self.backlog = Backlog(len(registry.keys))
         self.gradient: BlobRef | None = None
@@ -57,6 +61,19 @@ class AttemptContext:
         self.read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)
         token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update
         self.measure_ms = registry.costs.estimate_compute_ms(token_count)
+        self._slice_ms = registry.costs.estimate_compute_ms(self.rules.tokens_per_update)
+
+    def add_arrival(self, validator: int, update_index: int) -> None:
+        """Add the work on a revealed update to the backlog of `validator`."""
+        is_precomputed = self.precomputation.is_precomputed(validator, update_index, self.backlog)
+        compute_ms = self._slice_ms if is_precomputed else self.measure_ms
+        self.backlog.add_work(validator, self.registry.clock_ms, self.read_ms, compute_ms)
+
+    def estimate_report_ms(self, validator: int) -> int:
+        """Return when `validator` has worked off its backlog, including an incomplete pass."""
+        is_batched = self.registry.opening.protocol_rules.commits_declarations
+        deferred_ms = (MAX_UPDATES_PER_PASS - 1) * self._slice_ms if is_batched else 0
+        return max(self.registry.clock_ms, self.backlog.end_ms[validator]) + deferred_ms
 
     def compute_subject(
         self, task_type: type[UpdateTask], updates: Iterable[UpdateRevealed]

@@ -3,7 +3,10 @@
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
+from hearthline.protocol.scoring.declarations import build_row_gradient_dtype
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, ScoringRules
+
+MAX_UPDATES_PER_PASS = 4  # that a validator may collect before it runs the slice through them
 
 
 def compute_updates_per_validator(
@@ -18,6 +21,11 @@ def compute_read_size(parameters: Parameters, update_size: int) -> int:
     if not has_previews(parameters, update_size // 2):
         return update_size
     return update_size * 17 // 64 + update_size // parameters.committee_size
+
+
+def compute_row_gradients_size(spec: ModelSpec, rules: ScoringRules) -> int:
+    """Return the mean bytes of the gradients that a member keeps for one update's row check."""
+    return -(-build_row_gradient_dtype(spec.value_count).itemsize * rules.row_check_percent // 100)
 
 
 def count_replay_tokens(spec: ModelSpec, sequence_count: int) -> int:

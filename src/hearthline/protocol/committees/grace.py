@@ -12,9 +12,10 @@ class Backlog:
     """
 
     def __init__(self, validator_count: int) -> None:
+        self.start_ms: int | None = None  # of the first model pass
         self.end_ms = [0] * validator_count
         self._download_end_ms = [0] * validator_count
-        self._total_compute_ms = [0] * validator_count
+        self.total_compute_ms = [0] * validator_count
         self._total_work_ms = 0
 
     @property
@@ -26,15 +27,16 @@ class Backlog:
         """Queue a download at `clock_ms`, and a model pass after it."""
         download_end_ms = max(self._download_end_ms[validator], clock_ms) + transfer_ms
         self._download_end_ms[validator] = download_end_ms
-        self._total_compute_ms[validator] += compute_ms
+        self.total_compute_ms[validator] += compute_ms
         self._total_work_ms += transfer_ms + compute_ms
         self.end_ms[validator] = max(self.end_ms[validator], download_end_ms) + compute_ms
 
     def delay_passes(self, start_ms: int) -> None:
         """Let no model pass start before `start_ms`."""
+        self.start_ms = start_ms
         self.end_ms = [
             max(end_ms, start_ms + compute_ms)
-            for end_ms, compute_ms in zip(self.end_ms, self._total_compute_ms, strict=True)
+            for end_ms, compute_ms in zip(self.end_ms, self.total_compute_ms, strict=True)
         ]
 
 

@@ -218,12 +218,10 @@ class Leaf(Agreement):
         event = build_update_event(context.draws, update, validator)
         self._events[validator].append(event)
         registry.publish_event((validator,), event)
-        context.backlog.add_work(validator, registry.clock_ms, context.read_ms, context.measure_ms)
+        context.add_arrival(validator, update.update_index)
 
     def _publish_task(self, validator: int) -> None:
-        self.due_ms[validator] = max(
-            self.registry.clock_ms, self._context.backlog.end_ms[validator]
-        )
+        self.due_ms[validator] = self._context.estimate_report_ms(validator)
         self.registry.publish_event((validator,), ScoreTask(self.task_id, self.update_indexes))
 
     def _count_progress(self, validator: int) -> None:

@@ -13,6 +13,20 @@ class _Event(msgspec.Struct, frozen=True, tag=True, gc=False):
     """Events are tagged with their class name. Signed subjects hash the literal tags."""
 
 
+class AssignedCommit(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A commitment that was dealt to one of the validator's committees."""
+
+    shard: Shard
+    declarations: BlobRef  # the row gains, as little-endian int32
+    check_seed: Seed
+
+
+class CommitsAssigned(_Event, frozen=True):
+    """The commitments whose row gradients to compute before their reveals, in this order."""
+
+    commits: tuple[AssignedCommit, ...]
+
+
 class ScoringStarted(_Event, frozen=True):
     """The inputs of all later measurements. Another digest invalidates the earlier ones."""
 
@@ -121,7 +135,7 @@ UpdateTask = ScoreTask | MeasureTask | RowTask
 UploadTask = GradientTask | SumTask
 ReportTask = UpdateTask | StepTask | EvaluationTask | AuditTask
 Task = UploadTask | ReportTask
-Event = ScoringStarted | UpdateRevealed | Task | TaskClosed
+Event = CommitsAssigned | ScoringStarted | UpdateRevealed | Task | TaskClosed
 
 
 class Feed(msgspec.Struct, frozen=True):

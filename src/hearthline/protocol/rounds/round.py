@@ -270,7 +270,11 @@ class Round:
                 self._pool.take_batches(self.opening.data, rules.gradient_batch_count)
             )
             self.committees.close_commits(
-                shards, self.challenge, self.disclosed_batches.score, self._established_workers
+                shards,
+                self.submissions.declarations,
+                self.challenge,
+                self.disclosed_batches.score,
+                self._established_workers,
             )
 
     def _seal_reveals(self) -> None:

@@ -6,18 +6,56 @@ needs false declarations, which the row checks find.
 """
 
 from math import isqrt
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.previews import compute_preview_size
+from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
 from hearthline.protocol.crypto import Seed
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.genesis import ModelSpec, count_training_sequences
+from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.measurements import ROW_GAIN_UNIT, ScoringRules
+from hearthline.protocol.shards import Shard, compute_shard_indexes
+
+GROUP_LENGTH = 256  # values of a row's gradient that share a scale
+# With fewer values, one int8 code that two processors round differently can exceed the tolerance.
+_MIN_INT8_VALUE_COUNT = 2**20
 
 
-def compute_dot_product(left: NDArray[np.int16], right: NDArray[np.int16]) -> int:
-    """Return the exact dot product. One call releases the GIL once, and allocates no vector."""
-    return int(np.einsum("i,i->", left, right, dtype=np.int64))
+class RowSelection(NamedTuple):
+    """The rows of one update that `check_seed` selects."""
+
+    check_seed: Seed
+    training_indexes: tuple[int, ...]
+    declared_gains: tuple[int, ...]  # in units of ROW_GAIN_UNIT
+
+
+def build_row_gradient_dtype(value_count: int) -> np.dtype[np.void]:
+    """Return the layout of a checked row's rounded gradient."""
+    group_count = -(-value_count // GROUP_LENGTH)
+    code_type = np.int8 if value_count >= _MIN_INT8_VALUE_COUNT else np.int16
+    return np.dtype(
+        [("scales", np.float32, (group_count,)), ("codes", code_type, (group_count, GROUP_LENGTH))]
+    )
+
+
+def read_row_gains(
+    spec: ModelSpec, rules: ScoringRules, sequence_count: int, data: Buffer
+) -> NDArray[np.int32] | None:
+    """Return the declared gains in an update file or its preview; None if `data` is malformed."""
+    if not rules.min_sequence_count <= sequence_count <= rules.shard_sequence_count:
+        return None
+    is_preview = len(data) != build_update_header(spec, sequence_count)[1]
+    if is_preview and len(data) == compute_preview_size(spec, sequence_count):
+        return np.frombuffer(data, "<i4", sequence_count, len(data) - 8 - 4 * sequence_count)
+    try:
+        return decode_update(spec, sequence_count, data)[1]
+    except RefusedError:
+        return None
 
 
 def summarize_row_gains(row_gains: NDArray[np.int32]) -> tuple[int, int]:
@@ -48,3 +86,23 @@ def select_row_indexes(
     count = (rules.row_check_percent + int(draw_integers(check_seed, 1, 100, "count")[0])) // 100
     bounds = compute_row_weights(row_gains, gain).cumsum()
     return bounds.searchsorted(draw_integers(check_seed, count, int(bounds[-1]), "rows"), "right")
+
+
+def select_rows(
+    opening: RoundOpening,
+    rules: ScoringRules,
+    shard: Shard,
+    row_gains: NDArray[np.int32] | None,
+    check_seed: Seed,
+) -> RowSelection | None:
+    """Return the rows to check, if there are any.
+
+    The update's own held-out gain is unknown until its reveal, so the draw uses the reference's.
+    """
+    if row_gains is None or not len(row_gains):
+        return None
+    indexes = select_row_indexes(rules, row_gains, opening.reference.gain, check_seed)
+    if not len(indexes):
+        return None
+    rows = compute_shard_indexes(shard, count_training_sequences(opening.data))[indexes]
+    return RowSelection(check_seed, tuple(rows.tolist()), tuple(row_gains[indexes].tolist()))

@@ -1,0 +1,69 @@
+"""Keeps a round's large buffers: in memory up to a limit, and the rest in a temporary file."""
+
+import asyncio
+import mmap
+import tempfile
+import threading
+from collections.abc import Hashable
+from pathlib import Path
+
+import numpy as np
+
+from hearthline.protocol.arithmetic.tensors import Buffer
+
+MEMORY_LIMIT = 3 * 2**29  # bytes of updates and row gradients
+
+
+class BufferStore:
+    """Maps keys to buffers that never change."""
+
+    def __init__(self, directory: Path) -> None:
+        self._in_memory: dict[Hashable, Buffer] = {}
+        self._memory_size = 0
+        self._reserved = memoryview(b"")
+        self._file_spans: dict[Hashable, slice] = {}
+        self._file_lock = threading.Lock()
+        self._file = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
+
+    def close(self) -> None:
+        """Free all buffers."""
+        self._in_memory.clear()
+        self._reserved = memoryview(b"")
+        with self._file_lock:
+            self._file.close()
+
+    async def reserve_memory(self, size: int) -> None:
+        """Prepare `size` bytes, within MEMORY_LIMIT. Call this once.
+
+        Writing to them now keeps page faults, which are slow in virtual machines, out of the burst.
+        """
+        size = min(size, MEMORY_LIMIT - self._memory_size)
+        self._memory_size += size
+        self._reserved = (await asyncio.to_thread(np.ones, size, np.uint8)).data
+
+    def get_buffer(self, key: Hashable) -> Buffer | None:
+        """Return the buffer of `key`, if there is one."""
+        if key not in self._file_spans:
+            return self._in_memory.get(key)
+        mapping = mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ)
+        return memoryview(mapping)[self._file_spans[key]]
+
+    async def add_buffer(self, key: Hashable, data: Buffer) -> Buffer:
+        """Keep `data` under `key`, and return the kept copy."""
+        while (kept := self.get_buffer(key)) is None:
+            if len(data) <= len(self._reserved):
+                self._in_memory[key] = buffer = self._reserved[: len(data)]
+                buffer[:], self._reserved = data, self._reserved[len(data) + -len(data) % 64 :]
+            elif self._memory_size + len(data) <= MEMORY_LIMIT:
+                self._memory_size += len(data)
+                self._in_memory[key] = data
+            else:
+                await asyncio.to_thread(self._append_to_file, key, data)
+        return kept
+
+    def _append_to_file(self, key: Hashable, data: Buffer) -> None:
+        with self._file_lock:
+            offset, remaining = self._file.tell(), memoryview(data)
+            while remaining:
+                remaining = remaining[self._file.write(remaining) :]
+            self._file_spans[key] = slice(offset, offset + len(data))
