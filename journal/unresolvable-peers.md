@@ -14,4 +14,4 @@ Every restart here starts an empty member, so the same blocks learners beside a 
 The joining supervisor gives the dead member a loopback URL, and serves at that URL the cluster's own list
 with the same substitution. IDs and the replicated list are unchanged. The replacement now takes 3 s, as it
 does with the DNS record (3 to 6 s). While all names resolve, nothing is substituted.
-This ran only on etcd 3.4.16.
+With etcd 3.5.16 the replacement takes 9 s. Each time is from one run.
