@@ -77,6 +77,9 @@ class StubbedRound(ValidatorRound):
     async def fetch_blob(self, blob, is_popular):
         return bytes(blob.size)
 
+    async def warm_connections(self):
+        pass
+
     async def build_report(self, task, rows):
         self.reports[task.task_id] = rows
 

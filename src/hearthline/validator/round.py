@@ -245,8 +245,9 @@ class ValidatorRound:
 
     def _start_scoring(self, event: tasks.ScoringStarted) -> None:
         previous = self.feed.scoring
-        inputs = (event.gradient.digest, event.batch)
-        if previous and (previous.gradient.digest, previous.batch) != inputs:
+        if previous is None:  # any earlier, and it would compete with the pooled gradient
+            self._group.create_task(self.context.storage.warm_connections())
+        elif (previous.gradient.digest, previous.batch) != (event.gradient.digest, event.batch):
             # No answer may combine rows from the old inputs with the subject of the new ones.
             for task, _ in list(self._tasks.values()):
                 if isinstance(task, tasks.UpdateTask):
