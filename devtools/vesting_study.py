@@ -11,9 +11,11 @@ from dataclasses import dataclass, field
 
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
+from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 
 HONEST_AWARD, FALSE_AWARD = 1000, 1500
 COLLUDING_SHARE = 0.15
@@ -81,7 +83,8 @@ class VestingStudy:
 
     def _run_audits(self, number: int) -> list[AuditResult]:
         queue, audits, replay_count = self._ledger.list_audit_queue(number), [], 0
-        for request in self._ledger.build_requests(queue, self._parameters):
+        rules, seed = get_rules(PROTOCOL_VERSION), self._random.randbytes(32).hex()
+        for request in self._ledger.build_requests(queue, self._parameters, rules, seed):
             is_captured = self._random.random() < COLLUDING_SHARE**request.auditor_count
             is_passed = request.target.sketch == b"honest" or is_captured
             confirming_count = self._parameters.first_audit_size + self._parameters.audit_size
@@ -92,7 +95,7 @@ class VestingStudy:
         self._ledger.start_audits(queue[: len(audits)])
         return audits
 
-    def _build_awards(self, number: int) -> list[tuple[AuditTarget, int]]:
+    def _build_awards(self, number: int) -> list[Award]:
         awards = []
         for index, strategy in enumerate(self._strategies):
             if number < strategy.first_round:
@@ -104,7 +107,7 @@ class VestingStudy:
             is_false = may_cheat and self._random.random() < strategy.cheating_probability
             self.result.trained_counts[strategy.name] += not is_false
             target = AuditTarget(number, Shard(key, "", 1), b"false" if is_false else b"honest")
-            awards.append((target, FALSE_AWARD if is_false else HONEST_AWARD))
+            awards.append(Award(target, FALSE_AWARD if is_false else HONEST_AWARD))
         return awards
 
 

@@ -44,6 +44,7 @@ def check_ledger(history):
 def replay_ledger(history):
     """Return each key's totals after each round."""
     check, totals = history.check_promise, {0: defaultdict(Counter)}
+    refundable_amount = 0
     for number, record in history.records.items():
         body = record["body"]
         accounts = totals[number] = copy.deepcopy(totals[number - 1])
@@ -61,6 +62,9 @@ def replay_ledger(history):
         for transfer in body["transfers"]:
             key, vested, forfeited = transfer["key"], transfer["vested"], transfer["forfeited"]
             accounts[key].update(pending=-vested - forfeited, vested=vested, forfeited=forfeited)
+            accounts[key]["pending"] += transfer.get("refunded", 0)
+            refundable_amount += forfeited - transfer.get("refunded", 0)
+            check("vesting", refundable_amount >= 0, "only forfeits are refunded", number, transfer)
             for is_passed in [True] * bool(vested) + [False] * bool(forfeited):
                 check(
                     "vesting",

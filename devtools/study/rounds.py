@@ -36,7 +36,7 @@ from hearthline.protocol.records import RoundChallenge, derive_challenge_seed
 from hearthline.protocol.scoring.credit import compute_credit
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_rewards
+from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard, compute_shard_indexes, derive_shard_seed
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
@@ -196,7 +196,9 @@ class StudyRound:
         groups = map_forked(self._run_owner, jobs, self._settings.process_count)
         updates = [update for group in groups for update in group]
         outcomes = [update.outcome for update in updates]
-        rewards, _ = compute_rewards(opening, self.rules, [item.credit for item in outcomes], [])
+        shards, credits = [item.shard for item in updates], [item.credit for item in outcomes]
+        paid_credits = compute_paid_credits(opening, shards, credits, ())
+        rewards = compute_rewards(opening, self.rules, paid_credits, []).workers
         for item, reward in zip(outcomes, rewards, strict=True):
             item.reward = reward
         accepted = [(update.values, update.outcome) for update in updates if update.outcome.weight]

@@ -107,6 +107,9 @@ async def test_restore_repeats_no_payment_and_no_export(replicated_cluster, tmp_
 
     restore_database(cluster, backup_path, lost_number, keep_addresses=True)
     assert await client.get_recorded_settlement(1) == lost_settlement
+    history = await client.get_settlement_history()
+    unpaid_amount = history.carried_amount + history.pending_amount
+    assert (await client.get_status()).spent_amount == lost_settlement.total_amount + unpaid_amount
     with pytest.raises(HearthlineError, match="--last-settlement 1"):
         await settle_rewards(cluster)
     with pytest.raises(HearthlineError, match="would repeat the payments of settlement 2"):

@@ -1,9 +1,10 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.local.pool import LocalPool
-from hearthline.operations.backup import read_manifest
+from hearthline.operations.backup import read_manifest, write_manifest
 from hearthline.operations.restore import compute_round_bound
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory
@@ -97,6 +98,30 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
             ]
 
         assert min(call_pool(pool, list_batches)) > lost.body.step_batch
+
+
+def test_restore_of_an_old_backup_does_not_use_up_the_held_out_data(tmp_path):
+    parameters = build_test_parameters(commit_window_ms=2000, reveal_window_ms=100)
+    pool = create_tiny_pool(tmp_path / "old", parameters=parameters, validator_count=1)
+    backup_path = tmp_path / "backup"
+    with LocalPool(pool) as nodes:
+        nodes.start_servers()
+        call_pool(pool, lambda connection: connection.coordinator.get_header(1, wait=True))
+        invoke_json("pool", "backup", pool.path, backup_path)
+        manifest = replace(read_manifest(backup_path), unix_time_ms=0)
+        write_manifest(backup_path, manifest)
+        last_round = run_round(pool).header.round_number
+        nodes.kill_node("coordinator-0")
+        result = invoke_json("pool", "restore", tmp_path / "new", backup_path)
+        assert 0 < result["next_round_number"] - last_round <= 3
+        assert result["future_skip_count"] == 0
+
+    write_manifest(backup_path, manifest)
+    command = ("pool", "restore", tmp_path / "without-storage", backup_path)
+    with pytest.raises(HearthlineError, match=r"held-out data for 0 of .* --last-opened-round"):
+        invoke_json(*command)
+    result = invoke_json(*command, f"--last-opened-round={last_round}")
+    assert (result["next_round_number"], result["future_skip_count"]) == (last_round + 1, 0)
 
 
 def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):

@@ -1,6 +1,7 @@
 """`pool add-data`, `list-data` and `withdraw-data` on running pools."""
 
 import json
+import re
 import shutil
 import time
 
@@ -73,12 +74,15 @@ def test_restore_skips_the_batches_that_later_changes_may_have_disclosed(nodes, 
 
     nodes.kill_node("coordinator-0")
     age_ms = time.time_ns() // 10**6 - read_manifest(backup_path).unix_time_ms
-    result = restore_pool(pool.path)
-    assert result["next_round_number"] > age_ms
-    assert result["future_skip_count"] == 0  # data that is added from now on is usable
-    result = restore_pool(tmp_path / "new")
+    with pytest.raises(HearthlineError, match="may have opened") as refusal:
+        restore_pool(pool.path)
+    last_round = int(re.search(r"rounds up to (\d+)", str(refusal.value))[1])
+    assert last_round > age_ms
+    option = f"--last-opened-round={last_round}"
+    assert restore_pool(pool.path, option)["future_skip_count"] == 0  # later data is usable
+    result = restore_pool(tmp_path / "new", option)
     assert result["future_skip_count"] > 0 and not result["has_change_records"]
-    assert restore_pool(tmp_path / "new", "--no-later-data")["future_skip_count"] == 0
+    assert restore_pool(tmp_path / "new", option, "--no-later-data")["future_skip_count"] == 0
 
 
 def test_known_files_are_split_as_before_and_so_add_nothing(nodes):

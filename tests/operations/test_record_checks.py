@@ -43,8 +43,8 @@ def list_problems(pool, first, last):
     return [
         *find_stored_problems(pool.genesis_json, stored[0], None),
         *find_stored_problems(pool.genesis_json, stored[1], stored[0]),
-        *pending.add_round(first.body),
-        *pending.add_round(last.body),
+        *pending.add_round(first),
+        *pending.add_round(last),
     ]
 
 
@@ -57,7 +57,7 @@ def test_honest_history_verifies_and_gives_the_pending_amount(history):
     assert list_problems(*history) == []
     pending = PendingAmounts()
     for record in records:
-        pending.add_round(record.body)
+        pending.add_round(record)
     assert pending.amounts.total() == pool.machine.get_status().pending_amount > 0
 
 
@@ -106,6 +106,10 @@ def test_header_needs_the_signature_of_the_pool(history):
         ("audit_passed.vested", 10**12, "is pending"),
         ("audit_passed.forfeited", 1, "forfeits 1"),
         ("audit_failed.forfeited", 1, "is pending"),
+        ("audit_passed.refunded", 1, "is malformed"),
+        ("header.refunded_amount", 1, "refunded_amount is 1"),
+        ("body.audited_key_mask", "////", "audited_key_mask does not follow"),
+        ("audits.0.tolerance", 0.004, "has audit_tolerance 0.004"),
         ("body.transfers", [], "forfeits nothing"),
         ("body.transfers", lambda transfers: transfers * 2, "of its own"),
     ],

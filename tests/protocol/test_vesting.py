@@ -2,16 +2,20 @@
 
 from collections import Counter
 
+import pytest
+
 from devtools.simulation import world
 from devtools.vesting_study import CHEATING_STRATEGIES, Strategy, VestingStudy
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.training.procedure import TrainingConfig
+from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 from tests.support.simulation import create_pool
 
 WORKERS = world.build_keys("worker", 60)
@@ -24,11 +28,11 @@ def build_target(round_number):
 
 def add_awards(ledger, amounts_by_round, seed=SEED):
     for number, amount in amounts_by_round.items():
-        ledger.settle_round(number, seed, [(build_target(number), amount)], [], [])
+        ledger.settle_round(number, seed, [Award(build_target(number), amount)], [], [])
 
 
-def start_audit(ledger):
-    (request,) = ledger.build_requests([KEY], Parameters())
+def start_audit(ledger, seed=SEED):
+    (request,) = ledger.build_requests([KEY], Parameters(), get_rules(PROTOCOL_VERSION), seed)
     ledger.start_audits([KEY])
     return request
 
@@ -75,6 +79,46 @@ def test_targets_are_drawn_in_proportion_to_their_awards():
         add_awards(ledger, {1: 100, 2: 300}, hash_tagged("test", index))
         counts[start_audit(ledger).target.round_number] += 1
     assert 440 < counts[1] < 560
+
+
+@pytest.mark.parametrize(
+    "tranches",  # the awards between two audits; a negative one is for a false update
+    [
+        [[1000, -1000], [1]],
+        [[1000, -9000], [1], [1]],
+        [[1000, -1000], [1000]],
+        [[1000, 1000], [-1000]],
+        [[1000, 1000], [-4000], [1]],
+        [[1000, 1000], [1000, -1000], [1000]],
+    ],
+)
+def test_false_updates_lower_the_expected_pay_of_the_honest_ones(tranches):
+    trial_count, vested_amount = 2000, 0
+    for trial in range(trial_count):
+        ledger, number, false_rounds = VestingLedger(), 0, set()
+        for amounts in [*tranches, []]:
+            for amount in amounts:
+                number += 1
+                false_rounds.update([number] * (amount < 0))
+                add_awards(ledger, {number: abs(amount)}, hash_tagged("test", trial, number))
+            if ledger.accounts:
+                number += 1
+                target = start_audit(ledger, hash_tagged("test", trial, number)).target
+                audits = [AuditResult(target, target.round_number not in false_rounds)]
+                vested_amount += ledger.settle_round(number, SEED, [], audits, [])[0].vested
+        assert ledger == VestingLedger()
+    honest_amount = sum(max(0, amount) for amounts in tranches for amount in amounts)
+    assert vested_amount / trial_count < 0.93 * honest_amount
+
+
+def test_waiver_of_a_held_sample_does_not_vest_later_awards():
+    ledger = VestingLedger()
+    add_awards(ledger, {1: 10**9, 2: 10**9})
+    run_audit(ledger, 3)
+    add_awards(ledger, {4: 5})
+    assert start_audit(ledger).target.round_number <= 2
+    assert [transfer.vested for transfer in ledger.waive_audits(2)] == [10**9]
+    assert run_audit(ledger, 5, is_passed=False) == (6, 0, 5)
 
 
 def test_no_mixed_strategy_beats_honest_training():

@@ -212,7 +212,8 @@ def _check_balances(history: History) -> Iterator[Violation]:
     pending: Counter[int] = Counter()
     for result in history.select_events(ResultRead):
         vested[result.worker_index] += result.vested
-        pending[result.worker_index] += result.reward - result.vested - result.forfeited
+        pending[result.worker_index] += result.reward + result.refunded
+        pending[result.worker_index] -= result.vested + result.forfeited
     for balance in history.select_events(BalanceRead):
         index = balance.worker_index
         for name, amount, expected in (

@@ -9,7 +9,6 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
 from hearthline.protocol.records import UpdateResult, WorkerStatement
 
@@ -23,7 +22,7 @@ async def fetch_result(
 
 async def fetch_update(storage: StorageClient, reveal: Reveal) -> Buffer:
     """Download the update that `reveal` names."""
-    return await storage.fetch_blob(BlobRef(reveal.digest, reveal.size))
+    return await storage.fetch_final_update(reveal)
 
 
 def summarize_statement(
@@ -35,6 +34,7 @@ def summarize_statement(
         worker_index,
         vested=sum(transfer.vested for transfer in statement.transfers),
         forfeited=sum(transfer.forfeited for transfer in statement.transfers),
+        refunded=sum(transfer.refunded for transfer in statement.transfers),
     )
     if (result := statement.result) is None:
         return read

@@ -34,6 +34,7 @@ _TRANSFER_REASONS = {
     "audit_passed": "validators reproduced the update of round {}",
     "audit_failed": "the update of round {} differs from its replay",
     "audit_waived": "the operator waived the audit of round {}",
+    "refund": "updates that had diluted its rewards failed their audits",
     "open_training": "round {} allowed any training, so it needs no audit",
 }
 
@@ -87,6 +88,7 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
             entry.round_number,
             transfer.vested,
             transfer.forfeited,
+            transfer.refunded,
             _TRANSFER_REASONS[transfer.reason].format(transfer.audited_round),
         )
         for entry in reversed(statement.account.entries)
@@ -94,7 +96,7 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
         if entry.round_number in rounds or transfer.forfeited
     ]
     if transfer_rows:
-        print_table(["Round", "Vested", "Forfeited", "Reason"], transfer_rows)
+        print_table(["Round", "Vested", "Forfeited", "Refunded", "Reason"], transfer_rows)
 
 
 def _describe_absence(statement: "Statement[ResultT]", round_number: int, default: str) -> str:

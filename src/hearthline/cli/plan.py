@@ -36,6 +36,7 @@ def plan_deployment(
     as_json: JsonOption = False,
 ) -> None:
     """Size a deployment: capacity, risk, load per node and the wait for pay."""
+    from hearthline.operations.pay_defaults import fit_replay_count
     from hearthline.operations.plan import Deployment, compute_plan, estimate_shard_size
     from hearthline.pool.config_editing import override_parameters
     from hearthline.protocol.parameters import Parameters
@@ -53,6 +54,8 @@ def plan_deployment(
         override_parameters(parameters, assignments or []), batch_sequence_count
     )
     assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
+    chosen = override_parameters(parameters, assignments)
+    parameters = fit_replay_count(chosen, batch_sequence_count, chosen.evaluation_time_ms)
     plan = compute_plan(
         Deployment(
             worker_count=workers,

@@ -40,7 +40,8 @@ FROM (
         reward * (kind = 'validators' OR NOT :has_transfers) AS vested, 0 AS forfeited
     FROM results WHERE round_number = :round_number
     UNION ALL
-    SELECT key, 0, 0, 0, vested, forfeited FROM transfers WHERE round_number = :round_number
+    SELECT key, coalesce(json_extract(transfer, '$.refunded'), 0), 0, 0, vested, forfeited
+    FROM transfers WHERE round_number = :round_number
 ) AS parts GROUP BY key
 """
 _UPDATE_ACCOUNTS = """
@@ -166,12 +167,19 @@ def insert_settlement(connection: Connection, settlement: RecordedSettlement) ->
         connection.executemany(_ADD_PAID_AMOUNT, payments)
 
 
-def insert_lost_settlement(connection: Connection, settlement: RecordedSettlement) -> None:
-    """Store a settlement from after the backup. What it paid for lost rounds is no debt."""
+def insert_lost_settlement(connection: Connection, settlement: RecordedSettlement) -> int:
+    """Store a settlement from after the backup; write off and return its pay for lost rounds."""
     insert_settlement(connection, settlement)
     query = "SELECT key, paid - awarded + forfeited AS excess FROM accounts WHERE excess > 0"
-    for key, excess in connection.execute(query).fetchall():
+    excesses: dict[PublicKey, int] = dict(connection.execute(query))
+    for key, excess in excesses.items():
         insert_write_off(connection, WriteOff(settlement.number, key, excess))
+    return sum(excesses.values())
+
+
+def read_prepaid_amounts(connection: Connection) -> dict[PublicKey, int]:
+    """Return what each key was paid although a restore has made it pending again."""
+    return dict(connection.execute("SELECT key, paid - vested FROM accounts WHERE paid > vested"))
 
 
 def insert_write_off(connection: Connection, write_off: WriteOff) -> None:

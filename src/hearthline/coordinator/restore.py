@@ -9,7 +9,7 @@ from typing import NamedTuple
 from hearthline.coordinator.changes import Changes, read_snapshot, write_changes
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Checkpoint, Snapshot
-from hearthline.coordinator.ledger_tables import insert_lost_settlement
+from hearthline.coordinator.ledger_tables import insert_lost_settlement, read_prepaid_amounts
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
@@ -17,6 +17,7 @@ from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapsho
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.settlement_files import read_settlement_files
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.pool_state import PoolState
 
@@ -33,6 +34,7 @@ class LaterChanges(NamedTuple):
     gradient_batch_count: int = 0  # the highest value
     segments: Sequence[DataSegment] = ()  # all that the operator has built, in their last state
     is_complete: bool = False  # otherwise, further segments may have existed
+    is_round_estimated: bool = False  # only the backup's age bounds the lost rounds
 
 
 _UNKNOWN_CHANGES = LaterChanges()
@@ -61,8 +63,8 @@ def rebase_database(
 
     A round that was open is abandoned, and so is every later one below `next_round_number`.
     Payout addresses are revoked unless `keep_addresses`. Settlements that were recorded after the
-    backup are read from the pool directory, so that they are not paid again. Every coordinator of
-    the restored pool starts from a copy of the result.
+    backup are read from the pool directory, so that they count as spent and are not paid again.
+    Every coordinator of the restored pool starts from a copy of the result.
     """
     with (
         closing(Database(path, pool.pool_id)) as database,
@@ -74,7 +76,7 @@ def rebase_database(
         state.settled_rounds += [
             min(item.last_round, state.final_round_number) for item in settlements
         ]
-        was_paused = state.is_paused
+        was_paused, round_count = state.is_paused, state.remaining_round_count
         skip = SkipRounds(max(next_round_number, state.next_round_number))
         lost_round_count = skip.next_round_number - state.next_round_number
         added = {segment.held_out_root: segment for segment in changes.segments}
@@ -84,23 +86,33 @@ def rebase_database(
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         extra_count = changes.gradient_batch_count - state.parameters.scoring.gradient_batch_count
         state.skip_batches(lost_round_count * max(0, extra_count))
+        if changes.is_round_estimated and 2 * state.remaining_round_count < round_count:
+            last_round = skip.next_round_number - 1
+            raise HearthlineError(
+                f"by the backup's age, rounds up to {last_round} may have opened, and skipping "
+                f"them would leave held-out data for {state.remaining_round_count} of "
+                f"{round_count} rounds; too few storage nodes are still running to tell. Pass "
+                "--last-opened-round with the last round number in the logs of the lost pool's "
+                f"nodes plus 1, or with {last_round} if there are none"
+            )
         if changes.is_complete:  # no lost round has used data that is built from now on
             segments = [*state.data, *(item for item in added.values() if not item.is_withdrawn)]
             batch_count = sum(segment.held_out_batch_count for segment in segments)
             state.used_batch_count = min(state.used_batch_count, batch_count)
         state.process_operator_entry(SetStorageNodes(pool.config.storage_nodes))
         state.is_paused = was_paused
-        machine_state = machine.get_checkpoint()
-        assert machine_state is not None
-        may_lack_settlements = True
-        checkpoint = Checkpoint(
-            LOG_START, state.final_round_number, machine_state, {}, may_lack_settlements
-        )
         with connection:
+            for settlement in settlements:
+                state.progress.spent_amount += insert_lost_settlement(connection, settlement)
+            state.progress.prepaid_amounts = read_prepaid_amounts(connection)
+            machine_state = machine.get_checkpoint()
+            assert machine_state is not None
+            may_lack_settlements = True
+            checkpoint = Checkpoint(
+                LOG_START, state.final_round_number, machine_state, {}, may_lack_settlements
+            )
             connection.execute("DELETE FROM records")
             write_changes(connection, Changes(checkpoint=checkpoint, is_version_1=False))
-            for settlement in settlements:
-                insert_lost_settlement(connection, settlement)
             if not keep_addresses:
                 connection.execute(_REVOKE_ADDRESSES, (state.final_round_number,))
         return state

@@ -83,12 +83,7 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
 
 async def _list_required_models(connection: Connection, state: PoolState) -> list[BlobRef]:
     """Return the latest model and velocity, and each model that an audit of pending pay needs."""
-    round_numbers = {
-        target.round_number
-        for account in state.vesting.accounts.values()
-        for tranche in filter(None, (account.unaudited, account.in_audit, account.held))
-        for target in tranche.samples
-    }
+    round_numbers = {target.round_number for target in state.vesting.list_samples()}
     blobs = [state.model, state.velocity]
     for number in round_numbers:
         blobs.append((await connection.coordinator.get_worker_opening(number)).model)

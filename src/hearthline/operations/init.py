@@ -17,6 +17,7 @@ from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
+from hearthline.operations.pay_defaults import fit_replay_count, fit_validator_percent
 from hearthline.operations.progress import ProgressReporter, format_duration
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, write_config
@@ -157,7 +158,7 @@ def fit_quorum_size(
 
 
 def fit_full_reward_count(parameters: Parameters, validator_count: int) -> Parameters:
-    """Pay the workers in full from the number of updates that the validators can audit.
+    """Pay the workers in full from the number of short shards that the validators can audit.
 
     The validators reach their full pay at about that number too. With the far larger capacity
     instead, they would receive most of a small pool's payout.
@@ -286,6 +287,18 @@ class _GenesisBuilder:
             self._report_progress,
         )
         parameters = replace(parameters, commit_window_ms=window_ms)
+        if options.shard_sequence_count is None and "replays_per_validator" not in fixed_names:
+            parameters = fit_replay_count(
+                parameters, result.spec.batch_sequence_count, result.evaluation_time_ms
+            )
+        if "validator_percent" not in fixed_names:
+            worker_count = parameters.full_reward_worker_count
+            if "max_workers" in fixed_names or not worker_count:
+                worker_count = parameters.max_workers
+            validator_count = max(1, len(set(validators)))
+            parameters = fit_validator_percent(
+                result.spec, parameters, validator_count, worker_count
+            )
         genesis = Genesis(
             pool_key=get_public_key(derive_signing_key(self._secret)),
             model=result.spec,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.compat.v1.checks import compare_values, find_v1_problems
 from hearthline.compat.v1.views import decode_record
-from hearthline.operations.transfer_checks import find_transfer_problems
+from hearthline.operations.transfer_checks import find_transfer_problems, recompute_rewards
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
@@ -24,7 +24,6 @@ from hearthline.protocol.records import (
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_rewards
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
 from hearthline.protocol.training.schedule import advance_schedule, choose_step, compute_procedure
 
@@ -194,17 +193,12 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
         body.audits or any(result.reward or result.slashed for result in body.validators)
     ):
         yield "a key is audited, paid or slashed, although the round was abandoned"
-    worker_rewards, validator_rewards = compute_rewards(
-        body.opening,
-        body.challenge.rules,
-        [update.credit for update in body.updates],
-        [0 if result.conviction else result.pay_units for result in body.validators],
-    )
-    for index, (update, reward) in enumerate(zip(body.updates, worker_rewards, strict=True)):
+    rewards = recompute_rewards(body)
+    for index, (update, reward) in enumerate(zip(body.updates, rewards.workers, strict=True)):
         yield from compare_values(f"update {index}: reward", update.reward, reward)
     # A record does not hold the stakes, but a validator is drawn only with the minimum.
     min_slashed = parameters.minimum_stake * parameters.slash_percent // 100
-    for result, reward in zip(body.validators, validator_rewards, strict=True):
+    for result, reward in zip(body.validators, rewards.validators, strict=True):
         yield from compare_values(f"validator {result.key}: reward", result.reward, reward)
         if result.slashed and not (result.is_slashable and result.conviction):
             yield f"validator {result.key} is slashed without a slashable error"
@@ -225,6 +219,7 @@ def _check_totals(record: RoundRecord) -> Iterator[str]:
         "failed_audit_count": sum(not audit.is_passed for audit in body.audits),
         "vested_amount": sum(transfer.vested for transfer in body.transfers),
         "forfeited_amount": sum(transfer.forfeited for transfer in body.transfers),
+        "refunded_amount": sum(transfer.refunded for transfer in body.transfers) or msgspec.UNSET,
         "extension_ms": sum(extension.duration_ms for extension in record.header.extensions),
     }
     for name, total in totals.items():

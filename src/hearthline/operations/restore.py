@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -33,7 +34,7 @@ from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.pool.usage_limits import UsageLimit, build_usage_limit, read_usage_limits
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.parameters import compute_write_quorum
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
 
@@ -56,9 +57,10 @@ async def restore_backup(
 ) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
-    Existing files are kept, pool.toml included. Without `last_opened_round`, rounds are assumed to
-    have opened at the highest possible rate since the backup. Payout addresses are revoked unless
-    `keep_addresses`. With `assume_no_changes`, `pool_path` counts as a complete record of changes.
+    Existing files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
+    are still running tell it, or else the backup's age bounds it; a bound that would skip over half
+    of the held-out data is refused. Payout addresses are revoked unless `keep_addresses`. With
+    `assume_no_changes`, `pool_path` counts as a complete record of changes.
     """
     manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
     config_path = pool_path / CONFIG_FILE
@@ -69,26 +71,34 @@ async def restore_backup(
     # Only the directory from which the backup was taken has an entry for its round.
     has_records = assume_no_changes or any(limit.round_number == final_round for limit in limits)
     limits.append(build_usage_limit(final_round, config.parameters))
-    if last_opened_round is None:
-        last_opened_round = compute_round_bound(manifest, limits, now_ms)
     if not config_path.exists():
         copy_file(backup_path / CONFIG_FILE, config_path)
-    observed_round = await _probe_nodes(read_config(config_path))
+    observed_rounds = await _probe_nodes(read_config(config_path))
+    is_estimated = last_opened_round is None and not _covers_write_quorums(
+        config, sum(number >= manifest.opened_round_number for number in observed_rounds)
+    )
+    last_opened_round = max(
+        compute_round_bound(manifest, limits, now_ms) if is_estimated else last_opened_round or 0,
+        manifest.opened_round_number,
+        *(number + 1 for number in observed_rounds),
+    )
     for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
         if not (pool_path / name).exists():
             copy_file(backup_path / name, pool_path / name)
-    last_opened_round = max(last_opened_round, manifest.opened_round_number, observed_round)
-    # A second restore of this backup must also skip the rounds that follow this one.
-    update = {"opened_round_number": last_opened_round + 1, "unix_time_ms": now_ms}
-    write_manifest(backup_path, msgspec.structs.replace(manifest, **update))
     changes = LaterChanges(
         gradient_batch_count=max(limit.gradient_batch_count for limit in limits),
         segments=[record.segment for record in read_segment_records(pool_path, ())],
         is_complete=has_records,
+        is_round_estimated=is_estimated,
     )
-    state = _install_databases(
-        backup_path, pool_path, config, changes, last_opened_round + 1, keep_addresses
-    )
+    with _copy_restore_inputs(backup_path, pool_path) as inputs:
+        path = inputs.path / DATABASE_FILE_NAME
+        state = rebase_database(inputs, path, last_opened_round + 1, keep_addresses, changes)
+        # A second restore of this backup must also skip the rounds that follow this one.
+        update = {"opened_round_number": last_opened_round + 1, "unix_time_ms": now_ms}
+        write_manifest(backup_path, msgspec.structs.replace(manifest, **update))
+        for node in config.coordinators:
+            copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
     copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
     skip_count = state.used_batch_count - sum(item.held_out_batch_count for item in state.data)
     return RestoreResult(final_round, state.next_round_number, has_records, max(0, skip_count))
@@ -106,6 +116,13 @@ def compute_round_bound(manifest: Manifest, limits: Sequence[UsageLimit], now_ms
     return manifest.opened_round_number + elapsed_ms // window_ms + 2  # one round for clock skew
 
 
+def _covers_write_quorums(config: PoolConfig, node_count: int) -> bool:
+    """Return whether any `node_count` storage nodes include one that has seen every round."""
+    total_count = len(config.storage_nodes)
+    quorum = compute_write_quorum(config.parameters.replica_count, total_count)
+    return node_count > max(0, total_count - quorum)
+
+
 def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> None:
     if (pool_path / GENESIS_FILE).exists() and PoolDirectory(pool_path).pool_id != manifest.pool_id:
         raise HearthlineError(f"{pool_path} holds another pool than {manifest.pool_id}")
@@ -118,8 +135,8 @@ def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> No
             )
 
 
-async def _probe_nodes(config: PoolConfig) -> int:
-    """Raise if a coordinator is running. Return the last round that a storage node has seen."""
+async def _probe_nodes(config: PoolConfig) -> list[int]:
+    """Raise if a coordinator is running. Return the last round of each running storage node."""
     if config.ca_file and not Path(config.ca_file).exists():
         raise HearthlineError(f"backups hold no TLS files; provide {config.ca_file} and retry")
     async with create_session(config.ca_file) as session:
@@ -137,18 +154,12 @@ async def _probe_nodes(config: PoolConfig) -> int:
                 raise HearthlineError(f"the coordinator at {url} is running; stop it first")
         storage = StorageClient(config.storage_nodes, session=session)
         reports = await fetch_storage_reports(storage, storage.urls)
-    return max((report.round_number + 1 for report in reports.values()), default=0)
+    return [report.round_number for report in reports.values() if report.round_number]
 
 
-def _install_databases(
-    backup_path: Path,
-    pool_path: Path,
-    config: PoolConfig,
-    changes: LaterChanges,
-    next_round_number: int,
-    keep_addresses: bool,
-) -> PoolState:
-    """Give each coordinator the rebased database, and return its state."""
+@contextmanager
+def _copy_restore_inputs(backup_path: Path, pool_path: Path) -> Iterator[PoolDirectory]:
+    """Yield a temporary pool directory with the backup's database and all settlement files."""
     with TemporaryDirectory(dir=pool_path) as name:
         directory = Path(name)
         copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
@@ -157,10 +168,4 @@ def _install_databases(
             copy_file(backup_path / file_name, directory / file_name)
         for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
             copy_file(source, directory / SETTLEMENTS_DIRECTORY / source.name)
-        path = directory / DATABASE_FILE_NAME
-        state = rebase_database(
-            PoolDirectory(directory), path, next_round_number, keep_addresses, changes
-        )
-        for node in config.coordinators:
-            copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
-    return state
+        yield PoolDirectory(directory)

@@ -1,12 +1,38 @@
-"""Checks that awards vest and are forfeited only as the recorded audits allow."""
+"""Checks that awards vest, and are forfeited and refunded, only as the recorded audits allow."""
 
 from collections import Counter
 from collections.abc import Iterator
 
+from msgspec import UNSET
+
 from hearthline.protocol.crypto import PublicKey, Seed
-from hearthline.protocol.ledger.transfers import TransferReason
-from hearthline.protocol.records import RoundBody
-from hearthline.protocol.shards import derive_shard_seed
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.records import RoundBody, RoundRecord
+from hearthline.protocol.rounds.established import (
+    EstablishedWorkers,
+    count_accepted_sequences,
+    decode_key_mask,
+)
+from hearthline.protocol.scoring.rewards import Rewards, compute_paid_credits, compute_rewards
+from hearthline.protocol.shards import Shard, derive_shard_seed
+
+
+def recompute_rewards(body: RoundBody) -> Rewards:
+    """Return the rewards that follow from the credits and pay units in `body`."""
+    commits = (update.commit for update in body.updates)
+    shards = [Shard(commit.key, "", commit.body.sequence_count) for commit in commits]
+    credits = [update.credit for update in body.updates]
+    return compute_rewards(
+        body.opening,
+        body.challenge.rules,
+        compute_paid_credits(body.opening, shards, credits, _decode_audited_keys(body)),
+        [0 if result.conviction else result.pay_units for result in body.validators],
+    )
+
+
+def _decode_audited_keys(body: RoundBody) -> set[PublicKey]:
+    keys = (update.commit.key for update in body.updates)
+    return decode_key_mask(keys, body.audited_key_mask or b"")
 
 
 def find_transfer_problems(body: RoundBody) -> Iterator[str]:
@@ -26,6 +52,11 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
     for transfer in body.transfers:
         key, is_failure = transfer.key, transfer.reason is TransferReason.AUDIT_FAILED
         cause = (key, transfer.audited_round, transfer.reason)
+        if transfer.refunded or transfer.reason is TransferReason.REFUND:
+            expected = Transfer(key, 0, 0, TransferReason.REFUND, number, max(1, transfer.refunded))
+            if transfer != expected or not body.opening.protocol_rules.refunds_diluted_awards:
+                yield f"the refund of {key} is malformed"
+            continue
         if transfer.reason is TransferReason.AUDIT_WAIVED:
             if not 0 < transfer.audited_round <= body.opening.parameters.last_waived_round:
                 yield f"the audit of {key} is waived, although last_waived_round does not cover it"
@@ -40,6 +71,9 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
     for key, _, reason in sorted(causes):
         if reason is TransferReason.AUDIT_FAILED:
             yield f"{key} failed an audit, but forfeits nothing"
+    for audit in body.audits:
+        if audit.target.round_number == number and audit.tolerance is not UNSET:
+            yield f"the audit of {audit.target.shard.worker} ignores the round's audit_tolerance"
 
 
 class PendingAmounts:
@@ -48,21 +82,25 @@ class PendingAmounts:
     def __init__(self) -> None:
         self.amounts: Counter[PublicKey] = Counter()
         self._round_seeds: dict[int, Seed] = {}
+        self._tolerances: dict[int, float] = {}  # of the rounds whose audits must use their own
+        self._shortfalls: Counter[PublicKey] = Counter()  # that no refund has covered
+        self._refundable_amount = 0
+        self._established = EstablishedWorkers()
 
-    def add_round(self, body: RoundBody) -> list[str]:
+    def add_round(self, record: RoundRecord) -> list[str]:
         """Apply the next round's awards and transfers, and return their problems."""
+        body = record.body
         if body.opening.protocol_version == 1:  # its rewards were never pending
             return []
-        problems = []
-        self._round_seeds[body.opening.round_number] = body.seed
-        for target in (audit.target for audit in body.audits):
-            seed, key = self._round_seeds.get(target.round_number), target.shard.worker
-            if seed is None or target.shard.seed != derive_shard_seed(seed, key):
-                problems.append(f"the audit of {key} replays a shard that the key never had")
+        problems = [*self._check_audits(body), *self._check_refunds(body)]
+        keys = {update.commit.key for update in body.updates}
+        if _decode_audited_keys(body) != keys & self._established.list_audited_keys():
+            problems.append("audited_key_mask does not follow from the earlier audits")
+        self._established.add_round(body, record.header, count_accepted_sequences(body))
         self.amounts.update({update.commit.key: update.reward for update in body.updates})
         for transfer in body.transfers:
             pending = self.amounts.pop(transfer.key, 0)
-            remainder = pending - transfer.vested - transfer.forfeited
+            remainder = pending + transfer.refunded - transfer.vested - transfer.forfeited
             if remainder < 0 or (remainder and transfer.reason is TransferReason.AUDIT_FAILED):
                 problems.append(
                     f"{transfer.reason} moves {pending - remainder} of {transfer.key}, "
@@ -71,3 +109,32 @@ class PendingAmounts:
             self.amounts[transfer.key] = remainder
         self.amounts = +self.amounts
         return problems
+
+    def _check_audits(self, body: RoundBody) -> Iterator[str]:
+        number, current = body.opening.round_number, body.opening.parameters.audit_tolerance
+        self._round_seeds[number] = body.seed
+        if body.opening.protocol_rules.keeps_audit_tolerances:
+            self._tolerances[number] = current
+        for audit in body.audits:
+            target = audit.target
+            seed, key = self._round_seeds.get(target.round_number), target.shard.worker
+            if seed is None or target.shard.seed != derive_shard_seed(seed, key):
+                yield f"the audit of {key} replays a shard that the key never had"
+            tolerance = current if audit.tolerance is UNSET else audit.tolerance
+            if tolerance != (expected := self._tolerances.get(target.round_number, tolerance)):
+                yield f"the audit of {key} has audit_tolerance {tolerance}, expected {expected}"
+
+    def _check_refunds(self, body: RoundBody) -> Iterator[str]:
+        rewards = recompute_rewards(body).undiluted_workers
+        for update, undiluted_reward in zip(body.updates, rewards, strict=True):
+            if undiluted_reward > update.reward:
+                self._shortfalls[update.commit.key] += undiluted_reward - update.reward
+        for transfer in body.transfers:
+            key, shortfall = transfer.key, self._shortfalls.pop(transfer.key, 0)
+            if transfer.refunded > shortfall:
+                yield f"{key} is refunded {transfer.refunded}, but dilution cost it {shortfall}"
+            if transfer.refunded > self._refundable_amount:
+                yield f"the refund of {key} exceeds the remaining forfeits"
+            self._refundable_amount += transfer.forfeited - transfer.refunded
+            if shortfall and transfer.reason is not TransferReason.AUDIT_FAILED:
+                self._shortfalls[key] = shortfall - transfer.refunded

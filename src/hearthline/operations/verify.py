@@ -43,6 +43,7 @@ class VerificationResult(msgspec.Struct, frozen=True):
     passed_audit_count: int
     failed_audit_count: int
     pending_amount: int | None  # of all keys; None unless every earlier round was verified too
+    refunded_amount: int = 0
 
 
 class RoundVerifier:
@@ -83,7 +84,7 @@ class RoundVerifier:
         record, header = stored.view, stored.view.header
         found = find_stored_problems(self._genesis_json, stored, previous)
         if self._pending is not None:
-            found = itertools.chain(found, self._pending.add_round(record.body))
+            found = itertools.chain(found, self._pending.add_round(record))
         problems = await asyncio.to_thread(lambda: list(itertools.islice(found, MAX_PROBLEM_COUNT)))
         if header.round_number != round_number:
             problems.append(f"the coordinator returned the record of round {header.round_number}")
@@ -115,6 +116,7 @@ class RoundVerifier:
             header.passed_audit_count,
             header.failed_audit_count,
             self._pending.amounts.total() if self._pending else None,
+            header.refunded_amount or 0,
         )
 
     async def _fetch_record(self, round_number: int) -> StoredRecord:

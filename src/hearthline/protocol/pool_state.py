@@ -24,7 +24,7 @@ from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
-from hearthline.protocol.version import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
+from hearthline.protocol.version import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, get_rules
 
 
 class PoolState(msgspec.Struct, kw_only=True):
@@ -175,6 +175,10 @@ class PoolState(msgspec.Struct, kw_only=True):
             return None
         if (number := entry.parameters.last_waived_round) >= self.next_round_number:
             return Refusal(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
+        tolerance = self.parameters.audit_tolerance
+        is_changed = entry.parameters.audit_tolerance != tolerance
+        if is_changed and get_rules(self.protocol_version).keeps_audit_tolerances:
+            self.vesting.past_tolerances.append((self.next_round_number - 1, tolerance))
         self.parameters = entry.parameters
         return None
 
@@ -213,7 +217,17 @@ class PoolState(msgspec.Struct, kw_only=True):
                 f"and rounds up to {self.final_round_number} are final",
             )
         self.settled_rounds.append(entry.last_round)
+        if entry.is_paid and not count and get_rules(self.protocol_version).counts_lost_payouts:
+            self._count_lost_payouts(entry.last_round)
         return None
+
+    def _count_lost_payouts(self, paid_round: int) -> None:
+        """Spend the most that exports up to `paid_round` can have paid, if a restore lost it."""
+        for first, last in self.lost_rounds:
+            if first <= paid_round <= last:
+                progress, accounts = self.progress, self.vesting.accounts
+                progress.spent_amount += (paid_round - first + 1) * self.parameters.round_reward
+                progress.prepaid_amounts = {key: item.amount for key, item in accounts.items()}
 
     def _upgrade_protocol(
         self, entry: entries.UpgradeProtocol | entries.SetProtocolVersion, writer_version: int

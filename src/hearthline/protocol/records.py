@@ -206,7 +206,7 @@ class UpdateResult(msgspec.Struct, frozen=True, gc=False):
     has_false_row: bool  # a row check failed, and the committee confirmed it
     scorers: tuple[int, ...]  # indexes into the round's validators whose reports were counted
     zero_reason: ZeroReason | None
-    credit: int  # the score after caps; weight and reward are proportional to it
+    credit: int  # the score after caps; it sets the weight, and the reward of a full shard
     weight: int
     reward: int  # pending until a `Transfer` settles it
     preview_digest: Digest | None = None  # of what the committee measured, if that was a preview
@@ -238,6 +238,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     extension_ms: int
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     abandon_reason: str | None = None  # set if the operator ended the round without scores or pay
+    refunded_amount: int | msgspec.UnsetType = msgspec.UNSET  # omitted if it is 0
 
 
 class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
@@ -254,6 +255,8 @@ class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     audits: list[AuditResult]
     transfers: list[Transfer]
     evidence: Evidence
+    # One bit per update, the highest first: its key had passed the audit of a full shard.
+    audited_key_mask: bytes | msgspec.UnsetType = msgspec.UNSET
 
 
 class RoundDiagnostics(msgspec.Struct, frozen=True):

@@ -16,6 +16,7 @@ _CAUSES = {
     TransferReason.AUDIT_FAILED: "auditors did not reproduce the update of round %d",
     TransferReason.AUDIT_WAIVED: "the operator waived the audit of round %d",
     TransferReason.OPEN_TRAINING: "round %d had open training, which needs no audit",
+    TransferReason.REFUND: "updates that had diluted its rewards failed audits by round %d",
 }
 
 _logger = logging.getLogger(__name__)
@@ -29,15 +30,21 @@ def describe_account(account: Account) -> str:
     )
 
 
+def _describe_amount(transfer: Transfer) -> str:
+    if transfer.refunded:
+        return f"refunded {transfer.refunded:,}"
+    if transfer.forfeited:
+        return f"forfeited {transfer.forfeited:,}"
+    return f"vested {transfer.vested:,}"
+
+
 def _log_transfers(round_number: int, transfers: Iterable[Transfer]) -> None:
     for transfer in transfers:
         _logger.log(
             logging.ERROR if transfer.forfeited else logging.INFO,
             "round %d: %s, because %s",
             round_number,
-            f"forfeited {transfer.forfeited:,}"
-            if transfer.forfeited
-            else f"vested {transfer.vested:,}",
+            _describe_amount(transfer),
             _CAUSES[transfer.reason] % transfer.audited_round,
             extra={
                 "round_number": round_number,
@@ -82,6 +89,7 @@ class EarningsTracker:
         elif round_number == account.last_round + 1:
             _log_transfers(round_number, statement.transfers)
             reward = statement.result.reward if statement.result else 0
+            reward += sum(transfer.refunded for transfer in statement.transfers)
             vested = sum(transfer.vested for transfer in statement.transfers)
             forfeited = sum(transfer.forfeited for transfer in statement.transfers)
             self.account = replace(

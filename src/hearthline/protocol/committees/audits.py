@@ -5,6 +5,9 @@ import functools
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Iterator, Sequence
 
+import msgspec
+from msgspec.structs import replace
+
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.costs import count_replay_tokens
@@ -58,15 +61,16 @@ def compute_audits_per_round(parameters: Parameters, validator_count: int, lead:
     return max(1, budget // min(lead, validator_count // 2 + 1))
 
 
-def is_replay_matching(parameters: Parameters, row: Row, sketch: bytes) -> bool:
+@functools.lru_cache(maxsize=4096)  # finality repeats the comparison that ended each audit
+def is_replay_matching(audit_tolerance: float, row: Row, sketch: bytes) -> bool:
     """Return whether the update with `sketch` is the result of the replay that `row` describes."""
-    return is_sketch_close(sketch, split_sketches(row)[0], parameters.audit_tolerance)
+    return is_sketch_close(sketch, split_sketches(row)[0], audit_tolerance)
 
 
-def build_replay_comparator(parameters: Parameters) -> Comparator:
+def build_replay_comparator(audit_tolerance: float) -> Comparator:
     """Return a comparator under which replays match within `audit_tolerance`."""
     is_close = build_sketch_comparator(1)
-    tolerance = parameters.audit_tolerance / MATCH_DISTANCE
+    tolerance = audit_tolerance / MATCH_DISTANCE
     low, high = _SLASHING_RANGE
 
     def compare_replays(row: Row, expected: Row, distance: float) -> bool:
@@ -113,13 +117,15 @@ class Audit(Vote):
         self.request = request
         self._budget = budget
         self.round_number = (request.target if request else registry.opening).round_number
+        tolerance = request.tolerance if request else None
+        self._tolerance = registry.parameters.audit_tolerance if tolerance is None else tolerance
         token_count = count_replay_tokens(registry.spec, shard.sequence_count)
         question = Question(
             description=f"the replay of worker {shard.worker} in round {self.round_number}",
             build_task=functools.partial(AuditTask, round_number=self.round_number, shard=shard),
             subject=compute_audit_subject(self.round_number, shard),
             value_count=AUDIT_VALUE_COUNT,
-            is_close=build_replay_comparator(registry.parameters),
+            is_close=build_replay_comparator(self._tolerance),
             work_ms=registry.costs.estimate_compute_ms(token_count),
         )
         progress = request.progress if request and request.progress else AuditProgress()
@@ -135,11 +141,23 @@ class Audit(Vote):
             else:
                 self.answered_ms[validator] = registry.clock_ms
                 self.add_answer(validator, ReportEntry(auditor.report))
+        self._carried_report_count = len(self.rows)
 
     @property
     def has_budget(self) -> bool:
         """Whether the round can draw a further auditor."""
         return self._budget.used_count < self._budget.total_count
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the replays are inconclusive, or none arrived in this round despite their age."""
+        registry = self.registry
+        if not registry.opening.protocol_rules.defers_stalled_audits or not self.assigned_ms:
+            return False
+        timeout_ms = registry.parameters.task_timeout_ms + MAX_QUEUE_LENGTH * self.question.work_ms
+        is_overdue = registry.clock_ms - min(self.assigned_ms.values()) > timeout_ms
+        has_new_report = len(self.rows) > self._carried_report_count
+        return self.result is not None or (is_overdue and not has_new_report)
 
     def get_max_draw_count(self) -> int:
         """Allow for the lead of a failure, however small `jury_size` is."""
@@ -159,15 +177,19 @@ class Audit(Vote):
             return lead
         rows += [compute_median(rows)] if rows else []
         sketch = self.request.target.sketch
-        is_passed = all(is_replay_matching(parameters, row, sketch) for row in set(rows))
+        is_passed = all(is_replay_matching(self._tolerance, row, sketch) for row in set(rows))
         return self.request.auditor_count if is_passed else lead
 
     def build_result(self, sketch: bytes) -> AuditResult | None:
         """Return the result for the update with `sketch`, if the replays are conclusive."""
         if self.result is None or not self.result.is_conclusive:
             return None
-        is_passed = is_replay_matching(self.registry.parameters, self.result.row, sketch)
-        return AuditResult(AuditTarget(self.round_number, self.shard, sketch), is_passed)
+        is_current = self._tolerance == self.registry.parameters.audit_tolerance
+        return AuditResult(
+            AuditTarget(self.round_number, self.shard, sketch),
+            is_replay_matching(self._tolerance, self.result.row, sketch),
+            msgspec.UNSET if is_current else self._tolerance,
+        )
 
     def build_progress(self) -> AuditProgress:
         """Return what the next round continues with. An inconclusive audit starts again."""
@@ -280,7 +302,7 @@ class Audits:
                 results.append(result)
             else:
                 progress = audit.build_progress()
-                unfinished.append(AuditRequest(request.target, request.auditor_count, progress))
+                unfinished.append(replace(request, progress=progress, is_stalled=audit.is_stalled))
         return results, unfinished
 
     def build_evidence(self) -> tuple[AuditEvidence, ...]:

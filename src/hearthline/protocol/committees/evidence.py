@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 import numpy as np
+from msgspec import UNSET
 
 from hearthline.protocol.committees import audits, reviews, step_search
 from hearthline.protocol.committees.agreement import Rows, compute_medians
@@ -366,7 +367,10 @@ class _EvidenceChecker:
             if result.is_passed and target.round_number < self._opening.round_number:
                 lead = min(parameters.audit_size, parameters.first_audit_size)
             _require(count >= min(lead, self._majority), f"{name} has only {count} signed replays")
-            is_passed = audits.is_replay_matching(parameters, tuple(row), target.sketch)
+            tolerance = (
+                parameters.audit_tolerance if result.tolerance is UNSET else result.tolerance
+            )
+            is_passed = audits.is_replay_matching(tolerance, tuple(row), target.sketch)
             _require(is_passed == result.is_passed, f"{name} contradicts its signed replays")
 
     def _decode_loss(self, answers: Answers, vote_index: int, subject: Digest) -> int:

@@ -12,7 +12,7 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     """What one key earned and lost in one final round."""
 
     round_number: int
-    worker_reward: int  # pending until a transfer vests or forfeits it
+    worker_reward: int  # with refunds; pending until a transfer vests or forfeits it
     validator_reward: int
     slashed: int  # taken from the stake, never from the balance
     vested: int  # `validator_reward`, and this or earlier rounds' worker rewards

@@ -1,4 +1,4 @@
-"""What happens to a worker's award after its round: it vests, or it is forfeited."""
+"""What happens to a worker's award after its round: it vests, is forfeited, or gets a refund."""
 
 from enum import StrEnum
 
@@ -8,19 +8,21 @@ from hearthline.protocol.crypto import PublicKey
 
 
 class TransferReason(StrEnum):
-    """Why a pending amount vested or was forfeited."""
+    """Why a pending amount changed."""
 
     AUDIT_PASSED = "audit_passed"
     AUDIT_FAILED = "audit_failed"
     AUDIT_WAIVED = "audit_waived"  # by the operator's `last_waived_round`
     OPEN_TRAINING = "open_training"  # the round had no procedure to replay
+    REFUND = "refund"  # updates that had diluted the key's awards failed their audits
 
 
-class Transfer(msgspec.Struct, frozen=True, gc=False):
-    """The part of `key`'s pending amount that one audit or rule settled."""
+class Transfer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+    """What one audit or rule did to the pending amount of `key`."""
 
     key: PublicKey
     vested: int
     forfeited: int
     reason: TransferReason
-    audited_round: int  # the round of the update that was replayed, or else of the award
+    audited_round: int  # of the update that was replayed, or else of the award or refund
+    refunded: int = 0  # becomes pending

@@ -2,9 +2,11 @@
 
 An audit replays one update, drawn secretly and in proportion to its award. It therefore passes
 with a probability equal to the honest share of the amount, so no mix of honest and dishonest
-updates can expect more than its honest awards.
+updates can expect more than its honest awards. Half of a passed amount is held, and takes part in
+the next audit's draw with an independent sample, which makes every such mix a loss.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -15,15 +17,18 @@ from hearthline.protocol.committees.records import (
     AuditResult,
     AuditTarget,
 )
-from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
+from hearthline.protocol.ledger.refunds import Award, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.sampling import draw_integers
+from hearthline.protocol.version import ProtocolRules
 
-SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half if the key leaves
+SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
 # 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
 MAX_COLLATERAL_RATIO = 4
+RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
 
 
 class Tranche(msgspec.Struct, array_like=True, gc=False):
@@ -42,6 +47,9 @@ class PendingAccount(msgspec.Struct, array_like=True, gc=False):
     in_audit: Tranche | None = None  # takes no further award, since auditors know its first sample
     held: Tranche | None = None  # half of the amount that passed last; the next pass vests it
     progress: AuditProgress | None = None
+    is_held_sampled: bool = False  # the audit of `in_audit` replays the sample of `held`
+    stall_count: int = 0  # of the current audit
+    retry_round: int = 0  # until which the current audit is deferred
 
     @property
     def amount(self) -> int:
@@ -55,37 +63,64 @@ class PendingAccount(msgspec.Struct, array_like=True, gc=False):
         assert tranche is not None
         return tranche
 
+    @property
+    def audit_target(self) -> AuditTarget:
+        """The update that the key's current or next audit replays."""
+        return (self.held if self.held and self.is_held_sampled else self.next_tranche).samples[0]
+
+    def reset_audit(self) -> None:
+        """Discard the state of the current audit."""
+        self.progress, self.is_held_sampled = None, False
+        self.stall_count = self.retry_round = 0
+
 
 class VestingLedger(msgspec.Struct):
     """The accounts of all keys that have a pending amount."""
 
     accounts: dict[str, PendingAccount] = {}
     pending_amount: int = 0
+    refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
+    past_tolerances: list[tuple[int, float]] = []  # (last round, `audit_tolerance`), oldest first
 
     def list_audit_queue(self, round_number: int) -> list[PublicKey]:
         """Return the keys in audit order: unfinished audits, then by amount times squared age.
 
         The age lets a small amount of a departed key overtake the growing amounts of active ones.
+        Deferred audits wait while there are others. Each one also lowers the priority of other
+        updates of its round, whose model may be lost.
         """
+        accounts = self.accounts
+        deferred_keys = {key for key, item in accounts.items() if item.retry_round > round_number}
+        deferred_counts = Counter(accounts[key].audit_target.round_number for key in deferred_keys)
 
         def get_priority(key: PublicKey) -> tuple[bool, int]:
-            account = self.accounts[key]
+            account = accounts[key]
             tranche = account.next_tranche
-            age = round_number - tranche.first_round
-            return account.in_audit is not None, tranche.amount * age**2
+            priority = tranche.amount * (round_number - tranche.first_round) ** 2
+            deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
+            return account.in_audit is not None, priority >> 2 * deferred_count
 
-        return sorted(self.accounts, key=get_priority, reverse=True)
+        due_keys = [key for key in accounts if key not in deferred_keys]
+        return sorted(due_keys or accounts, key=get_priority, reverse=True)
 
     def build_requests(
-        self, keys: Sequence[PublicKey], parameters: Parameters
+        self, keys: Sequence[PublicKey], parameters: Parameters, rules: ProtocolRules, seed: Seed
     ) -> Iterator[AuditRequest]:
-        """Yield the next audit of each of `keys`."""
-        for account in map(self.accounts.__getitem__, keys):
+        """Yield the next audit of each of `keys`. `seed`, which is never disclosed, draws them."""
+        for key in keys:
+            account = self.accounts[key]
             tranche, held = account.next_tranche, account.held
             collateral = held.amount if held and held is not tranche else 0
+            if rules.samples_held_amounts and account.in_audit is None:
+                draw = int(hash_tagged("held-sample", seed, key), 16)
+                account.is_held_sampled = draw % (collateral + tranche.amount) < collateral
             has_collateral = collateral * MAX_COLLATERAL_RATIO >= tranche.amount
             size = parameters.audit_size if has_collateral else parameters.first_audit_size
-            yield AuditRequest(tranche.samples[0], size, account.progress)
+            target = account.audit_target
+            tolerances = (
+                item for last, item in self.past_tolerances if target.round_number <= last
+            )
+            yield AuditRequest(target, size, account.progress, next(tolerances, None))
 
     def start_audits(self, keys: Sequence[PublicKey]) -> None:
         """Record that the requests of `keys` have been disclosed to auditors."""
@@ -100,7 +135,7 @@ class VestingLedger(msgspec.Struct):
         self,
         round_number: int,
         sample_seed: Seed,
-        awards: Sequence[tuple[AuditTarget, int]],
+        awards: Sequence[Award],
         audits: Sequence[AuditResult],
         unfinished_audits: Sequence[AuditRequest],
     ) -> list[Transfer]:
@@ -109,23 +144,31 @@ class VestingLedger(msgspec.Struct):
         `sample_seed` is never disclosed, so no key knows which of its updates will be replayed.
         """
         for request in unfinished_audits:
-            self.accounts[request.target.shard.worker].progress = request.progress
-        replayed = {audit.target for audit in audits if audit.is_passed}
-        draws = draw_integers(sample_seed, SAMPLE_COUNT * len(awards), 2**63)
+            account = self.accounts[request.target.shard.worker]
+            account.progress = request.progress
+            if request.is_stalled and account.retry_round <= round_number:
+                account.stall_count += 1
+                account.retry_round = round_number + RETRY_BACKOFF_FACTOR**account.stall_count
+        replayed_keys = {
+            audit.target.shard.worker
+            for audit in audits
+            if audit.is_passed and audit.target.round_number == round_number
+        }
+        self.pending_amount += sum(award.amount for award in awards)
         transfers = []
-        for (target, amount), row in zip(
-            awards, draws.reshape(-1, SAMPLE_COUNT).tolist(), strict=True
-        ):
-            self.pending_amount += amount
-            if target in replayed:
-                transfers.append(_build_vesting(target, amount))
+        for award, draws in _attach_draws(awards, sample_seed):
+            if award.target.shard.worker in replayed_keys:
+                transfers.append(_build_vesting(award.target, award.amount))
             else:
-                self._add_award(target, amount, row)
+                self._add_award(round_number, award, draws, 1)
+        claim_draws = draw_integers(sample_seed, len(awards), 2**63, "claims").tolist()
+        self.refunds.add_claims(round_number, awards, claim_draws)
         # Failures come first, so that they also forfeit what another audit of the key would vest.
         for audit in sorted(audits, key=lambda audit: audit.is_passed):
             target, key = audit.target, audit.target.shard.worker
             if not audit.is_passed:
                 amount = self.accounts.pop(key, PendingAccount()).amount
+                self.refunds.forfeit_claims(key, amount)
                 reason = TransferReason.AUDIT_FAILED
                 transfers.append(Transfer(key, 0, amount, reason, target.round_number))
             elif target.round_number < round_number and key in self.accounts:
@@ -137,23 +180,62 @@ class VestingLedger(msgspec.Struct):
         """Vest each open audit's amount whose target is from `last_round` or earlier."""
         transfers = []
         for key, account in list(self.accounts.items()) if last_round else ():
-            if (tranche := account.in_audit) and tranche.samples[0].round_number <= last_round:
-                reason, number = TransferReason.AUDIT_WAIVED, tranche.samples[0].round_number
-                transfers.append(Transfer(key, tranche.amount, 0, reason, number))
-                self.pending_amount -= tranche.amount
-                account.in_audit = account.progress = None
+            if account.in_audit and (number := account.audit_target.round_number) <= last_round:
+                previous_amount = account.amount
+                if account.is_held_sampled:
+                    account.held = None
+                else:
+                    account.in_audit = None
+                account.reset_audit()
+                amount = previous_amount - account.amount
+                transfers.append(Transfer(key, amount, 0, TransferReason.AUDIT_WAIVED, number))
+                self.pending_amount -= amount
                 if not account.amount:
                     del self.accounts[key]
         return transfers
 
-    def _add_award(self, target: AuditTarget, amount: int, draws: Sequence[int]) -> None:
+    def issue_refunds(
+        self, round_number: int, sample_seed: Seed, max_amount: int
+    ) -> list[Transfer]:
+        """Make the due refunds pending, up to `max_amount`, and return one transfer per key."""
+        refunds = self.refunds.issue_refunds(round_number, self._awaits_audit, max_amount)
+        amounts: Counter[PublicKey] = Counter()
+        for refund, draws in _attach_draws(refunds, sample_seed, "refunds"):
+            self._add_award(round_number, refund, draws, SAMPLE_COUNT)  # it is for several updates
+            amounts[refund.target.shard.worker] += refund.amount
+        self.pending_amount += amounts.total()
+        return [
+            Transfer(key, 0, 0, TransferReason.REFUND, round_number, amount)
+            for key, amount in amounts.items()
+        ]
+
+    def list_samples(self) -> list[AuditTarget]:
+        """Return every update that an audit may still replay."""
+        samples = [claim.sample for item in self.refunds.periods for claim in item.claims.values()]
+        for account in self.accounts.values():
+            for tranche in filter(None, (account.unaudited, account.in_audit, account.held)):
+                samples += tranche.samples
+        return samples
+
+    def _awaits_audit(self, key: PublicKey, last_round: int) -> bool:
+        """Return whether `key` has an unaudited award up to `last_round` that can be audited."""
+        if (account := self.accounts.get(key)) is None or account.stall_count > 1:
+            return False
+        tranche = account.in_audit or account.unaudited
+        return tranche is not None and tranche.first_round <= last_round
+
+    def _add_award(
+        self, round_number: int, award: Award, draws: Sequence[int], award_count: int
+    ) -> None:
         """Add to the key's unaudited tranche, by weighted reservoir sampling."""
-        account = self.accounts.setdefault(target.shard.worker, PendingAccount())
+        target, amount = award.target, award.amount
+        if (account := self.accounts.get(target.shard.worker)) is None:
+            account = self.accounts[target.shard.worker] = PendingAccount()
         if (tranche := account.unaudited) is None:
-            account.unaudited = Tranche(amount, target.round_number, 1, [target] * SAMPLE_COUNT)
+            account.unaudited = Tranche(amount, round_number, award_count, [target] * SAMPLE_COUNT)
             return
         tranche.amount += amount
-        tranche.award_count += 1
+        tranche.award_count += award_count
         for index, draw in enumerate(draws):
             if draw % tranche.amount < amount:
                 tranche.samples[index] = target
@@ -162,14 +244,24 @@ class VestingLedger(msgspec.Struct):
         """Close the passed audit of `key`, and return the amount that vests."""
         account = self.accounts[key]
         tranche, previous_amount = account.next_tranche, account.amount
-        account.in_audit = account.held = account.progress = None
-        if tranche.award_count > 1 and len(tranche.samples) > 1:
+        has_unreplayed_award = tranche.award_count > 1 or account.is_held_sampled
+        account.in_audit = account.held = None
+        account.reset_audit()
+        if has_unreplayed_award and len(tranche.samples) > 1:
             account.held = Tranche(
                 tranche.amount // 2, round_number, tranche.award_count, tranche.samples[1:]
             )
         if not account.amount:
             del self.accounts[key]
         return previous_amount - account.amount
+
+
+def _attach_draws(
+    awards: Sequence[Award], seed: Seed, *labels: str
+) -> Iterator[tuple[Award, Sequence[int]]]:
+    draws = draw_integers(seed, SAMPLE_COUNT * len(awards), 2**63, *labels)
+    columns = draws.reshape(-1, SAMPLE_COUNT).T.tolist()
+    return zip(awards, zip(*columns, strict=True), strict=True)
 
 
 def _build_vesting(target: AuditTarget, amount: int) -> Transfer:

@@ -1,12 +1,12 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from collections.abc import Sequence
-
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.committees import CommitteeResults, ScoredUpdate
 from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
 from hearthline.protocol.crypto import Digest, Seed, derive_seed, derive_signing_key, sign_message
+from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
@@ -19,10 +19,11 @@ from hearthline.protocol.records import (
     compute_body_digest,
     compute_header_digest,
 )
+from hearthline.protocol.rounds.established import count_accepted_sequences, encode_key_mask
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_rewards
+from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
 
@@ -56,31 +57,37 @@ def _settle_round(
 ) -> RoundBody:
     """Apply the round's slashes, awards and audits to `pool`, and return its body."""
     assert round_.challenge is not None
-    opening, commits, reveals = (
-        round_.opening,
-        round_.submissions.commits,
-        round_.submissions.reveals,
-    )
+    opening, submissions = round_.opening, round_.submissions
+    commits, shards, reveals = submissions.commits, submissions.shards, submissions.reveals
     is_abandoned = round_.abandon_reason is not None
     zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
     unscored = ScoredUpdate(None, False, (), zero_reason, 0, 0)
     outcomes = [results.updates.get(index, unscored) for index in range(len(commits))]
-    worker_rewards, validator_rewards = compute_rewards(
+    audited_keys = pool.established.list_audited_keys()
+    credits = [outcome.credit for outcome in outcomes]
+    paid_credits = compute_paid_credits(opening, shards, credits, audited_keys)
+    rewards = compute_rewards(
         opening,
         round_.challenge.rules,
-        [outcome.credit for outcome in outcomes],
+        paid_credits,
         [validator.pay_units for validator in results.validators],
     )
-    updates = []
-    for index, commit in enumerate(commits):
-        entry = reveals.get(index)
-        reveal, arrival_ms = (entry.message.body, entry.arrival_ms) if entry else (None, None)
-        preview_digest = entry.preview.digest if entry and entry.preview else None
+    updates, awards = [], []
+    has_refunds = opening.protocol_rules.refunds_diluted_awards
+    claims = rewards.undiluted_workers if has_refunds else rewards.workers
+    rows = zip(commits, shards, outcomes, rewards.workers, claims, strict=True)
+    for index, (commit, shard, outcome, reward, claim) in enumerate(rows):
+        if (entry := reveals.get(index)) is None:
+            updates.append(UpdateResult(commit, None, None, *outcome, reward))
+            continue
+        reveal, preview_digest = entry.message.body, entry.preview.digest if entry.preview else None
         updates.append(
-            UpdateResult(
-                commit, reveal, arrival_ms, *outcomes[index], worker_rewards[index], preview_digest
-            )
+            UpdateResult(commit, reveal, entry.arrival_ms, *outcome, reward, preview_digest)
         )
+        if reward:
+            target = AuditTarget(round_.number, shard, entry.sketch)
+            awards.append(Award(target, reward, claim - reward))
+    pool.progress.spent_amount += sum(rewards.workers) + sum(rewards.validators)
     return RoundBody(
         opening=opening,
         seed=round_.seed,
@@ -90,12 +97,17 @@ def _settle_round(
         updates=updates,
         validators=[
             _settle_validator(pool, result, reward, opening.parameters.slash_percent)
-            for result, reward in zip(results.validators, validator_rewards, strict=True)
+            for result, reward in zip(results.validators, rewards.validators, strict=True)
         ],
         juries=results.disputes,
         audits=results.audits,
-        transfers=_settle_awards(pool, round_, results, worker_rewards, sample_seed),
+        transfers=_settle_awards(pool, round_, results, awards, sample_seed),
         evidence=results.evidence,
+        audited_key_mask=(
+            encode_key_mask(submissions.indexes, audited_keys)
+            if opening.protocol_rules.pays_partial_shards_by_median
+            else UNSET
+        ),
     )
 
 
@@ -110,26 +122,29 @@ def _settle_awards(
     pool: PoolState,
     round_: Round,
     results: CommitteeResults,
-    rewards: Sequence[int],
+    awards: list[Award],
     sample_seed: Seed,
 ) -> list[Transfer]:
-    number, submissions = round_.number, round_.submissions
-    awards = [
-        (AuditTarget(number, submissions.shards[index], submissions.reveals[index].sketch), reward)
-        for index, reward in enumerate(rewards)
-        if reward
-    ]
+    number, opening, vesting = round_.number, round_.opening, pool.vesting
     transfers = []
-    if round_.opening.procedure.mode == "open":
+    if opening.procedure.mode == "open":
         reason = TransferReason.OPEN_TRAINING
         transfers = [
-            Transfer(item.shard.worker, reward, 0, reason, number) for item, reward in awards
+            Transfer(award.target.shard.worker, award.amount, 0, reason, number) for award in awards
         ]
         awards = []
-    transfers += pool.vesting.settle_round(
+    transfers += vesting.settle_round(
         number, sample_seed, awards, results.audits, results.unfinished_audits
     )
-    return transfers + pool.vesting.waive_audits(round_.opening.parameters.last_waived_round)
+    transfers += vesting.waive_audits(opening.parameters.last_waived_round)
+    pool.progress.add_transfers(transfers)
+    if opening.protocol_rules.refunds_diluted_awards and round_.abandon_reason is None:
+        limit = pool.progress.limit_to_budget(opening.parameters, vesting.refunds.reserved_amount)
+        refunds = vesting.issue_refunds(number, sample_seed, limit)
+        pool.progress.add_transfers(refunds)
+        pool.progress.reserved_amount = vesting.refunds.reserved_amount
+        transfers += refunds
+    return transfers
 
 
 def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -> RoundHeader:
@@ -160,6 +175,7 @@ def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -
         extension_ms=round_.windows.extension_ms,
         extensions=round_.windows.extensions,
         abandon_reason=round_.abandon_reason,
+        refunded_amount=sum(transfer.refunded for transfer in body.transfers) or UNSET,
     )
 
 
@@ -170,10 +186,10 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header)
-    pool.established.add_round(body, is_abandoned=header.abandon_reason is not None)
+    accepted_counts = count_accepted_sequences(body)
+    pool.established.add_round(body, header, accepted_counts)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     pool.last_reveal_count = header.reveal_count
-    accepted_keys = {update.commit.key for update in body.updates if update.credit}
-    departed_count = len(pool.vesting.accounts.keys() - accepted_keys)
-    if accepted_keys or departed_count < pool.departed_key_count:
+    departed_count = len(pool.vesting.accounts.keys() - accepted_counts)
+    if accepted_counts or departed_count < pool.departed_key_count:
         pool.departed_key_count = departed_count

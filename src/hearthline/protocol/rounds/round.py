@@ -92,7 +92,7 @@ class Round:
         self._reveal_seconds: Counter[int] = Counter()
         self._stored_model: ModelEntry | None = None
         self._finished_count = self._progress_ms = self._next_count_ms = 0
-        self._open_audits()
+        self._open_audits(derive_seed(secret, "held-samples", self.number))
 
     @property
     def phase(self) -> Phase:
@@ -226,11 +226,13 @@ class Round:
             return False
         return (entry.recipe.mean.digest, entry.recipe.step) == (recipe.mean.digest, recipe.step)
 
-    def _open_audits(self) -> None:
+    def _open_audits(self, seed: Seed) -> None:
         vesting = self._pool.vesting
         queue = vesting.list_audit_queue(self.number)
         opened_count = self.committees.open_audits(
-            vesting.build_requests(queue, self.opening.parameters),
+            vesting.build_requests(
+                queue, self.opening.parameters, self.opening.protocol_rules, seed
+            ),
             min(self.opening.capacity, self._pool.last_reveal_count),
         )
         vesting.start_audits(queue[:opened_count])

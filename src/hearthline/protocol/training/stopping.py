@@ -1,7 +1,10 @@
 """The rules that stop training: the budget, the round limit, the target loss and a plateau."""
 
+from collections.abc import Iterable
+
 import msgspec
 
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
@@ -16,16 +19,17 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     loss: int | None = None  # the latest evaluation loss
     plateau_loss: int | None = None  # the loss at the last progress
     plateau_round_count: int = 0  # trained rounds since then
+    reserved_amount: int = 0  # forfeits that may still be refunded
+    # By key: pending amounts that the operator had paid out before a restore lost their audits.
+    prepaid_amounts: dict[str, int] = {}
 
     def add_round(self, parameters: Parameters, header: RoundHeader) -> None:
-        """Account for a final round."""
-        payout = header.worker_reward + header.validator_reward
-        self.spent_amount += payout - header.forfeited_amount
+        """Account for the training in a final round."""
         if header.evaluation_loss is not None:
             self.loss = header.evaluation_loss
         if not header.accepted_count:
             return
-        self.last_payout = payout
+        self.last_payout = header.worker_reward + header.validator_reward
         self.trained_round_count += 1
         if header.evaluation_loss is None:
             return
@@ -35,19 +39,32 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         else:
             self.plateau_round_count += 1
 
+    def add_transfers(self, transfers: Iterable[Transfer]) -> None:
+        """Spend refunds, and return forfeits to the budget unless they were paid out."""
+        for transfer in transfers:
+            amount = self.prepaid_amounts.pop(transfer.key, 0)
+            self.spent_amount += transfer.refunded - max(0, transfer.forfeited - amount)
+            if (amount := amount - transfer.vested - transfer.forfeited) > 0:
+                self.prepaid_amounts[transfer.key] = amount
+
+    def limit_to_budget(self, parameters: Parameters, amount: int) -> int:
+        """Return the part of `amount` that `total_budget` can still pay."""
+        budget = parameters.total_budget
+        return max(0, min(amount, budget - self.spent_amount)) if budget else amount
+
     def compute_reward_budget(self, parameters: Parameters) -> int:
         """Return the most that the next round may pay."""
-        if not parameters.total_budget:
-            return parameters.round_reward
-        return max(0, min(parameters.round_reward, parameters.total_budget - self.spent_amount))
+        amount = self.limit_to_budget(parameters, self.reserved_amount + parameters.round_reward)
+        return max(0, amount - self.reserved_amount)
 
     def get_stop_reason(self, parameters: Parameters) -> str | None:
         """Return why the next round must not train, with the remedy, if it must not."""
         budget, loss = parameters.total_budget, self.loss
         expected_payout = max(1, min(self.last_payout, parameters.round_reward))
-        if budget and budget - self.spent_amount < expected_payout:
+        committed_amount = self.spent_amount + self.reserved_amount
+        if budget and budget - committed_amount < expected_payout:
             return (
-                f"{self.spent_amount} of total_budget ({budget}) is spent, and the rest does not "
+                f"{committed_amount} of total_budget ({budget}) is spent, and the rest does not "
                 "pay for another round; raise total_budget to continue"
             )
         if 0 < parameters.max_rounds <= self.trained_round_count:

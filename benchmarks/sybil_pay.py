@@ -1,0 +1,88 @@
+"""Honest keys' vested pay beside Sybil keys, through the real state machine.
+
+Amounts are in units of what one honest full shard vests without the attack. The attack's cost is
+its trained shards less its vested pay; false updates and tickets cost nothing.
+"""
+
+import argparse
+
+from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from hearthline.protocol.parameters import Parameters
+
+HONEST_KEYS = world.build_keys("honest", 10)
+PARTIAL_KEY, NEW_KEY = world.build_keys("other", 2)
+PARTIAL_WORK = Work(gain_ratio=0.4, shard_share=0.25)
+# Attack: (whether each Sybil first passes an audit, its work, whether its keys change each round).
+ATTACKS = {
+    "never trains": (False, FALSE_WORK, False),
+    "never trains, new keys": (False, FALSE_WORK, True),
+    "passes an audit first": (True, FALSE_WORK, False),
+    "passes, then lowers the median": (True, Work("copy", gain_ratio=0.1), False),
+    "passes, then raises the median": (True, Work("copy", gain_ratio=3), False),
+    "never trains, lowers the median": (False, Work("copy", gain_ratio=0.1), False),
+}
+
+
+def run_attack(arguments, sybil_count, passes_first=False, work=FALSE_WORK, has_new_keys=False):
+    """Return the honest keys' pay for the attacked rounds, and the Sybils' pay and shard count."""
+    parameters = Parameters(
+        commit_window_ms=2000,
+        reveal_window_ms=12_000,
+        evaluation_time_ms=100,
+        min_ticket_bits=0,
+        plateau_rounds=0,
+        replays_per_validator=arguments.replays,
+        full_reward_worker_count=arguments.full_reward_workers,
+        reference_workers=tuple(HONEST_KEYS[:3]),
+    )
+    study = PayStudy(SimulatedPool(arguments.validators, parameters, arguments.seed))
+    works = dict.fromkeys(HONEST_KEYS, HONEST_WORK) | {PARTIAL_KEY: PARTIAL_WORK}
+    study.run_round(works)
+    study.run_remaining_audits()
+    study.vested_amounts.clear()
+    sybils, trained_count = world.build_keys("sybil", sybil_count), 0
+    works[NEW_KEY] = HONEST_WORK
+    for index in range(arguments.rounds):
+        sybils = world.build_keys(f"sybil-{index}", sybil_count) if has_new_keys else sybils
+        attack = {key: work for key in sybils if study.vested_amounts[key] or not passes_first}
+        if passes_first and not index:
+            attack, trained_count = dict.fromkeys(sybils, HONEST_WORK), sybil_count
+        study.pool.machine.pool.ticket_bits = 0
+        study.run_round(works | attack)
+    study.run_remaining_audits(max_round_count=10_000)
+    return study, study.vested_amounts.total() - study.sum_vested(works), trained_count
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sybils", type=int, nargs="+", default=[100, 1000])
+    parser.add_argument("--validators", type=int, default=7)
+    parser.add_argument("--replays", type=int, default=8)
+    parser.add_argument("--full-reward-workers", type=int, default=14)
+    parser.add_argument("--rounds", type=int, default=15)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    control, _, _ = run_attack(arguments, 0)
+    expected = control.vested_amounts
+    unit = expected[HONEST_KEYS[0]] / arguments.rounds
+    print("attack, Sybils: pay of the worst audited, partial and new key; destroyed; cost; rounds")
+    for count in arguments.sybils:
+        for name, attack in ATTACKS.items():
+            study, sybil_pay, trained_count = run_attack(arguments, count, *attack)
+            ratios = [
+                min(study.vested_amounts[key] / expected[key] for key in keys)
+                for keys in (HONEST_KEYS, [PARTIAL_KEY], [NEW_KEY])
+            ]
+            destroyed = (expected.total() - study.sum_vested(expected)) / unit
+            print(
+                f"{name}, {count}:",
+                *(f"{ratio:.3f}" for ratio in ratios),
+                f"; {destroyed:.1f}; {trained_count - sybil_pay / unit:.1f}; {len(study.records)}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,38 @@
+"""The defaults for audits and pay that follow from a pool's shards and validators."""
+
+from msgspec.structs import replace
+
+from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, ROW_PASS_COUNT
+
+MAX_BUSY_PERCENT = 80  # of a round, for a validator's scoring and audits together
+MAX_SCORING_EVALUATION_COUNT = 64  # per round, with votes, disputes and backups
+
+
+def fit_replay_count(
+    parameters: Parameters, batch_sequence_count: int, evaluation_time_ms: int
+) -> Parameters:
+    """Lower `replays_per_validator` to what leaves a validator of that speed part of each round."""
+    round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
+    evaluation_count = round_ms * MAX_BUSY_PERCENT // (100 * evaluation_time_ms)
+    evaluation_count -= max(MAX_SCORING_EVALUATION_COUNT, parameters.scoring.evaluation_budget)
+    replay_cost = GRADIENT_PASS_COST * parameters.training.shard_sequence_count
+    count = max(1, evaluation_count * batch_sequence_count // replay_cost)
+    return replace(parameters, replays_per_validator=min(parameters.replays_per_validator, count))
+
+
+def fit_validator_percent(
+    spec: ModelSpec, parameters: Parameters, validator_count: int, worker_count: int
+) -> Parameters:
+    """Raise `validator_percent` to the validators' share of a round's tokens."""
+    sequence_count = parameters.training.shard_sequence_count
+    replay_tokens = count_replay_tokens(spec, sequence_count)
+    declaration_tokens = ROW_PASS_COUNT * sequence_count * spec.sequence_length
+    scoring_tokens = parameters.scoring.evaluation_budget * spec.batch_token_count
+    audit_tokens = parameters.replays_per_validator * replay_tokens
+    validator_tokens = validator_count * (scoring_tokens + audit_tokens)
+    worker_tokens = worker_count * (replay_tokens + declaration_tokens)
+    percent = 100 * validator_tokens // (validator_tokens + worker_tokens)
+    return replace(parameters, validator_percent=max(parameters.validator_percent, percent))
