@@ -20,10 +20,11 @@ from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.parameters import Parameters
 
 MILESTONES = {
-    "sealed": "sealed",
+    "closed": "wave_closed",
     "majority": "majority_reported",
     "scored": "scored",
     "leaves": "leaves_summed",
+    "ranges": "ranges_summed",
     "merged": "merged",
     "step": "step_chosen",
     "final": "final",
@@ -50,6 +51,9 @@ def simulate_round(options, strategy, seed):
         hop_ms=options.hop_ms,
         bytes_per_ms=options.link_mb_s * 1000,
         reveal_ms=options.reveal_ms,
+        join_ms=50 + 25 * options.update_mb,
+        relay_ms=200 + 40 * options.update_mb,
+        build_ms=200 + 20 * options.update_mb,
         min_lead_ms=1000,
         heartbeat_interval_ms=500,
         speed_range=(options.slowdown / 2, options.slowdown),

@@ -178,7 +178,10 @@ async def run_round(cluster, options, seed):
     recipe_time = asyncio.create_task(time_status(lambda status: status.recipe))
     async for task in cluster.answer_tasks():
         await cluster.upload_sum(task, await cluster.compute_sum(task))
-        mean_s, status = time.monotonic() - deadline_s, await cluster.coordinator.get_status()
+        if not (await cluster.coordinator.get_mean_inputs(cluster.round_number, 0)).total_weight:
+            continue
+        status = await cluster.wait_for_status(lambda status: status.mean)
+        mean_s = time.monotonic() - deadline_s
         await cluster.client.follow_status(status, cluster.coordinator)
         await asyncio.gather(
             *(

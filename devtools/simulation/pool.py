@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from devtools.simulation import world
 from devtools.simulation.events import EventQueue
+from devtools.simulation.storage import SimulatedStorage
 from devtools.simulation.timing import RoundContext, TimedValidator, Timing
 from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
@@ -124,13 +125,7 @@ class SimulatedPool:
         events.run_until(now_ms := math.ceil(max(events.now_ms, self._election_end_ms)))
         record = self._apply_proposals(now_ms)
         self._proposals += self.scheduler.plan_entries(machine)
-        if (
-            machine.committees
-            and machine.committees.step_losses
-            and (recipe := machine.get_status().recipe)
-        ):
-            model = world.build_model(self._context.opening.round_number, recipe)
-            self._schedule_entry(self._timing.build_ms + 2 * self._timing.hop_ms, model)
+        self._storage.follow_machine(machine)
         return record
 
     def get_evaluation_count(self, key: PublicKey) -> float:
@@ -159,6 +154,7 @@ class SimulatedPool:
             self.down_storage_nodes,
             self._replayed_token_counts,
         )
+        self._storage = SimulatedStorage(self._context)
         self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
 
     def _list_heartbeats(self, now_ms: int) -> list[entries.HeartbeatEntry]:

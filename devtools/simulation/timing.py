@@ -31,7 +31,9 @@ class Timing:
     reveal_ms: int = 0  # from the start of a reveal's upload until its entry is proposed
     min_lead_ms: int = 0  # from the start of the last upload to the deadline
     heartbeat_interval_ms: int = 0  # 0 puts every node's heartbeat into every batch
-    build_ms: float = 200  # from a recipe to its stored model
+    join_ms: float = 50  # from complete range sums to their mean
+    relay_ms: float = 0  # from a logged mean to its copy on every storage node
+    build_ms: float = 200  # from the relayed mean to the stored models
     speed_range: tuple[float, float] = (0.5, 1.0)  # of evaluation times, over `evaluation_time_ms`
 
 
@@ -73,6 +75,9 @@ class TimedValidator:
         self._revealed_seeds: set[Seed] = set()
         self._precomputed_seeds: set[Seed] = set()
         self._has_gradient = False
+        self._held_digests: set[Digest] = set()
+        self._inputs: dict[tuple[int, Digest], bool] = {}  # of sums: whether each has arrived
+        self._closed_ids: set[int] = set()
         self._waiting: list[Callable[[], None]] = []  # for the gradient or for a measurement
 
     def process_events(self, events: list[tasks.Event]) -> None:
@@ -89,16 +94,50 @@ class TimedValidator:
                             _HIGH, event.gradient.size, lambda: True, self._start_scoring
                         )
                 case tasks.UpdateRevealed():
+                    self._held_digests.add(event.measured_blob.digest)
                     self._revealed_seeds.add(event.check_seed)
                     measure = functools.partial(self._measure_update, event)
                     self.link.submit_job(_NORMAL, event.measured_blob.size, lambda: True, measure)
                 case tasks.TaskClosed():
                     self._open_tasks.pop(event.task_id, None)
+                    self._closed_ids.add(event.task_id)
+                case tasks.SumInputAnnounced():
+                    self._fetch_input(event.task_id, event.input)
+                case tasks.StepTask() if event.mean:
+                    start = functools.partial(self._start_task, event)
+                    self._context.events.schedule_call(self._context.timing.relay_ms, start)
                 case _:
                     self._start_task(event)
 
     def _is_available(self, blob: BlobRef) -> bool:
         return not self._context.down_storage_nodes.issuperset(blob.holders)
+
+    def _fetch_input(self, task_id: int, item: tasks.SumInput) -> None:
+        """Download `item` once, unless its task has closed or omits it by then."""
+        key = (task_id, item.blob.digest)
+        if key in self._inputs or not self._is_available(item.blob):
+            return
+
+        def is_needed() -> bool:
+            task = self._open_tasks.get(task_id)
+            if isinstance(task, tasks.SumTask):
+                return any(other.blob.digest == item.blob.digest for other in task.inputs)
+            return task_id not in self._closed_ids
+
+        def finish_download() -> None:
+            self._inputs[key] = True
+            self._resume_waiting()
+
+        self._inputs[key] = item.blob.digest in self._held_digests
+        if not self._inputs[key]:
+            size = (item.part or item.blob).size
+            self.link.submit_job(_IDLE + task_id, size, is_needed, finish_download)
+
+    def _has_inputs(self, task: tasks.Task) -> bool:
+        if isinstance(task, tasks.SumTask):
+            return all(self._inputs.get((task.task_id, item.blob.digest)) for item in task.inputs)
+        indexes = task.update_indexes if isinstance(task, tasks.ScoreTask) else ()
+        return self._measured_indexes.issuperset(indexes)
 
     def _start_scoring(self) -> None:
         self._has_gradient = True
@@ -142,7 +181,8 @@ class TimedValidator:
         if action.is_silent or not all(self._is_available(blob) for blob, _ in downloads):
             return
         start_ms, passes = events.now_ms, [] if action.is_guess else self._list_passes(task)
-        indexes = task.update_indexes if isinstance(task, tasks.ScoreTask) else ()
+        for item in task.inputs if isinstance(task, tasks.SumTask) else ():
+            self._fetch_input(task.task_id, item)
 
         def is_needed() -> bool:
             return self._open_tasks.get(task.task_id) is task
@@ -153,7 +193,7 @@ class TimedValidator:
                 self.thread.submit_job(_IDLE + task.task_id, passes.pop(), is_needed, continue_task)
             elif passes:
                 self.thread.submit_job(_HIGH, passes.pop(), is_needed, continue_task)
-            elif action.is_guess or self._measured_indexes.issuperset(indexes):
+            elif action.is_guess or self._has_inputs(task):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
                 events.schedule_call(delay_ms, functools.partial(self._send_answer, task, action))
             elif is_needed():
@@ -165,10 +205,6 @@ class TimedValidator:
         """Return the blobs that `task` needs and the validator lacks, with the bytes to read."""
         updates = self._script.feed.updates
         match task:
-            case tasks.SumTask():
-                held = {update.measured_blob.digest for update in updates.values()}
-                inputs = (item for item in task.inputs if item.blob.digest not in held)
-                return [(item.blob, (item.part or item.blob).size) for item in inputs]
             case tasks.MeasureTask() | tasks.RowTask():
                 blobs = (
                     item.measured_blob for item in task.updates if item.update_index not in updates

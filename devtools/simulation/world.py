@@ -15,7 +15,14 @@ from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.arithmetic.previews import compute_preview_size
 from hearthline.protocol.arithmetic.tensors import build_update_header
-from hearthline.protocol.committees.tasks import EvaluationTask, StepTask, UpdateRevealed
+from hearthline.protocol.committees.entries import MeanEntry
+from hearthline.protocol.committees.subjects import compute_mean_digest
+from hearthline.protocol.committees.tasks import (
+    EvaluationTask,
+    MeanInputs,
+    StepTask,
+    UpdateRevealed,
+)
 from hearthline.protocol.committees.votes import Row, join_sketches
 from hearthline.protocol.crypto import (
     BodyT,
@@ -238,6 +245,14 @@ def compute_true_loss(task: StepTask | EvaluationTask) -> int:
     if isinstance(task, EvaluationTask):
         return compute_step_loss(0)
     return compute_step_loss(task.step) + (2 * task.part_index + 1 - task.part_count) * 10**8
+
+
+def build_mean(round_number: int, inputs: MeanInputs, holder: str = "storage-0") -> MeanEntry:
+    """Return the entry of the mean that storage node `holder` derives from `inputs`."""
+    checksum = combine_checksums((get_checksum(item.blob.digest), 1) for item in inputs.sums)
+    size = 2 * max(item.start + item.value_count for item in inputs.sums)
+    mean = BlobRef(f"{checksum:064x}", size, (holder,))
+    return MeanEntry(round_number, compute_mean_digest(inputs), mean)
 
 
 def build_model(round_number: int, recipe: ModelRecipe) -> entries.ModelEntry:

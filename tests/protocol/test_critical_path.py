@@ -11,6 +11,7 @@ from devtools.simulation.timing import Timing
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import (
     AddAssignees,
+    MeanEntry,
     ReissueTask,
     RestartAttempt,
     SumEntry,
@@ -25,6 +26,7 @@ from tests.support.committees import (
     list_entries,
     list_events,
     predict_draws,
+    run_hostile_round,
     run_until,
 )
 from tests.support.simulation import build_parameters, create_pool, open_machine
@@ -36,7 +38,7 @@ def test_early_reveals_are_scored_and_summed_before_the_deadline():
     pool = create_pool(20, reveal_window_ms=60_000)
     pool.start_round(WORKERS)
     run_until(pool, lambda: pool.machine.get_status().phase is not Phase.REVEAL)
-    sums = pool.machine.committees.attempt.tree.leaf_sums
+    sums = pool.machine.committees.merge.levels[0]
     summed_count = sum(len(item.terms) for item in sums if item.entry)
     assert summed_count > 0.7 * finish_round(pool).header.accepted_count
 
@@ -52,12 +54,16 @@ def test_backups_for_absent_members_download_during_the_reveal_window():
     finish_round(pool)
 
 
-def test_backups_for_slow_members_do_not_multiply_the_work():
+@pytest.mark.parametrize(
+    ("validator_count", "speed_range"), [(20, (3.0, 6.0)), (400, (2.0, 4.0)), (400, (1.0, 12.0))]
+)
+def test_backups_for_slow_members_do_not_multiply_the_work(validator_count, speed_range):
     parameters = build_parameters(reveal_window_ms=60_000, evaluation_time_ms=1000)
-    pool = SimulatedPool(20, parameters, 0, Timing(speed_range=(3.0, 6.0)))
-    pool.start_round(WORKERS)
-    leaves = finish_round(pool).body.evidence.leaves
-    assert sum(leaf.answers.draw_count for leaf in leaves) < 1.25 * 7 * len(leaves)
+    pool = SimulatedPool(validator_count, parameters, 0, Timing(speed_range=speed_range))
+    worker_count = max(400, 5 * validator_count)
+    leaves = run_hostile_round(pool, "answer_never", worker_count).body.evidence.leaves
+    count = sum(leaf.answers.draw_count * len(leaf.update_indexes) for leaf in leaves)
+    assert count <= 1.25 * 7 * worker_count
 
 
 @pytest.mark.parametrize(("validator_count", "absent_count"), [(7, 1), (20, 3), (60, 9)])
@@ -121,11 +127,11 @@ def test_no_validator_reads_whole_sums_of_a_large_model():
     run_until(pool, lambda: pool.machine.committees.mean)
     sums = [task for _, task in list_events(pool, tasks.SumTask) if not task.part_length]
     sizes = [sum((item.part or item.blob).size for item in task.inputs) for task in sums]
-    assert len(pool.machine.committees.attempt.tree.leaf_sums) >= 16 and max(sizes) < 3 * 80_000_000
+    assert len(pool.machine.committees.merge.levels[0]) >= 16 and max(sizes) < 3 * 80_000_000
     finish_round(pool)
 
 
-@pytest.mark.parametrize("lost_type", [SumEntry, ModelEntry, AddAssignees])
+@pytest.mark.parametrize("lost_type", [SumEntry, MeanEntry, ModelEntry, AddAssignees])
 def test_round_recovers_from_lost_entries(lost_type):
     pool = create_pool(20)
     pool.start_round(WORKERS[:30])
@@ -141,9 +147,13 @@ def test_round_recovers_from_lost_entries(lost_type):
 def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
     pool = create_pool(20)
     pool.start_round(WORKERS[:30])
-    tree = pool.machine.committees.attempt.tree
-    run_until(pool, lambda: sum(item.entry is not None for item in tree.leaf_sums) > 10)
+    merge = pool.machine.committees.merge
+    run_until(pool, lambda: merge.levels[1])
+    keys = pool.validator_keys
+    pool.offline = {keys[item] for item in merge.levels[1][0].assigned_ms}  # they download nothing
+    run_until(pool, lambda: sum(item.entry is not None for item in merge.levels[0]) > 10)
     pool.down_storage_nodes.add("storage-0")
+    pool.offline = set()
     if forgets:
         pool.scheduler.plan_entries = lambda machine: Scheduler().plan_entries(machine)
     finish_round(pool)
@@ -159,7 +169,8 @@ def test_round_recovers_from_the_loss_of_a_pooled_result(name):
     pool.start_round(WORKERS[:10])
     run_until(pool, lambda: getattr(pool.machine.committees, name))
     pool.down_storage_nodes.update(getattr(pool.machine.committees, name).holders)
-    assert finish_round(pool).header.step and list_entries(pool, ReissueTask)
+    assert finish_round(pool).header.step
+    assert list_entries(pool, ReissueTask) or len(set(list_entries(pool, MeanEntry))) == 2
 
 
 def test_lost_gradient_uploads_restart_the_attempt():

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from devtools.simulation.storage import build_storage_entries
 from devtools.simulation.validator import ScriptedValidators
 from hearthline.protocol import entries
 from hearthline.protocol.parameters import Parameters
@@ -57,8 +58,7 @@ def run_batches(machine, build_extra_entries):
                 WORKERS, ["copy", "false-row"] + ["update"] * 4, strict=True
             ):
                 batch += world.build_submission(machine.pool_id, opening, worker, now_ms, content)
-            if recipe := machine.get_status().recipe:
-                batch.append(world.build_model(opening.round_number, recipe))
+            batch += build_storage_entries(machine)
         batch += [*validators.answer_tasks(), *scheduler.plan_entries(machine)]
         batch += [entries.HeartbeatEntry(node.name, now_ms) for node in world.STORAGE_NODES]
         if record := machine.apply_batch(entries.Batch(now_ms, batch)).record:

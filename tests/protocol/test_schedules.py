@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.checks import find_violations
+from devtools.simulation.storage import build_storage_entries
 from devtools.simulation.validator import ScriptedValidators
 from hearthline.bench.coalition.strategies import HONEST, Action
 from hearthline.protocol import entries
@@ -102,8 +103,7 @@ class Schedule:
                 self.pending += [entry for entry in submission if self.rng.random() < 0.9]
         self.pending += self.validators.answer_tasks(sorted(machine.pop_notified_validators()))
         self.pending += self.scheduler.plan_entries(machine)
-        if recipe := machine.get_status().recipe:
-            self.pending.append(world.build_model(self.round_number, recipe))
+        self.pending += build_storage_entries(machine)
 
     def choose_action(self, key, task):
         is_lying = key in self.colluders and self.rng.random() < self.lie_rate

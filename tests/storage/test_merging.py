@@ -18,15 +18,15 @@ from hearthline.protocol.crypto import compute_digest, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.disk import Disk
-from hearthline.storage.sums import SumWriter
+from hearthline.storage.sums import MAX_UNCHECKED_UPLOADS, SumWriter
 from tests.support.storage_cluster import run_cluster, wait_until
 
 
-async def upload_root_sum(cluster, task):
+async def upload_leaf_sum(cluster, task):
     """Return the mean and its blob."""
     total = await cluster.compute_sum(task)
     await cluster.upload_sum(task, total)
-    mean = compute_mean(total, task.divisor)
+    mean = compute_mean(total, sum(item.weight for item in task.inputs))
     mean_data = tensors.encode_mean(mean)
     return mean, BlobRef(compute_digest(mean_data), len(mean_data))
 
@@ -59,12 +59,12 @@ async def test_models_equal_the_reference_arithmetic_despite_corrupt_inputs(tmp_
         for _ in range(2):
             await cluster.reveal_before_seal(3)
             async for task in cluster.answer_tasks():
-                mean, mean_blob = await upload_root_sum(cluster, task)
-                mean_blobs.append(mean_blob)
                 for blob in inputs:
                     for name in set(cluster.names) - set(blob.holders[:1]):
                         for path in cluster.find_files(name, blob):
                             path.write_bytes(path.read_bytes()[:-4] + b"\x7f" * 4)
+                mean, mean_blob = await upload_leaf_sum(cluster, task)
+                mean_blobs.append(mean_blob)
             inputs, data = await check_model(cluster, data, mean)
         await wait_until(lambda: not cluster.list_holders(mean_blobs[0]))
 
@@ -97,9 +97,42 @@ async def test_model_is_built_while_a_builder_is_paused(cluster):
     data = await cluster.client.fetch_blob(cluster.pool.genesis.initial_model)
     await cluster.reveal_before_seal(2)
     async for task in cluster.answer_tasks():
-        mean, _ = await upload_root_sum(cluster, task)
-        (holder,) = (await cluster.coordinator.get_status()).mean.holders
+        mean, _ = await upload_leaf_sum(cluster, task)
+        (holder,) = (await cluster.wait_for_status(lambda status: status.mean)).mean.holders
         cluster.processes.pause_node(min(set(cluster.names) - {holder}))
+    await check_model(cluster, data, mean)
+
+
+async def test_candidates_are_stored_during_the_vote_and_the_loser_is_deleted(cluster):
+    def list_permanent_digests():
+        directories = map(cluster.pool.get_node_directory, cluster.names)
+        return {path.name for item in directories for path in item.glob("blobs-v1/permanent-*/*")}
+
+    earlier_digests = list_permanent_digests()
+    await cluster.reveal_before_seal(2, step_candidates=(600, 1200))
+    async for task in cluster.answer_tasks():
+        await upload_leaf_sum(cluster, task)
+        await wait_until(lambda: len(list_permanent_digests() - earlier_digests) == 3)
+        for digest in list_permanent_digests() - earlier_digests:
+            blob = BlobRef(digest, 0)
+            await wait_until(lambda blob=blob: len(cluster.list_holders(blob, "permanent-*")) == 3)
+    header = await cluster.coordinator.get_header(cluster.round_number, wait=True)
+    expected = earlier_digests | {header.model.digest, header.velocity.digest}
+    await wait_until(lambda: list_permanent_digests() == expected)
+
+
+async def test_another_node_logs_the_mean_of_a_killed_one(cluster):
+    data = await cluster.client.fetch_blob(cluster.pool.genesis.initial_model)
+    await cluster.reveal_before_seal(2)
+    async for task in cluster.answer_tasks():
+        mean, blob = await upload_leaf_sum(cluster, task)
+        first = (await cluster.wait_for_status(lambda status: status.mean)).mean
+        await wait_until(lambda blob=blob: len(cluster.list_holders(blob)) == 3)
+        (item,) = (await cluster.coordinator.get_mean_inputs(cluster.round_number, 0)).sums
+        await wait_until(lambda item=item: len(cluster.list_holders(item.blob)) == 3)
+        cluster.processes.kill_node(first.holders[0])
+        status = await cluster.wait_for_status(lambda status, first=first: status.mean != first)
+        assert status.mean.digest == blob.digest
     await check_model(cluster, data, mean)
 
 
@@ -112,7 +145,24 @@ async def test_sum_upload_passes_dead_and_paused_nodes(cluster):
     cluster.processes.pause_node(first_name)
     cluster.processes.kill_node(second_name)
     await cluster.client.upload_sum(message, data)
-    assert list(cluster.pool.get_node_directory(third_name).glob("blobs-v1/relayed-*/*"))
+    assert list(
+        cluster.pool.get_node_directory(third_name).glob(f"blobs-v1/*/{message.body.digest}")
+    )
+
+
+async def test_refused_uploads_of_a_validator_take_bounded_disk_space(single_node_cluster):
+    cluster = single_node_cluster
+    await cluster.reveal_before_seal(1)
+    task = await anext(cluster.answer_tasks())
+    total, stored_count = await cluster.compute_sum(task), 0
+    for offset in range(1, MAX_UNCHECKED_UPLOADS + 3):
+        data = tensors.encode_sum(total + offset)
+        with pytest.raises(RefusedError, match="not_assigned"):
+            await cluster.client.upload_sum(
+                cluster.sign_sum(replace(task, task_id=999), data), data
+            )
+        stored_count += len(cluster.list_holders(BlobRef(compute_digest(data), len(data))))
+    assert stored_count == MAX_UNCHECKED_UPLOADS
 
 
 async def test_invalid_sums_are_refused_and_a_wrong_one_yields_no_mean(single_node_cluster):

@@ -364,7 +364,7 @@ class StorageCluster:
         return compute_weighted_sum(self.spec.value_count, terms)
 
     async def answer_tasks(self):
-        """Answer tasks until the round is final; yield the task of the root sum to the caller."""
+        """Answer tasks until the round is final; yield each sum that storage nodes join."""
         number, client = self.round_number, self.coordinator
         opening, challenge = await client.get_opening(number), await client.get_challenge(number)
         validator = ScriptedValidator(self.pool.pool_id, opening, VALIDATOR, self.spec)
@@ -379,7 +379,7 @@ class StorageCluster:
                 elif isinstance(task, tasks.GradientTask):
                     values = np.ones(self.spec.value_count, np.int16)
                     await self.upload_sum(task, values, message.body.subject)
-                elif task.divisor and validator.feed.scoring:
+                elif not (task.divisor or task.part_length):
                     yield task
                 else:
                     await self.upload_sum(task, await self.compute_sum(task))

@@ -124,7 +124,12 @@ async def wait_for_status(client, predicate):
 
 
 async def store_model(client, number):
-    """Log the model of round `number` as soon as it has a recipe."""
+    """Log the mean and the model of round `number` as soon as their inputs are known."""
+    inputs = tasks.MeanInputs()
+    with contextlib.suppress(RefusedError):  # a round without an accepted update is over
+        while not inputs.total_weight:
+            inputs = await client.get_mean_inputs(number, inputs.version)
+        await client.append_entries([world.build_mean(number, inputs)])
     status = await wait_for_status(
         client, lambda item: item.recipe or item.phase is Phase.FINAL or item.round_number > number
     )

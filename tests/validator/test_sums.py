@@ -1,5 +1,6 @@
 """A validator's sums over files, byte ranges and coordinate ranges."""
 
+import asyncio
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,12 +12,12 @@ from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.tasks import SumInput, SumTask
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.genesis import BlobRef, TensorSpec
-from hearthline.validator.sums import compute_sum
+from hearthline.validator.sums import SumComputer
 
 SPEC = replace(world.SPEC, layout=(TensorSpec("adapter", (10,)),))
 
 
-async def test_leaves_ranges_and_root_give_the_exact_weighted_sum():
+async def test_leaves_and_ranges_give_the_exact_weighted_sum():
     files = {}
 
     def store_file(data):
@@ -31,7 +32,9 @@ async def test_leaves_ranges_and_root_give_the_exact_weighted_sum():
         downloads = SimpleNamespace(
             fetch_update=fetch_file, fetch_blob=fetch_file, fetch_part=fetch_file
         )
-        return await compute_sum(SPEC, downloads, SumTask(0, tuple(inputs), start, count, 0, 0))
+        async with asyncio.TaskGroup() as group:
+            sums = SumComputer(SPEC, downloads, group, has_previews=False)
+            return await sums.compute_sum(SumTask(0, tuple(inputs), start, count, 0, 0))
 
     updates = np.random.default_rng(0).integers(-32768, 32768, (2, 10), np.int16)
     leaves = []  # with the bytes per value: the first sum fits int16
@@ -39,7 +42,7 @@ async def test_leaves_ranges_and_root_give_the_exact_weighted_sum():
         blob = store_file(encode_update(SPEC, values, np.zeros(1, np.int32)))
         total = await run_task([SumInput(blob, 0, 10, weight, sequence_count=1)])
         leaves.append((store_file(encode_sum(total)), item_size))
-    root_inputs = [SumInput(leaves[0][0], 0, 10)]
+    total = []
     for start, count in ((0, 6), (6, 4)):
         parts = [
             SumInput(
@@ -47,6 +50,28 @@ async def test_leaves_ranges_and_root_give_the_exact_weighted_sum():
             )
             for blob, size in leaves
         ]
-        blob = store_file(encode_sum(await run_task(parts, start, count)))
-        root_inputs.append(SumInput(blob, start, count))
-    assert (await run_task(root_inputs)).tolist() == ([2, 1023] @ updates.astype(int)).tolist()
+        total += (await run_task(parts, start, count)).tolist()
+    assert total == ([1, 1023] @ updates.astype(int)).tolist()
+
+
+async def test_announced_inputs_are_downloaded_once_unless_their_holder_changes():
+    fetched = []
+
+    async def fetch_blob(blob):
+        fetched.append(blob)
+        if blob.holders == ("dead",):
+            await asyncio.Event().wait()
+        return encode_sum(np.full(10, int(blob.digest)))
+
+    kept, lost, omitted, replacement = (
+        SumInput(BlobRef(digest, 0, (holder,)), 0, 10)
+        for digest, holder in (("1", "live"), ("2", "dead"), ("4", "dead"), ("2", "live"))
+    )
+    async with asyncio.TaskGroup() as group:
+        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group, has_previews=False)
+        for item in (kept, lost, omitted):
+            sums.prefetch_input(0, item)
+        await asyncio.sleep(0)
+        total = await sums.compute_sum(SumTask(0, (kept, kept, replacement), 0, 10, 0, 0))
+    assert total.tolist() == [4] * 10
+    assert fetched == [item.blob for item in (kept, lost, omitted, replacement)]

@@ -29,7 +29,7 @@ from hearthline.compat.v1 import views
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.committees.messages import FeedRequest, Report, SumClaim
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
-from hearthline.protocol.committees.tasks import Feed
+from hearthline.protocol.committees.tasks import Feed, MeanInputs
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, sign_message
 from hearthline.protocol.entries import CommitEntry, OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
@@ -276,6 +276,13 @@ class CoordinatorClient(StatusClient):
     async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
         """Return whether a reveal is logged, refused or acceptable. Needs a token."""
         return (await self.send_request("/internal/v1/reveal-checks", list[Outcome], [message]))[0]
+
+    async def get_mean_inputs(self, round_number: int, known_version: int) -> MeanInputs:
+        """Wait briefly for another version of the mean's inputs. Needs a token."""
+        wait_ms = self.choose_wait_ms()
+        query = f"known_version={known_version}&wait_ms={wait_ms}"
+        path = f"/internal/v1/rounds/{round_number}/mean-inputs?{query}"
+        return await self.send_request(path, MeanInputs, wait_ms=wait_ms)
 
     async def check_sum(self, message: Signed[SumClaim]) -> Outcome:
         """Return whether a sum claim is acceptable. Needs a token."""

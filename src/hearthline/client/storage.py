@@ -30,17 +30,18 @@ from hearthline.client.storage_transport import (
 )
 from hearthline.client.warmup import warm_reader
 from hearthline.pool.files import compute_blob_ref
-from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.messages import SumClaim
-from hearthline.protocol.crypto import Count, Digest, Signed
+from hearthline.protocol.crypto import Count, Digest, Signed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.genesis import BlobRef, ModelSpec, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.placement import COPYSET_SIZE
 
 ResultT = TypeVar("ResultT")
 
+JOIN_NODE_COUNT = 3
 MAX_ITEM_COUNT = 4096
 MAX_ITEMS_SIZE = 2**24
 
@@ -103,6 +104,15 @@ class StorageClient(StorageTransport):
         names = [*self.sort_by_distance(names), *self.sort_by_distance(self.urls)]
         description = f"the sum of task {message.body.task_id}"
         await self._run_hedged(names, run_attempt, description, _SUM_STALL_TIMEOUT_S)
+
+    def rank_join_nodes(self, spec: ModelSpec, round_number: int) -> list[str]:
+        """Return one live node of each host; the first JOIN_NODE_COUNT derive the round's mean.
+
+        The roots of its relay tree come first, since they are connected to all nodes.
+        """
+        parents = self.placement.build_relay_tree(build_mean_header(spec)[1])
+        names = self.rank_live_nodes(hash_tagged("join-nodes", round_number))
+        return self.placement.spread_nodes(sorted(names, key=lambda name: bool(parents[name])))
 
     async def upload_public_file(self, path: Path) -> BlobRef:
         """Store the file at `path` permanently. This needs `peer_token`."""

@@ -18,6 +18,7 @@ from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
 from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.committees.messages import SumClaim
+from hearthline.protocol.committees.tasks import MeanInputs
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.entries import (
     CommitEntry,
@@ -29,6 +30,7 @@ from hearthline.protocol.entries import (
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Commit, Receipt, Reveal
 from hearthline.protocol.records import RoundRecord, StorageKeys
+from hearthline.service.relay import LongPollQuery
 
 Entries = Annotated[
     list[StorageEntry | OperatorEntry], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)
@@ -41,6 +43,11 @@ ENDPOINTS = EndpointTable()
 
 class _EntriesQuery(msgspec.Struct):
     idempotency_key: Identifier | None = None
+
+
+class _MeanInputsQuery(LongPollQuery):
+    round_number: Count
+    known_version: Count = 0
 
 
 class _FileQuery(msgspec.Struct):
@@ -126,6 +133,23 @@ async def check_sum(coordinator: Coordinator, message: Signed[SumClaim]) -> Outc
     """Check a sum claim without logging it."""
     (outcome,) = await coordinator.submissions.check_uploads([message])
     return outcome
+
+
+@ENDPOINTS.add_endpoint(
+    "GET", "/internal/v1/rounds/{round_number}/mean-inputs", MeanInputs, caller="storage"
+)
+async def get_mean_inputs(coordinator: Coordinator, parameters: _MeanInputsQuery) -> MeanInputs:
+    """Wait up to `wait_ms` for the sums of the open round's mean to differ from `known_version`."""
+    replica, number = coordinator.replica, parameters.round_number
+
+    def has_changed() -> bool:
+        if replica.is_round_over(number):
+            raise RefusedError(ErrorCode.WRONG_ROUND, f"round {number} is over")
+        return replica.machine.get_mean_inputs(number).version != parameters.known_version
+
+    timeout_s = parameters.wait_ms / 1000
+    await coordinator.reader.wait_until(has_changed, replica.waiters, "applied", timeout_s)
+    return replica.machine.get_mean_inputs(number)
 
 
 @ENDPOINTS.add_endpoint("PUT", "/internal/v1/held-out/{digest}", Accepted)

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from hearthline.protocol.committees.entries import ReportEntry, SchedulerEntry, SumEntry
+from hearthline.protocol.committees.entries import MeanEntry, ReportEntry, SchedulerEntry, SumEntry
 from hearthline.protocol.crypto import Count, PublicKey, Signed
 from hearthline.protocol.genesis import BlobRef, Configuration, DataSegment, RowTree, StorageNode
 from hearthline.protocol.log_entry import LogEntry
@@ -165,7 +165,7 @@ class SkipRounds(LogEntry, frozen=True):
     next_round_number: Count
 
 
-StorageEntry = RevealEntry | SumEntry | ModelEntry | HeartbeatEntry
+StorageEntry = RevealEntry | SumEntry | MeanEntry | ModelEntry | HeartbeatEntry
 OperatorEntry = (
     SetParameters
     | SetPaused

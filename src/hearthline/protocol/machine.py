@@ -8,9 +8,9 @@ import msgspec
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.sketch import SKETCH_SIZE
 from hearthline.protocol.committees.committees import Committees
-from hearthline.protocol.committees.entries import ReportEntry, SchedulerEntry, SumEntry
+from hearthline.protocol.committees.entries import MeanEntry, ReportEntry, SchedulerEntry, SumEntry
 from hearthline.protocol.committees.records import TreeView
-from hearthline.protocol.committees.tasks import Feed
+from hearthline.protocol.committees.tasks import Feed, MeanInputs
 from hearthline.protocol.crypto import PublicKey, Signed, derive_seed
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import compute_pool_id, decode_genesis
@@ -231,6 +231,12 @@ class StateMachine:
             return Feed([], is_finished=round_number < self.pool.next_round_number)
         return Feed(self._round.committees.get_feed(key, cursor), is_finished=False)
 
+    def get_mean_inputs(self, round_number: int) -> MeanInputs:
+        """Return the finished sums of the mean, or none unless round `round_number` is open."""
+        round_ = self._round
+        merge = round_.committees.merge if round_ and round_.number == round_number else None
+        return merge.inputs if merge else MeanInputs()
+
     def pop_notified_validators(self) -> set[PublicKey]:
         """Return the validators whose feeds have grown since the last call."""
         return self._round.committees.pop_notified_validators() if self._round else set()
@@ -285,6 +291,9 @@ class StateMachine:
                 self.pool.storage_health.process_heartbeat(entry, self.time_ms)
             case entries.StorageStopped():
                 self.pool.storage_health.process_stop(entry)
+            case MeanEntry():
+                if self._round is not None and self._round.number == entry.round_number:
+                    self._round.process_mean(entry)
             case entries.ModelEntry():
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.process_model(entry)

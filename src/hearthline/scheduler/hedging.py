@@ -1,55 +1,22 @@
 """Decides when a task's awaited assignees are probably absent, and how many more to draw.
 
-Lateness is measured against the assignees that have answered, and against the pool's parameters
-only until some have. Drawing more validators in a pool that is merely slow would slow it further.
+An assignee is late only in comparison with its peers. Drawing more validators in a pool that is
+merely slow would slow it further, so without progress the draws grow only slowly.
 """
 
-import itertools
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
 
 from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.audits import Audit
-from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
 
-SHORT_LEAF_DIVISOR = 16  # backups for a sixteenth of the leaves add about 3% to the work
-BACKUP_DIVISOR = 32  # a wave's first limit on backups, as a share of its assignments
-MAX_DOUBLING_COUNT = 20
-LATENCY_SAMPLE_COUNT = 15
-
-
-def plan_draws(committees: Committees) -> Iterator[tuple[OpenTask, int]]:
-    """Yield each task that needs further draws, with their number."""
-    registry, attempt = committees.registry, committees.attempt
-    counts: dict[OpenTask, int] = {}
-    agreements: dict[Progress, list[Agreement]] = defaultdict(list)
-    for task in registry.open_tasks.values():
-        if isinstance(task, Agreement):
-            agreements[task.progress].append(task)
-        elif isinstance(task, Audit):
-            counts[task] = _count_auditors(task)
-        elif isinstance(task, Vote) and attempt and task is not attempt.evaluation:
-            counts[task] = _count_voters(task)
-    for progress, tasks in agreements.items():
-        counts |= _count_backups(progress, tasks)
-    if attempt is not None:
-        open_tasks = set(registry.open_tasks.values())
-        gradient_sums = [attempt.gradients.total] if attempt.gradients.total else []
-        for sums in (gradient_sums, *attempt.tree.levels):
-            counts |= _count_sum_assignees(sums, open_tasks)
-    return (item for item in counts.items() if item[1] and item[0].draw_count < len(registry.keys))
-
-
-def estimate_sum_ms(task: Sum, *, has_inputs: bool = False) -> int:
-    """Return the transfer time of `task`; its output has up to 4 bytes per value."""
-    sizes = ((item.part or item.blob).size for item in task.task.inputs if not has_inputs)
-    return task.registry.costs.estimate_transfer_ms(4 * task.layout.value_count + sum(sizes))
+BACKUP_DIVISOR = 16  # a wave's first budget of backups, as a share of a full wave's assignments
+SPARE_BACKUP_COUNT = 2  # so that one backup may be absent too
 
 
 def _compute_idle_ms(task: OpenTask, validator: int) -> int:
@@ -59,17 +26,8 @@ def _compute_idle_ms(task: OpenTask, validator: int) -> int:
     return registry.clock_ms - (start_ms if answer_ms is None else max(start_ms, answer_ms))
 
 
-def _compute_latency_ms(tasks: Iterable[OpenTask]) -> int | None:
-    """Return the median latency of the answers to `tasks`."""
-    samples = [
-        answered_ms - task.assigned_ms[validator]
-        for task in tasks
-        for validator, answered_ms in task.answered_ms.items()
-    ]
-    return statistics.median_high(samples) if samples else None
-
-
-def _count_auditors(audit: Audit) -> int:
+def count_auditors(audit: Audit) -> int:
+    """Return the further draws that `audit` needs."""
     registry, parameters = audit.registry, audit.registry.parameters
     if not audit.has_budget:
         return 0
@@ -84,102 +42,101 @@ def _count_auditors(audit: Audit) -> int:
     return audit.count_missing(absent) if absent else 0
 
 
-def _count_voters(vote: Vote) -> int:
+def count_voters(vote: Vote) -> int:
+    """Return the further draws that `vote` needs."""
     parameters, is_gradient = vote.registry.parameters, isinstance(vote, GradientVote)
     timeout_ms = parameters.task_timeout_ms + 2 * vote.question.work_ms
-    if 3 * len(vote.answered_ms) >= len(vote.assigned_ms):
-        latency_ms = _compute_latency_ms([vote]) or 0
-        timeout_ms = min(timeout_ms, parameters.hedge_delay_ms + 2 * latency_ms)
+    if vote.answered_ms and 3 * len(vote.answered_ms) >= len(vote.assigned_ms):
+        latencies_ms = (end_ms - vote.assigned_ms[v] for v, end_ms in vote.answered_ms.items())
+        timeout_ms = min(
+            timeout_ms, parameters.hedge_delay_ms + 2 * statistics.median_high(latencies_ms)
+        )
     absent = {item for item in vote.awaited if _compute_idle_ms(vote, item) > timeout_ms}
     if not (count := vote.count_missing(absent)):
         return 0
     return count + count // 2 if is_gradient else max(count, vote.draw_count // 2)
 
 
-def _count_backups(progress: Progress, tasks: list[Agreement]) -> dict[OpenTask, int]:
-    """Replace members that are known to be absent at once, even while their wave is open."""
-    registry = tasks[0].registry
-    parameters, clock_ms = registry.parameters, registry.clock_ms
-    unresponsive = registry.unresponsive
-    backup_count = sum(
-        max(0, len(task.assigned_ms.keys() - registry.suspended) - parameters.committee_size)
-        for task in tasks
-        if task.draw_count > parameters.committee_size
-    )
-    tasks = [
-        task
-        for task in tasks
-        if (task.due_ms or not unresponsive.isdisjoint(task.assigned_ms)) and not task.has_quorum
-    ]
-    leaf_count = progress.assignment_count // parameters.committee_size
-    # Members may be replaced before they are due only if few leaves wait for them.
-    is_wave_over, replaced_ms = False, -1
-    if progress.start_ms is not None and progress.end_ms is not None:
-        is_wave_over = clock_ms >= max(
-            progress.end_ms, progress.start_ms + parameters.hedge_delay_ms
-        )
-        if is_wave_over and SHORT_LEAF_DIVISOR * len(tasks) <= leaf_count:
-            replaced_ms = progress.start_ms
-    delay_ms = parameters.task_timeout_ms // (2 if is_wave_over else 1)
-    due_ms = clock_ms - (parameters.hedge_delay_ms if replaced_ms >= 0 else delay_ms)
-    if progress.end_ms is not None and not is_wave_over:
-        due_ms = -1  # the wave's own pace overrides the estimates
-    counts: dict[Agreement, int] = {}
-    for task in tasks:
-        absent = {
-            item
-            for item in task.awaited
-            if item in unresponsive
-            or task.assigned_ms[item] <= replaced_ms
-            or task.due_ms.get(item, clock_ms) < due_ms
-        }
-        if count := task.count_missing(absent):
-            counts[task] = count + 2 * is_wave_over  # so that one of the backups may be absent too
-    budget = _compute_backup_limit(progress, tasks) - backup_count if counts else 0
-    allowed_counts: dict[OpenTask, int] = {}
-    for task in sorted(counts, key=lambda task: task.draw_count):
-        if budget > 0:
-            allowed_counts[task] = min(counts[task], parameters.committee_size)
-            budget -= allowed_counts[task]
-    return allowed_counts
+def estimate_sum_ms(task: Sum) -> int:
+    """Return the transfer time of the latest assignee; an output has up to 4 bytes per value."""
+    holder_count = 0 if task.is_splittable else len(task.holders) + len(task.spare_holders)
+    inputs = task.task.inputs if task.draw_count > holder_count else ()
+    size = 4 * task.layout.value_count + sum((item.part or item.blob).size for item in inputs)
+    return task.registry.costs.estimate_transfer_ms(size)
 
 
-def _compute_backup_limit(progress: Progress, tasks: list[Agreement]) -> int:
-    """Return how many backups the open tasks of one wave may have.
+def count_sum_assignees(task: Sum) -> int:
+    """Return the further draws that `task` needs: about as many as it has, once it is late."""
+    registry, parameters, assigner = task.registry, task.registry.parameters, task.assigner
+    if not task.terms:
+        return 0
+    latencies_ms, draw_times_ms = task.cohort.latencies_ms, set(task.assigned_ms.values())
+    if len(draw_times_ms) == 1 and not any(map(assigner.is_reliable, task.awaited)):
+        timeout_ms = parameters.hedge_delay_ms
+    elif len(draw_times_ms) <= 2 and len(latencies_ms) >= task.cohort.open_count:
+        peer_ms = latencies_ms[len(latencies_ms) * 3 // 4]
+        timeout_ms = parameters.hedge_delay_ms + peer_ms * 5 // 4
+    else:
+        timeout_ms = parameters.task_timeout_ms // 3 + estimate_sum_ms(task)
+        timeout_ms *= len(draw_times_ms) * task.cohort.open_count.bit_length()
+    if task.awaited and registry.clock_ms < max(draw_times_ms) + timeout_ms:
+        return 0
+    return min(task.draw_count + 1, parameters.committee_size)
 
-    Slow members look absent, and their backups make further members slow. The limit therefore
-    starts low, and doubles only as the wave takes multiples of the time that its majority needed.
-    """
-    registry = tasks[0].registry
-    parameters, clock_ms = registry.parameters, registry.clock_ms
-    limit = -(-parameters.seats_per_validator * len(registry.keys) // BACKUP_DIVISOR)
+
+class BackupPlanner:
+    """Draws backups for the committees without a quorum, within a budget for each wave."""
+
+    def __init__(self) -> None:
+        self._counts: dict[Progress, dict[int, int]] = defaultdict(dict)  # planned, by task ID
+
+    def count_backups(self, task: Agreement) -> int:
+        """Return the further draws that `task` needs and its wave can afford."""
+        if task.has_quorum:
+            return 0
+        registry, parameters, progress = task.registry, task.registry.parameters, task.progress
+        budget = -(-parameters.seats_per_validator * len(registry.keys) // BACKUP_DIVISOR)
+        awaited, overdue_ms, spare_count = task.awaited, _compute_overdue_ms(task), 0
+        if overdue_ms is None:
+            absent = {item for item in awaited if registry.statistics[item].missed_count}
+        elif progress.end_ms is None:  # no majority has reported, and perhaps none will
+            budget += overdue_ms // (parameters.task_timeout_ms + progress.work_ms)
+            absent = {item for item in awaited if _is_absent(task, item)}
+        else:
+            budget *= 1 + overdue_ms // max(1, parameters.hedge_delay_ms, progress.active_ms)
+            absent = {item for item in awaited if _is_absent(task, item)}
+            spare_count = SPARE_BACKUP_COUNT
+        if not (count := task.count_missing(absent)):
+            return 0
+        counts = self._counts[progress]
+        count = min(count + spare_count, parameters.committee_size)
+        total = len(task.assigned_ms.keys() - registry.suspended) + count - len(task.members)
+        if total > counts.get(task.task_id, 0):
+            if sum(counts.values()) >= budget:
+                return 0
+            counts[task.task_id] = total
+        return count
+
+
+def _compute_overdue_ms(task: Agreement) -> int | None:
+    """Return for how long the wave of `task` has been over or stalled, if it has."""
+    progress, parameters = task.progress, task.registry.parameters
     if progress.start_ms is None:
-        return limit
-    if (end_ms := progress.end_ms) is None:  # no majority has reported, and perhaps none will
-        end_ms = max(progress.start_ms, *(item.last_answer_ms or 0 for item in registry.statistics))
-    period_ms = max(1, parameters.hedge_delay_ms, (end_ms - progress.start_ms) // 2)
+        return None
     if progress.end_ms is None:
-        period_ms += 2 * parameters.task_timeout_ms
-    return limit << min(MAX_DOUBLING_COUNT, max(0, clock_ms - end_ms) // period_ms)
+        end_ms = progress.report_ms + progress.work_ms + parameters.task_timeout_ms
+    else:
+        end_ms = max(progress.end_ms, progress.start_ms + parameters.hedge_delay_ms)
+    return task.registry.clock_ms - end_ms if task.registry.clock_ms >= end_ms else None
 
 
-def _count_sum_assignees(sums: list[Sum], open_tasks: set[OpenTask]) -> dict[OpenTask, int]:
-    """Double the assignees of the slow ones among `sums`, which are of one kind."""
-    open_sums = [task for task in sums if task in open_tasks]
-    done_sums = (task for task in reversed(sums) if task not in open_tasks)
-    latency_ms = _compute_latency_ms(itertools.islice(done_sums, LATENCY_SAMPLE_COUNT))
-    counts: dict[OpenTask, int] = {}
-    for task in open_sums:
-        parameters, unused_count = task.registry.parameters, len(task.holders) - task.draw_count
-        idle_ms = min((_compute_idle_ms(task, item) for item in task.awaited), default=None)
-        if idle_ms is not None and idle_ms < parameters.hedge_delay_ms:
-            continue
-        work_ms = estimate_sum_ms(task, has_inputs=unused_count > 0)
-        slow_ms = parameters.task_timeout_ms // 3 if latency_ms is None else latency_ms * 3 // 2
-        timeout_ms = max(slow_ms, parameters.hedge_delay_ms + work_ms)
-        if task.draw_count >= (len(task.holders) or parameters.committee_size):
-            timeout_ms = (parameters.task_timeout_ms + work_ms) * -(-task.draw_count // 8)
-        if idle_ms is None or idle_ms >= timeout_ms:
-            count = min(task.draw_count + 1, parameters.committee_size)
-            counts[task] = min(count, unused_count) if unused_count > 0 else count
-    return counts
+def _is_absent(task: Agreement, validator: int) -> bool:
+    """Return whether `validator` has had as long as the other assignees of an overdue wave."""
+    registry, progress, assigned_ms = task.registry, task.progress, task.assigned_ms[validator]
+    assert progress.start_ms is not None
+    if assigned_ms <= progress.start_ms or validator in registry.unresponsive:
+        return True
+    has_majority = progress.end_ms is not None
+    peer_ms = progress.active_ms if has_majority else registry.parameters.task_timeout_ms
+    due_ms = max(task.due_ms[validator], assigned_ms + peer_ms)
+    return registry.clock_ms > due_ms + registry.parameters.hedge_delay_ms

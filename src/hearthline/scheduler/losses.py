@@ -3,111 +3,103 @@
 from collections import Counter
 
 from hearthline.protocol.committees.attempt import Attempt
-from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.entries import ReissueTask, RestartAttempt, SchedulerEntry
+from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.sums import Sum, SumTerm
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.machine import StateMachine
 from hearthline.scheduler.hedging import estimate_sum_ms
 
-UNEXPLAINED_TIMEOUT_COUNT = 4  # after which a sum is recomputed although its holder seems healthy
-MAX_BACKOFF_EXPONENT = 5
-
-
-def _get_last_answer_ms(task: Sum) -> int:
-    """Return when any validator last answered any task in the round of `task`."""
-    return max(item.last_answer_ms or 0 for item in task.registry.statistics)
+STALL_TIMEOUT_COUNT = 4  # without any answer, after which inputs on healthy nodes count as lost
 
 
 class LossDetector:
-    """Recomputes the inputs of stalled work, sooner if their storage node has failed."""
+    """Recomputes a needed sum at once if its storage node fails, and else when the round stalls."""
 
     def __init__(self) -> None:
-        self._clock_ms = 0
-        self._lost_upload_counts: Counter[str] = Counter()
+        self._lost_upload_counts: Counter[str] | None = None
         self._failure_ms: dict[str, int] = {}  # when each storage node last failed
-        self._reissued_ids: dict[Sum, set[int]] = {}
+        self._stall_ms = self._stall_count = 0
 
-    def plan_recovery(self, machine: StateMachine, committees: Committees) -> list[SchedulerEntry]:
+    def plan_recovery(self, machine: StateMachine) -> list[SchedulerEntry]:
         """Return the entries that replace lost results."""
-        self._clock_ms, down_nodes = committees.clock_ms, machine.get_down_storage_nodes()
-        for name, node in machine.pool.storage_health.nodes.items():
-            if name in down_nodes or node.lost_upload_count > self._lost_upload_counts[name]:
-                self._failure_ms[name] = self._clock_ms
-                self._lost_upload_counts[name] = node.lost_upload_count
-        if (attempt := committees.attempt) is None:
+        committees = machine.committees
+        if not (committees and (attempt := committees.attempt) and (merge := committees.merge)):
             return []
-        number = committees.registry.opening.round_number
-        if self._are_gradients_lost(attempt):
-            return [RestartAttempt(number, committees.attempt_index)]
-        sums = [task for task in committees.registry.open_tasks.values() if isinstance(task, Sum)]
-        lost = self._list_lost_inputs(sums) + self._list_lost_results(attempt)
-        lost += filter(self._are_uploads_lost, sums)
-        for task in lost:
-            self._reissued_ids.setdefault(task, set()).add(task.task_id)
+        self._record_failures(machine, committees.clock_ms)
+        number, gradient = committees.registry.opening.round_number, attempt.gradients.total
+        if gradient is None:
+            return []
+        if gradient.is_open and not attempt.is_scored:
+            opened_ms = min(attempt.gradients.votes[0].assigned_ms.values())
+            is_lost = any(self._has_failed(item.blob, opened_ms) for item in gradient.task.inputs)
+            if is_lost and self._is_stalled(attempt, [gradient], 1):
+                return [RestartAttempt(number, committees.attempt_index)]
+            if not gradient.entry and self._is_stalled(attempt, [gradient], STALL_TIMEOUT_COUNT**2):
+                return [RestartAttempt(number, committees.attempt_index)]
+        lost = self._list_lost_sums(attempt, merge) + self._list_stalled_sums(attempt, merge)
         return [ReissueTask(number, task.task_id) for task in dict.fromkeys(lost)]
 
-    def _has_holder_failed(self, blob: BlobRef, since_ms: int) -> bool:
+    def _record_failures(self, machine: StateMachine, clock_ms: int) -> None:
+        health = machine.pool.storage_health
+        counts = Counter({name: node.lost_upload_count for name, node in health.nodes.items()})
+        restarted = counts - (self._lost_upload_counts or counts)
+        silent = health.get_silent_nodes(machine.parameters.storage_timeout_ms)
+        self._failure_ms |= dict.fromkeys(silent.union(restarted), clock_ms)
+        self._lost_upload_counts = counts
+
+    def _has_failed(self, blob: BlobRef, since_ms: int) -> bool:
         return all(self._failure_ms.get(name, -1) >= since_ms for name in blob.holders)
 
-    def _is_lost(self, task: Sum, needed_ms: int, timeout_ms: int) -> bool:
-        """Return whether the result of `task`, needed since `needed_ms`, is probably lost."""
-        if task.is_open or task.entry is None:
-            return False
-        if not self._has_holder_failed(task.entry.blob, task.entry_ms):
-            timeout_ms += task.registry.parameters.task_timeout_ms
-            timeout_ms *= UNEXPLAINED_TIMEOUT_COUNT
-        reissue_count = len(self._reissued_ids.get(task, set()) - {task.task_id})
-        timeout_ms <<= min(reissue_count, MAX_BACKOFF_EXPONENT)
-        return self._clock_ms >= max(needed_ms, task.entry_ms) + timeout_ms
+    def _is_lost(self, task: Sum) -> bool:
+        entry = None if task.is_open else task.entry
+        return entry is not None and self._has_failed(entry.blob, task.entry_ms)
 
-    def _are_uploads_lost(self, task: Sum) -> bool:
-        """Return whether every validator has been drawn for `task` long ago."""
-        if task.draw_count < len(task.registry.keys):
-            return False
-        timeout_ms = task.registry.parameters.task_timeout_ms + estimate_sum_ms(task)
-        idle_ms = self._clock_ms - max(task.assigned_ms.values(), default=0)
-        return idle_ms >= UNEXPLAINED_TIMEOUT_COUNT**2 * timeout_ms
+    def _is_stalled(self, attempt: Attempt, sums: list[Sum], timeout_count: int) -> bool:
+        """Return whether no validator has answered for `timeout_count` times the work in `sums`."""
+        registry = attempt.context.registry
+        start_ms = max(attempt.assigner.progress_ms, attempt.waves.closed_ms, self._stall_ms)
+        idle_ms = registry.clock_ms - max(start_ms, registry.last_answer_ms)
+        work_ms = max(map(estimate_sum_ms, sums), default=0) + 4 * attempt.context.download_ms
+        timeout_ms = registry.parameters.task_timeout_ms + work_ms
+        return idle_ms >= timeout_count * (1 + self._stall_count) * timeout_ms
 
-    def _list_lost_inputs(self, open_sums: list[Sum]) -> list[Sum]:
-        lost = []
-        for task in (item for item in open_sums if item.assigned_ms and not item.holders):
-            needed_ms = min(task.assigned_ms.values())
-            timeout_ms = task.registry.parameters.hedge_delay_ms + estimate_sum_ms(task)
-            if self._clock_ms >= needed_ms + timeout_ms:
-                sources = (term.source for term in task.terms if isinstance(term, SumTerm))
-                lost += [item for item in sources if self._is_lost(item, needed_ms, timeout_ms)]
-        return lost
+    def _list_lost_sums(self, attempt: Attempt, merge: RangeMerge) -> list[Sum]:
+        """Return the sums on failed nodes that a range sum or the mean waits for."""
+        lost = [
+            task
+            for name in sorted(self._failure_ms)
+            for task in attempt.assigner.stored.get(name, ())
+            if self._is_lost(task)
+        ]
+        # The nodes that join the sums have usually copied them already.
+        is_mean_late = (
+            bool(lost and merge.inputs.total_weight)
+            and (merge.mean is None or self._has_failed(merge.mean, attempt.assigner.progress_ms))
+            and self._is_stalled(attempt, [], 1)
+        )
+        return [
+            task
+            for task in lost
+            if any(item.is_open for item in task.consumers)
+            or (is_mean_late and task in merge.outputs)
+        ]
 
-    def _list_lost_results(self, attempt: Attempt) -> list[Sum]:
-        """Return the mean or the pooled gradient if the sealed round has stalled on it."""
-        task = attempt.tree.root if attempt.is_scored else attempt.gradients.total
-        if task is None or not attempt.tree.is_sealed:
+    def _list_stalled_sums(self, attempt: Attempt, merge: RangeMerge) -> list[Sum]:
+        """Return every sum that a stalled round may wait for: a healthy node can lose a file."""
+        registry, gradient = attempt.context.registry, attempt.gradients.total
+        assert gradient is not None
+        needed = [gradient] if attempt.waves.unlocked_count else []
+        count = 1 if needed and self._is_lost(gradient) else STALL_TIMEOUT_COUNT
+        if not self._is_stalled(attempt, [], count):
             return []
-        parameters = task.registry.parameters
-        timeout_ms = parameters.task_timeout_ms + 4 * attempt.context.download_ms
-        timeout_ms += (
-            len(task.registry.opening.procedure.step_candidates) * parameters.evaluation_time_ms
-        )
-        return (
-            [task]
-            if self._is_lost(
-                task, max(attempt.waves.closed_ms, _get_last_answer_ms(task)), timeout_ms
-            )
-            else []
-        )
-
-    def _are_gradients_lost(self, attempt: Attempt) -> bool:
-        task = attempt.gradients.total
-        if task is None or not task.is_open or not task.assigned_ms or attempt.is_scored:
-            return False
-        timeout_ms = task.registry.parameters.task_timeout_ms + estimate_sum_ms(task)
-        opened_ms = min(attempt.gradients.votes[0].assigned_ms.values())
-        if not any(self._has_holder_failed(item.blob, opened_ms) for item in task.task.inputs):
-            if task.entry is not None:
-                return False
-            timeout_ms *= UNEXPLAINED_TIMEOUT_COUNT**2
-        return (
-            self._clock_ms
-            >= max(_get_last_answer_ms(task), min(task.assigned_ms.values())) + timeout_ms
-        )
+        sums = [task for task in registry.open_tasks.values() if isinstance(task, Sum)]
+        if not self._is_stalled(attempt, sums, count):
+            return []
+        needed += [item.source for task in sums for item in task.terms if isinstance(item, SumTerm)]
+        needed += merge.outputs if merge.inputs.total_weight else ()
+        stalled = [task for task in needed if not task.is_open]
+        stalled += [task for task in sums if task.draw_count == len(registry.keys) and task.terms]
+        if stalled:
+            self._stall_ms, self._stall_count = registry.clock_ms, self._stall_count + 1
+        return stalled

@@ -1,17 +1,31 @@
 """Plans the entries with which the writer keeps a round moving."""
 
+import heapq
 import statistics
 
+from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.attempt import Attempt
-from hearthline.protocol.committees.entries import AddAssignees, CloseWave, SchedulerEntry
+from hearthline.protocol.committees.audits import Audit
+from hearthline.protocol.committees.committees import Committees
+from hearthline.protocol.committees.entries import (
+    AddAssignees,
+    CloseWave,
+    ReissueTask,
+    SchedulerEntry,
+)
+from hearthline.protocol.committees.registry import OpenTask
+from hearthline.protocol.committees.sums import Sum
+from hearthline.protocol.committees.votes import Vote
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Status
-from hearthline.scheduler.hedging import plan_draws
+from hearthline.scheduler import hedging
 from hearthline.scheduler.losses import LossDetector
+from hearthline.scheduler.timing import (
+    MAX_CHECK_INTERVAL_MS,
+    MIN_CHECK_INTERVAL_MS,
+    REPEAT_INTERVAL_MS,
+)
 
-PLAN_INTERVAL_MS = 200  # a plan takes time linear in the open tasks
-FINALIZING_PLAN_INTERVAL_MS = 50
-REPEAT_INTERVAL_MS = 1000  # before an entry that has not taken effect is planned again
 # A wave closes when 1/divisor of the reveal window remains. The last one is then small.
 WAVE_DIVISORS = (4, 12, 40)
 MIN_WAVE_SIZE = 32
@@ -22,34 +36,82 @@ class Scheduler:
     """Reads the state machine and never changes it. A new instance can take over at any time."""
 
     def __init__(self) -> None:
-        self._round_number = 0
-        self._next_plan_ms = 0
-        self._planned_ms: dict[SchedulerEntry, int] = {}
-        self._losses = LossDetector()
+        self._round: _RoundScheduler | None = None
 
     def plan_entries(self, machine: StateMachine) -> list[SchedulerEntry]:
         """Return the entries to append after the last batch that `machine` applied."""
         if (committees := machine.committees) is None:
             return []
-        number, clock_ms = committees.registry.opening.round_number, committees.clock_ms
-        if number != self._round_number:
-            self._round_number, self._next_plan_ms = number, 0
-            self._planned_ms, self._losses = {}, LossDetector()
+        if self._round is None or self._round.committees is not committees:
+            self._round = _RoundScheduler(committees)
+        return self._round.plan_entries(machine)
+
+
+class _RoundScheduler:
+    """Examines each task at growing intervals, so a plan does not cost time for every open task."""
+
+    def __init__(self, committees: Committees) -> None:
+        self.committees = committees
+        self._registry = committees.registry
+        self._number = committees.registry.opening.round_number
+        self._next_plan_ms = self._task_count = 0
+        self._timers: list[tuple[int, int]] = []  # a heap of (time, task ID)
+        self._planned_ms: dict[SchedulerEntry, int] = {}
+        self._backups = hedging.BackupPlanner()
+        self._losses = LossDetector()
+
+    def plan_entries(self, machine: StateMachine) -> list[SchedulerEntry]:
+        clock_ms, attempt = self._registry.clock_ms, self.committees.attempt
         if clock_ms < self._next_plan_ms:
             return []
-        interval_ms = FINALIZING_PLAN_INTERVAL_MS if machine.is_finalizing else PLAN_INTERVAL_MS
-        self._next_plan_ms = clock_ms + interval_ms
-        entries: list[SchedulerEntry] = [
-            AddAssignees(number, task.task_id, task.draw_count + count)
-            for task, count in plan_draws(committees)
-        ]
-        entries += self._losses.plan_recovery(machine, committees)
-        if (attempt := committees.attempt) and _is_wave_due(attempt, machine.get_status()):
-            entries.append(CloseWave(number, attempt.waves.closed_count))
+        self._next_plan_ms = clock_ms + MIN_CHECK_INTERVAL_MS
+        entries = [entry for task in self._pop_due_tasks() if (entry := self._plan_task(task))]
+        entries += self._losses.plan_recovery(machine)
+        if attempt and _is_wave_due(attempt, machine.get_status()):
+            entries.append(CloseWave(self._number, attempt.waves.closed_count))
         expired_ms = clock_ms - REPEAT_INTERVAL_MS
         entries = [item for item in entries if self._planned_ms.get(item, expired_ms) <= expired_ms]
         self._planned_ms.update(dict.fromkeys(entries, clock_ms))
         return entries
+
+    def _pop_due_tasks(self) -> list[OpenTask]:
+        registry, clock_ms = self._registry, self._registry.clock_ms
+        task_ids = list(range(self._task_count, registry.task_count))
+        self._task_count = registry.task_count
+        while self._timers and self._timers[0][0] <= clock_ms:
+            task_ids.append(heapq.heappop(self._timers)[1])
+        tasks = list(filter(None, map(registry.open_tasks.get, task_ids)))
+        for task in tasks:
+            start_ms = _get_start_ms(task)
+            delay_ms = MAX_CHECK_INTERVAL_MS if start_ms is None else (clock_ms - start_ms) // 8
+            due_ms = clock_ms + min(delay_ms, MAX_CHECK_INTERVAL_MS)
+            heapq.heappush(self._timers, (due_ms, task.task_id))
+        return tasks
+
+    def _plan_task(self, task: OpenTask) -> SchedulerEntry | None:
+        attempt, count = self.committees.attempt, 0
+        match task:
+            case Agreement():
+                count = self._backups.count_backups(task)
+            case Audit():
+                count = hedging.count_auditors(task)
+            case Vote() if attempt and task is not attempt.evaluation:
+                count = hedging.count_voters(task)
+            case Sum():
+                count = hedging.count_sum_assignees(task)
+                if count and task.is_splittable and task.entry is None:
+                    return ReissueTask(self._number, task.task_id)
+        if not count or task.draw_count == len(self._registry.keys):
+            return None
+        return AddAssignees(self._number, task.task_id, task.draw_count + count)
+
+
+def _get_start_ms(task: OpenTask) -> int | None:
+    """Return since when the latest assignee of `task` can answer, if it can."""
+    assigned_ms = max(task.assigned_ms.values(), default=0)
+    if isinstance(task, Agreement):
+        return None if task.progress.start_ms is None else max(task.progress.start_ms, assigned_ms)
+    return None if isinstance(task, Sum) and not task.terms else assigned_ms
 
 
 def _is_wave_due(attempt: Attempt, status: Status) -> bool:

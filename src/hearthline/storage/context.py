@@ -14,7 +14,7 @@ from hearthline.protocol.entries import RevealEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import compute_write_quorum
-from hearthline.protocol.records import Phase, Status, StorageKeys
+from hearthline.protocol.records import Phase, RoundOpening, Status, StorageKeys
 from hearthline.storage.store import BlobKind, BlobStore, Location
 
 ResultT = TypeVar("ResultT")
@@ -47,9 +47,11 @@ class NodeContext:
         self.coordinator = coordinator
         self.peers = peers
         self.parameters = pool.config.parameters
+        self.opening: RoundOpening | None = None  # of the latest round that the node saw open
         self.velocity: BlobRef | None = None  # with which the latest round opened
         self.build_lock = asyncio.Lock()  # held while the node builds a model
         self.sent_reveals: dict[Hashable, RevealEntry] = {}  # without an outcome; by round and key
+        self.model_lock = asyncio.Lock()  # held while it builds one, or waits for the inputs
         self._keys: StorageKeys | None = None
         self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
         self._status: Status | None = None
@@ -162,7 +164,7 @@ class NodeContext:
             self.parameters = await self.coordinator.get_parameters()
             return
         if is_new_round:
-            opening = await self.coordinator.get_worker_opening(number)
+            self.opening = opening = await self.coordinator.get_opening(number)
             self.parameters, self.velocity = opening.parameters, opening.velocity
         needs_seeds = status.phase is not Phase.COMMIT and number not in self._seeds
         if needs_seeds and self._keys and self._keys.round_number == number:

@@ -1,38 +1,38 @@
-"""Builds each round's model and velocity from its recipe.
+"""Builds each round's velocity and candidate models, while validators vote on the step.
 
 The result is deterministic and every node has the inputs, so all build it and none transfers it.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
+from typing import Any
 
-import numpy as np
-from blake3 import blake3
 from numpy.typing import NDArray
 
 from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.arithmetic.tensors import (
-    build_mean_header,
     build_model_header,
     build_velocity_header,
 )
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
-from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.records import ModelRecipe, Status
+from hearthline.protocol.records import ModelRecipe, Phase, RoundOpening, Status, build_recipe
 from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.storage.vectors import iterate_blocks
 
-PUBLISHER_COUNT = 3  # nodes that make the model durable and log it at once
+EARLY_CANDIDATE_COUNT = 2  # the largest steps, whose models are stored before the vote ends
+SUBSTITUTE_DELAY_S = 1.0  # four log cycles, after which a further node logs a missing result
 
-_SUBSTITUTE_DELAY_S = 1.0  # between the starts of further publishers
 _VALUES_PER_READ = 2 * BLOCK_LENGTH
 
 _logger = logging.getLogger(__name__)
@@ -46,44 +46,83 @@ class ModelBuilder:
         self._relay = relay
         self._replicator = replicator
 
-    async def follow_recipes(self) -> None:
+    async def follow_means(self) -> None:
         """Run until cancelled."""
-        context, recipe = self._context, None
+        context = self._context
         while True:
-            status = context.status
-            if status.recipe is not None and status.recipe != recipe and context.is_member:
-                context.start_task(self._serve_recipe(status.round_number, status.recipe))
-            recipe = status.recipe
+            await context.wait_for_status(lambda status: status.mean and context.is_member)
+            status, opening = context.status, context.opening
+            if opening is not None and opening.round_number == status.round_number:
+                await self._serve_round(opening)
             await context.wait_for_change(status.version)
 
-    async def _serve_recipe(self, round_number: int, recipe: ModelRecipe) -> None:
-        def is_obsolete(status: Status) -> bool:
-            return (status.round_number, status.recipe) != (round_number, recipe)
+    async def _serve_round(self, opening: RoundOpening) -> None:
+        """Serve the models that may win until the round is over, and then delete the others."""
+        context, number = self._context, opening.round_number
+        tasks: dict[ModelRecipe, asyncio.Task[None]] = {}
+        new_digests: set[Digest] = set()
+        while (status := context.status).final_round_number < number:
+            recipes = _list_recipes(opening, status)
+            for recipe in tasks.keys() - recipes:
+                tasks.pop(recipe).cancel()
+            for recipe in (item for item in recipes if item not in tasks):
+                tasks[recipe] = context.start_task(self._serve_recipe(number, recipe, new_digests))
+            await context.wait_for_change(status.version)
+        context.start_task(self._delete_losers(number, list(tasks.values()), new_digests))
+
+    async def _delete_losers(
+        self, round_number: int, tasks: list[asyncio.Task[None]], digests: set[Digest]
+    ) -> None:
+        await asyncio.gather(*tasks)
+        header = await self._context.coordinator.get_header(round_number)
+        for digest in digests - {blob.digest for blob in (header.model, header.velocity) if blob}:
+            await self._context.store.remove_blob(digest, PERMANENT)
+
+    async def _serve_recipe(
+        self, round_number: int, recipe: ModelRecipe, new_digests: set[Digest]
+    ) -> None:
+        """Build and log the outputs. Add those to `new_digests` that no earlier round stored."""
+
+        def is_over(status: Status) -> bool:
+            return status.final_round_number >= round_number
 
         context, retry_count = self._context, 0
-        while not is_obsolete(context.status):
+        while not is_over(context.status):
             try:
-                for blob in filter(None, (recipe.mean, recipe.model, recipe.velocity)):
-                    await self._relay.cache_blob(blob)
-                async with context.build_lock:
-                    blobs = await self._build_outputs(round_number, recipe)
-                await context.wait_for_status(is_obsolete, self._compute_delay_s(recipe))
-                if not is_obsolete(context.status):
+                async with context.model_lock:
+                    blobs = await self._build_from_inputs(round_number, recipe)
+                    locations = {i.digest: context.store.get_location(i.digest) for i in blobs}
+                    new_digests.update(key for key, item in locations.items() if item != PERMANENT)
+                if delay_s := self._compute_delay_s(round_number):
+                    await context.wait_for_status(
+                        lambda status: is_over(status) or _needs_model(status)
+                    )
+                    await context.wait_for_status(is_over, delay_s)
+                if not is_over(context.status):
                     await self._publish_outputs(round_number, recipe, blobs)
-                    await context.wait_for_status(is_obsolete, _SUBSTITUTE_DELAY_S)
+                return
             except RefusedError as error:
                 _logger.warning("cannot build the model of round %d: %s", round_number, error)
                 await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
-    def _compute_delay_s(self, recipe: ModelRecipe) -> float:
-        """Return 0 for the mean's holder and the next nodes, and growing delays for the others."""
-        name, peers = self._context.name, self._context.peers
-        names = dict.fromkeys(
-            [*recipe.mean.holders, *peers.placement.rank_nodes(recipe.mean.digest)]
-        )
-        live_names = [other for other in names if other not in peers.health.down_names]
-        rank = [*live_names, name].index(name)
-        return max(0, rank + 1 - PUBLISHER_COUNT) * _SUBSTITUTE_DELAY_S
+    async def _build_from_inputs(self, round_number: int, recipe: ModelRecipe) -> list[BlobRef]:
+        inputs = list(filter(None, (recipe.mean, recipe.model, recipe.velocity)))
+        for blob in inputs:
+            await self._relay.cache_blob(blob)
+        try:
+            async with self._context.build_lock:
+                return await self._build_outputs(round_number, recipe)
+        except RefusedError:
+            for blob in inputs:
+                await self._context.store.verify_blob(blob.digest)
+            raise
+
+    def _compute_delay_s(self, round_number: int) -> float:
+        """Return 0 for the nodes that derive the mean, and growing delays for the others."""
+        context = self._context
+        names = context.peers.rank_join_nodes(context.genesis.model, round_number)
+        rank = [*names, context.name].index(context.name)
+        return max(0, rank + 1 - JOIN_NODE_COUNT) * SUBSTITUTE_DELAY_S
 
     async def _publish_outputs(
         self, round_number: int, recipe: ModelRecipe, blobs: list[BlobRef]
@@ -102,54 +141,41 @@ class ModelBuilder:
         ):
             model_file.append(build_model_header(spec)[0])
             velocity_file.append(build_velocity_header(spec)[0])
-            async for adapter, mean, previous_velocity in self._read_inputs(recipe):
-                direction, velocity = apply_momentum(mean, previous_velocity, recipe.momentum)
-                model_file.append(apply_step(spec, adapter, direction, recipe.step).tobytes())
-                await model_file.drain()
-                if recipe.momentum:
-                    velocity_file.append(velocity.tobytes())
-                    await velocity_file.drain()
+            outputs = self._iterate_outputs(recipe)
+            while chunks := await store.disk.run_computation(partial(next, outputs, None)):
+                for file, chunk in zip((model_file, velocity_file), chunks, strict=True):
+                    file.append(chunk)
+                    await file.drain()
             location = Location(BlobKind.RELAYED, round_number)
             files = [model_file, velocity_file] if recipe.momentum else [model_file]
             return [await store.add_file(file, location) for file in files]
 
-    async def _read_inputs(
-        self, recipe: ModelRecipe
-    ) -> AsyncIterator[tuple[NDArray[np.float32], NDArray[np.int16], NDArray[np.int32] | None]]:
-        """Yield aligned chunks of the adapter, mean and velocity of `recipe`."""
-        spec = self._context.genesis.model
-        means = self._read_values(recipe.mean, len(build_mean_header(spec)[0]), 2)
-        velocities = None
-        if recipe.velocity is not None:
-            velocities = self._read_values(recipe.velocity, len(build_velocity_header(spec)[0]), 4)
-        async for chunk in self._read_values(recipe.model, len(build_model_header(spec)[0]), 4):
-            yield (
-                np.frombuffer(chunk, "<f4"),
-                np.frombuffer(await anext(means), "<i2"),
-                np.frombuffer(await anext(velocities), "<i4") if velocities else None,
-            )
+    def _iterate_outputs(self, recipe: ModelRecipe) -> Iterator[tuple[bytes, bytes]]:
+        """Return the aligned chunks of the model and of the velocity. Each step blocks."""
+        store, spec = self._context.store, self._context.genesis.model
 
-    async def _read_values(
-        self, blob: BlobRef, header_size: int, value_size: int
-    ) -> AsyncIterator[bytes]:
-        """Yield the values of the local `blob`. The last chunk follows the check of its digest."""
-        store = self._context.store
-        path, hasher = store.get_path(blob.digest), blake3()
-        hasher.update(await store.disk.run_operation(partial(_read_range, path, 0, header_size)))
-        for offset in range(header_size, blob.size, _VALUES_PER_READ * value_size):
-            size = min(_VALUES_PER_READ * value_size, blob.size - offset)
-            chunk = await store.disk.run_operation(partial(_read_range, path, offset, size))
-            hasher.update(chunk)
-            is_last = offset + size == blob.size
-            if len(chunk) != size or (is_last and hasher.hexdigest() != blob.digest):
-                await store.verify_blob(blob.digest)
-                raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {blob.digest} was corrupt")
-            yield chunk
+        def read_blocks(blob: BlobRef, dtype: str) -> Iterator[NDArray[Any]]:
+            path = store.get_whole_file(blob.digest)
+            return iterate_blocks(path, blob, dtype, spec.value_count, _VALUES_PER_READ)
+
+        def compute_chunks(adapter: NDArray[Any], mean: NDArray[Any]) -> tuple[bytes, bytes]:
+            previous_velocity = next(velocities) if velocities else None
+            direction, velocity = apply_momentum(mean, previous_velocity, recipe.momentum)
+            model = apply_step(spec, adapter, direction, recipe.step)
+            return model.tobytes(), velocity.tobytes() if recipe.momentum else b""
+
+        velocities = read_blocks(recipe.velocity, "<i4") if recipe.velocity else None
+        adapters, means = read_blocks(recipe.model, "<f4"), read_blocks(recipe.mean, "<i2")
+        return map(compute_chunks, adapters, means)
 
 
-def _read_range(path: Path | None, offset: int, size: int) -> bytes:
-    if path is None or not path.exists():
-        return b""
-    with path.open("rb") as file:
-        file.seek(offset)
-        return file.read(size)
+def _list_recipes(opening: RoundOpening, status: Status) -> list[ModelRecipe]:
+    """Return the recipes that may become the round's, the likeliest first."""
+    if status.recipe is not None or status.mean is None:
+        return [status.recipe] if status.recipe else []
+    steps = sorted(set(opening.procedure.step_candidates), reverse=True)[:EARLY_CANDIDATE_COUNT]
+    return [build_recipe(opening, status.mean, step) for step in steps]
+
+
+def _needs_model(status: Status) -> bool:
+    return status.recipe is not None and status.phase is Phase.MERGE

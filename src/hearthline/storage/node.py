@@ -32,6 +32,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import Ingress
+from hearthline.storage.joins import MeanJoiner
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
@@ -162,7 +163,8 @@ class StorageServer:
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,
-                self._models.follow_recipes,
+                MeanJoiner(self._context).follow_rounds,
+                self._models.follow_means,
                 self._repairer.follow_pool,
                 self._repairer.run_repairs,
                 self._repairer.schedule_full_passes,

@@ -122,7 +122,7 @@ class Replicator:
 
     async def retain_blob(self, digest: Digest, location: Location) -> bool:
         """Fsync an intact local copy of `digest` at `location`; return False if there is none."""
-        async with self._context.build_lock:
+        async with self._context.model_lock:
             store = self._context.store
         if is_retained := await store.retain_blob(digest, location):
             await store.sync_blob(digest)

@@ -1,6 +1,7 @@
 """Uploads of sums and gradients, and the mean that a sum with a divisor yields."""
 
 import contextlib
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -17,7 +18,7 @@ from hearthline.protocol.arithmetic.sketch import (
 from hearthline.protocol.arithmetic.tensors import SUM_DTYPES, build_mean_header, build_sum_header
 from hearthline.protocol.committees.entries import SumEntry, SumPart
 from hearthline.protocol.committees.messages import SumClaim
-from hearthline.protocol.crypto import Seed, Signed
+from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.storage.bodies import VectorParser, check_body_size
@@ -29,6 +30,7 @@ from hearthline.storage.store import BlobKind, Location
 
 MAX_PRECHECKS = 1024
 MAX_UPLOADS_PER_VALIDATOR = 64
+MAX_UNCHECKED_UPLOADS = 8  # per validator and round, that the log has not accepted
 
 
 @dataclass
@@ -116,14 +118,19 @@ class SumReceiver:
         self._ingress = ingress
         self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "sum checks")
         self._upload_limit = ConcurrencyLimit(MAX_UPLOADS_PER_VALIDATOR, "sums per validator")
+        self._unchecked_counts: dict[int, Counter[PublicKey]] = {}  # of the latest round
 
     async def receive_sum(self, request: web.Request, message: Signed[SumClaim]) -> BlobRef:
         """Store and log the sum in the body of `request`, and return the stored blob."""
         context, claim = self._context, message.body
         context.check_signature(message)
-        with self._precheck_limit.acquire_slot():
-            outcome = await wait_for_coordinator(context.coordinator.check_sum(message))
-            outcome.raise_refusal()
+        counts = self._find_unchecked_counts(message)
+        with self._precheck_limit.acquire_slot(counts is None):
+            if counts is None:
+                outcome = await wait_for_coordinator(context.coordinator.check_sum(message))
+                outcome.raise_refusal()
+            else:
+                counts[message.key] += 1
             seeds = await wait_for_coordinator(context.wait_for_seeds(claim.round_number))
         check_body_size(request, claim.size)
         with (
@@ -142,4 +149,15 @@ class SumReceiver:
             await context.store.add_file(file, Location(kind, claim.round_number))
         outcome = await wait_for_coordinator(context.append_entry(entry))
         outcome.raise_refusal()
+        if counts is not None:
+            counts[message.key] -= 1
         return entry.blob
+
+    def _find_unchecked_counts(self, message: Signed[SumClaim]) -> Counter[PublicKey] | None:
+        """Return the round's counts, if `message` may be stored without asking a coordinator."""
+        opening, number = self._context.opening, message.body.round_number
+        if not opening or opening.round_number != number or message.key not in opening.validators:
+            return None
+        counts = self._unchecked_counts.get(number, Counter())
+        self._unchecked_counts = {number: counts}
+        return counts if counts[message.key] < MAX_UNCHECKED_UPLOADS else None

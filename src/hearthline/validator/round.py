@@ -9,6 +9,7 @@ from typing import Any, TypeVar, TypeVarTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.model.adapter import Adapter
 from hearthline.model.network import compute_merged_loss, count_targets, quantize_loss
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
@@ -36,7 +37,7 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
 from hearthline.validator.row_checks import RowChecks
-from hearthline.validator.sums import SumValues, compute_sum
+from hearthline.validator.sums import SumComputer, SumValues
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
@@ -61,6 +62,12 @@ class ValidatorRound:
         self._auditor = auditor
         self._initial_token_count = context.threads.token_count
         self._group = asyncio.TaskGroup()
+        self._sums = SumComputer(
+            self.spec,
+            self.downloads,
+            self._group,
+            has_previews=has_previews(opening.parameters, self.spec.value_count),
+        )
         self._measurer = self._create_measurer()
         self._scorer_task: asyncio.Task[None] | None = None
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
@@ -95,7 +102,10 @@ class ValidatorRound:
                 self._start_scoring(event)
             case tasks.UpdateRevealed():
                 self._measurer.add_update(event)
+            case tasks.SumInputAnnounced():
+                self._sums.prefetch_input(event.task_id, event.input)
             case tasks.TaskClosed():
+                self._sums.release_inputs(event.task_id)
                 self._cancel_task(event.task_id)
             case _:
                 self._cancel_task(event.task_id)  # a repeated task names new holders
@@ -112,7 +122,7 @@ class ValidatorRound:
     async def compute_upload(self, task: tasks.UploadTask) -> SumValues:
         """Return the sum or the gradient that `task` asks for."""
         if isinstance(task, tasks.SumTask):
-            return await compute_sum(self.spec, self.downloads, task)
+            return await self._sums.compute_sum(task)
         adapter, _ = await self._call_once(self._fetch_model)
         tokens = await self._call_once(self._fetch_batch, task.batch, task.batch_index)
         rules, threads = (await self.fetch_challenge()).rules, self.context.threads
@@ -154,7 +164,10 @@ class ValidatorRound:
         data, digest = await asyncio.to_thread(_encode_upload, values)
         claim = build_claim(self.spec, self.opening.round_number, task, subject, digest, len(data))
         message = sign_message(context.signing_key, context.pool.pool_id, claim)
-        await _log_refusal(task.task_id, context.storage.upload_sum(message, data))
+        is_joined = isinstance(task, tasks.SumTask) and not (task.part_length or task.divisor)
+        names = context.storage.rank_join_nodes(self.spec, claim.round_number) if is_joined else []
+        upload = context.storage.upload_sum(message, data, names[:JOIN_NODE_COUNT])
+        await _log_refusal(task.task_id, upload)
 
     async def fetch_challenge(self) -> RoundChallenge:
         """Return the round's challenge. Any task other than an audit implies that it exists."""

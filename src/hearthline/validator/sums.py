@@ -1,6 +1,7 @@
-"""Computes the answer to a sum task."""
+"""Computes the answers to sum tasks, and downloads their inputs as soon as they are announced."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from typing import Any
 
@@ -10,32 +11,65 @@ from numpy.typing import NDArray
 from hearthline.protocol.arithmetic.merge import compute_weighted_sum
 from hearthline.protocol.arithmetic.tensors import decode_sum, decode_update
 from hearthline.protocol.committees.tasks import SumInput, SumTask
-from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.crypto import Digest
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.validator.downloads import Downloads
 
 SumValues = NDArray[np.signedinteger[Any]]
 
-
-async def compute_sum(spec: ModelSpec, downloads: Downloads, task: SumTask) -> SumValues:
-    """Return the weighted sum of the inputs of `task`."""
-    inputs = await asyncio.gather(*(_fetch_input(spec, downloads, item) for item in task.inputs))
-    return await asyncio.to_thread(_add_inputs, task, inputs)
+# Enough to fill an idle link. Previews, which the leaves wait for, use many more connections.
+MAX_UPDATE_DOWNLOADS = 3
 
 
-async def _fetch_input(spec: ModelSpec, downloads: Downloads, item: SumInput) -> SumValues:
-    if item.sequence_count is not None:
-        return decode_update(spec, item.sequence_count, await downloads.fetch_update(item.blob))[0]
-    if item.part is None:
-        return decode_sum(item.value_count, await downloads.fetch_blob(item.blob))
-    data = await downloads.fetch_part(item.blob, item.part)
-    return np.frombuffer(data, f"<i{len(data) // item.value_count}")
+class SumComputer:
+    """Holds the inputs of each sum task from their announcement until the task ends."""
 
+    def __init__(
+        self, spec: ModelSpec, downloads: Downloads, group: asyncio.TaskGroup, *, has_previews: bool
+    ) -> None:
+        self._spec = spec
+        self._downloads = downloads
+        self._group = group
+        self._update_slots = asyncio.Semaphore(MAX_UPDATE_DOWNLOADS) if has_previews else None
+        self._fetches: dict[int, dict[Digest, tuple[BlobRef, asyncio.Task[SumValues]]]]
+        self._fetches = defaultdict(dict)  # by task ID
 
-def _add_inputs(task: SumTask, inputs: list[SumValues]) -> SumValues:
-    terms_by_range: dict[tuple[int, int], list[tuple[SumValues, int]]] = defaultdict(list)
-    for item, values in zip(task.inputs, inputs, strict=True):
-        terms_by_range[item.start - task.start, item.value_count].append((values, item.weight))
-    total = compute_weighted_sum(task.value_count, terms_by_range.pop((0, task.value_count), []))
-    for (offset, count), terms in terms_by_range.items():
-        total[offset : offset + count] += compute_weighted_sum(count, terms)
-    return total
+    def prefetch_input(self, task_id: int, item: SumInput) -> asyncio.Task[SumValues]:
+        """Return the download of `item`. An unfinished one restarts if `item` has other holders."""
+        fetches = self._fetches[task_id]
+        if item.blob.digest in fetches:
+            blob, fetch = fetches[item.blob.digest]
+            if blob == item.blob or fetch.done():
+                return fetch
+            fetch.cancel()
+        fetch = self._group.create_task(self._fetch_input(item))
+        fetches[item.blob.digest] = (item.blob, fetch)
+        return fetch
+
+    def release_inputs(self, task_id: int) -> None:
+        """Stop the downloads for task `task_id`, and free their memory."""
+        for _, fetch in self._fetches.pop(task_id, {}).values():
+            fetch.cancel()
+
+    async def compute_sum(self, task: SumTask) -> SumValues:
+        """Return the weighted sum of the inputs of `task`."""
+        items, fetches = {item.blob.digest: item for item in task.inputs}, self._fetches
+        for digest in fetches[task.task_id].keys() - items.keys():
+            fetches[task.task_id].pop(digest)[1].cancel()
+        values = {digest: self.prefetch_input(task.task_id, item) for digest, item in items.items()}
+        await asyncio.wait(values.values())
+        terms = [(values[item.blob.digest].result(), item.weight) for item in task.inputs]
+        total = await asyncio.to_thread(compute_weighted_sum, task.value_count, terms)
+        self.release_inputs(task.task_id)
+        return total
+
+    async def _fetch_input(self, item: SumInput) -> SumValues:
+        downloads = self._downloads
+        if item.sequence_count is not None:
+            async with self._update_slots or contextlib.nullcontext():
+                data = await downloads.fetch_update(item.blob)
+            return decode_update(self._spec, item.sequence_count, data)[0]
+        if item.part is None:
+            return decode_sum(item.value_count, await downloads.fetch_blob(item.blob))
+        data = await downloads.fetch_part(item.blob, item.part)
+        return np.frombuffer(data, f"<i{len(data) // item.value_count}")

@@ -97,10 +97,15 @@ def encode_sum(values: NDArray[np.signedinteger[Any]]) -> bytes:
     return _encode_arrays("sum", [("sum", dtype, values.shape)], values.astype(dtype, copy=False))
 
 
+def find_sum_dtype(value_count: int, size: int) -> str:
+    """Return the dtype of the sum whose file has `size` bytes, or the widest if there is none."""
+    dtypes = {build_sum_header(value_count, dtype)[1]: dtype for dtype in SUM_DTYPES}
+    return dtypes.get(size, SUM_DTYPES[-1])
+
+
 def decode_sum(value_count: int, data: Buffer) -> NDArray[np.signedinteger[Any]]:
     """Return a view of the weighted sum in `data`."""
-    dtypes = {build_sum_header(value_count, dtype)[1]: dtype for dtype in SUM_DTYPES}
-    dtype = dtypes.get(len(data), SUM_DTYPES[-1])
+    dtype = find_sum_dtype(value_count, len(data))
     return np.frombuffer(_get_payload("sum", [("sum", dtype, (value_count,))], data), dtype)
 
 

@@ -1,20 +1,31 @@
 """The validators' work from the commit deadline on: gradient, scores, sums and the step."""
 
+from enum import IntEnum
 from typing import NamedTuple
 
 from hearthline.protocol.committees.audits import Audits
-from hearthline.protocol.committees.context import AttemptContext
+from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.gradients import GradientPool
-from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
 from hearthline.protocol.committees.merge_tree import MergeTree
+from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.records import AuditResult, Evidence
 from hearthline.protocol.committees.step_search import StepSearch, open_evaluation_vote
 from hearthline.protocol.committees.sums import Sum, SumAssigner
 from hearthline.protocol.committees.tasks import ScoringStarted
-from hearthline.protocol.committees.waves import Waves
+from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, Waves
 from hearthline.protocol.records import BatchId
-from hearthline.protocol.scoring.credit import compute_credit
+from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.measurements import Measurement, ZeroReason
+
+
+class RevealStage(IntEnum):
+    """Which timely reveals are logged. It can fall back to DRAINING when a storage node returns."""
+
+    OPEN = 0
+    DRAINING = 1  # those of nearly all storage nodes
+    DRAINED = 2  # those of all nodes that still send heartbeats
+    SEALED = 3
 
 
 class ScoredUpdate(NamedTuple):
@@ -32,17 +43,21 @@ class Attempt:
     """One pass from the gradient to the step losses. Nearly every round needs only one."""
 
     def __init__(self, context: AttemptContext, audits: Audits) -> None:
-        assigner = SumAssigner(context.registry)
+        self.assigner = assigner = SumAssigner(context.registry, context.draws)
         self.context = context
         self.gradients = GradientPool(context, assigner)
         self.evaluation = open_evaluation_vote(context)
         self.waves = Waves(context)
-        self.tree = MergeTree(assigner)
+        has_range_merge = context.registry.opening.protocol_rules.has_range_merge
+        self.merge: RangeMerge | MergeTree = (
+            RangeMerge(assigner) if has_range_merge else MergeTree(assigner)
+        )
         self.updates: dict[int, ScoredUpdate] = {}
         self.audit_results: list[AuditResult] = []
-        self.step_batch: BatchId | None = None  # set by the seal
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self._audits = audits
+        self._stage = RevealStage.OPEN
+        self._has_all_reveals = False  # in closed waves, unless a silent storage node returns
         self._step_search: StepSearch | None = None
         self._auditing_leaves: list[Leaf] = []  # locked before the seal, with an open audit
         self._reissued_sums: list[Sum] = []
@@ -50,28 +65,47 @@ class Attempt:
     @property
     def is_scored(self) -> bool:
         """Whether every reveal of the round has its weight."""
-        return self.tree.is_sealed and not self.waves.unlocked_count
+        return self._has_all_reveals and not self.waves.unlocked_count
 
     @property
     def is_complete(self) -> bool:
         """Whether no dispute is open, and the step losses are known or no update was accepted."""
-        has_step = bool(self.step_losses) or not self.tree.total_weight
-        return self.is_scored and has_step and self.waves.disputes.is_idle
+        has_step = bool(self.step_losses) or not self.merge.total_weight
+        is_sealed = self._stage is RevealStage.SEALED
+        return is_sealed and self.is_scored and has_step and self.waves.disputes.is_idle
 
     def list_sums(self) -> list[Sum]:
         """Return every sum so far."""
         sums = [self.gradients.total] if self.gradients.total else []
-        return sums + [item for level in self.tree.levels for item in level]
+        return sums + [item for level in self.merge.levels for item in level]
+
+    def add_update(self, update: RevealedUpdate) -> None:
+        """Put `update` into the open wave. A mean and a step without it are void."""
+        self._has_all_reveals, self.step_losses = False, ()
+        self.waves.add_update(update)
+        if isinstance(self.merge, RangeMerge):
+            self.merge.add_update(update, self.context.draws.committee_indexes[update.update_index])
+
+    def close_wave(self) -> None:
+        """Close the open wave, unless it is the last one that the seal needs."""
+        if self.waves.closed_count < MAX_WAVE_COUNT - 1 or self._stage is RevealStage.SEALED:
+            is_after_deadline = self._stage > RevealStage.OPEN
+            self.waves.close_wave(is_after_deadline=is_after_deadline)
+            if isinstance(self.merge, RangeMerge):
+                self.merge.close_wave(is_after_deadline=is_after_deadline)
 
     def reissue_sum(self, task_id: int) -> None:
         """Compute the sum `task_id` again. Any earlier result stays valid meanwhile."""
-        for item in self.list_sums():
-            if item.task_id == task_id:
+        for item in [item for item in self.list_sums() if item.task_id == task_id and item.terms]:
+            if item.is_splittable and item.entry is None and isinstance(self.merge, RangeMerge):
+                self.assigner.record_misses(item, self.context.registry.clock_ms)
+                self.merge.split_sum(item)
+            else:
                 item.close_task()
                 item.open_task()
                 self._reissued_sums.append(item)
 
-    def advance_tasks(self) -> None:
+    def advance_tasks(self, stage: RevealStage, step_batch: BatchId | None) -> None:
         """Make every transition that the answers and the clock allow."""
         self.context.precomputation.publish_assignments()
         self.evaluation.advance_vote()
@@ -79,51 +113,65 @@ class Attempt:
         self._advance_gradient()
         if self.context.gradient is None:
             return
-        if self.step_batch is not None:
-            self.waves.close_wave()
-            self.tree.is_sealed = True
-        self._score_leaves([leaf for leaf in self.waves.advance_leaves() if leaf.results])
-        self.tree.advance_merges(self.waves.unlocked_count)
-        if self.step_batch is not None and self.is_scored and self.tree.total_weight:
-            self._step_search = self._step_search or StepSearch(self.context, self.step_batch)
-            self.step_losses = self._step_search.advance_votes(self.tree.mean)
+        is_new_stage, self._stage = stage > self._stage, stage
+        if is_new_stage or stage >= RevealStage.DRAINED:
+            self.close_wave()
+        self._has_all_reveals |= stage >= RevealStage.DRAINED and not self.waves.open_update_count
+        self._score_leaves(self.waves.advance_leaves())
+        finished, self.assigner.finished = self.assigner.finished, []
+        if isinstance(self.merge, RangeMerge):
+            self.merge.advance_sums(finished, is_scored=self.is_scored)
+        else:
+            self.merge.is_sealed = self._has_all_reveals
+            self.merge.advance_merges(self.waves.unlocked_count)
+        if step_batch is not None and self.is_scored and self.merge.total_weight:
+            self._step_search = self._step_search or StepSearch(self.context, step_batch)
+        if self._step_search is not None:
+            self.step_losses = self._step_search.advance_votes(self.merge.mean)
 
     def refresh_sums(self) -> None:
-        """Publish the new holders of recomputed sums to the sums that wait for them."""
+        """Publish the new holders of recomputed sums to whatever waits for them."""
         if not all(item.is_open for item in self._reissued_sums):
             self._reissued_sums = [item for item in self._reissued_sums if item.is_open]
             for item in self.list_sums():
                 if item.is_open:
                     item.refresh_inputs()
+            if isinstance(self.merge, RangeMerge):
+                self.merge.refresh_inputs()
 
     def get_milestones(self) -> dict[str, int]:
         """Return the timeline's milestones; each one's time is the last change of its value."""
-        milestones = {
-            "gradient_pooled": int(self.context.gradient is not None),
-            "last_suspension": len(self.context.registry.suspended),
-        }
-        if self.tree.is_sealed:
+        merge, milestones = (
+            self.merge,
+            {
+                "gradient_pooled": int(self.context.gradient is not None),
+                "last_suspension": len(self.context.registry.suspended),
+            },
+        )
+        if self._stage > RevealStage.OPEN:
             milestones |= self.waves.get_milestones() | {"scored": self.is_scored}
-        if self.is_scored:
-            milestones["leaves_summed"] = all(item.entry for item in self.tree.leaf_sums)
-            milestones["merged"] = self.tree.mean is not None or not self.tree.total_weight
+        if self.is_scored and isinstance(merge, RangeMerge):
+            milestones["leaves_summed"] = not merge.unfinished_bundle_count
+            milestones["ranges_summed"] = merge.inputs.total_weight == merge.total_weight
+            milestones["merged"] = merge.mean is not None or not merge.total_weight
             milestones["step_chosen"] = bool(self.step_losses)
         return milestones
 
     def describe_progress(self) -> str | None:
-        """Return which validators' work the attempt is waiting for."""
+        """Return which work the attempt is waiting for."""
         if self.context.gradient is None:
             return self.gradients.describe_progress()
         if not self.is_scored:
             return self.waves.describe_progress()
-        if self.tree.total_weight and self.tree.mean is None:
-            return f"validators to upload {sum(item.is_open for item in self.list_sums())} sums"
+        if self.merge.total_weight and self.merge.mean is None:
+            count = sum(item.is_open for item in self.list_sums())
+            return f"validators to upload {count} sums" if count else "storage nodes to join sums"
         description = self._step_search.describe_progress() if self._step_search else None
         return description or self.waves.disputes.describe_progress()
 
     def build_evidence(self) -> Evidence:
         """Return the signed answers of the finished tasks, without those of audits."""
-        gradient, mean = self.context.gradient, self.tree.mean
+        gradient, mean = self.context.gradient, self.merge.mean
         votes = self._step_search.votes if self._step_search and self.step_losses else []
         return Evidence(
             gradient=gradient.digest if gradient else None,
@@ -148,32 +196,45 @@ class Attempt:
         preparation_ms = registry.costs.estimate_compute_ms(context.rules.shared_token_count)
         context.backlog.delay_passes(registry.clock_ms + context.download_ms + preparation_ms)
 
-    def _score_leaves(self, locked_leaves: list[Leaf]) -> None:
-        """Fix the weights of locked leaves. Until the seal, they wait for in-round audits."""
-        leaves, self._auditing_leaves = self._auditing_leaves + locked_leaves, []
+    def _score_leaves(self, advanced_leaves: list[Leaf]) -> None:
+        """Fix the weights of locked leaves. Before the deadline, they wait for in-round audits."""
+        leaves = self._auditing_leaves + [leaf for leaf in advanced_leaves if leaf.results]
+        self._auditing_leaves, is_open = [], self._stage is RevealStage.OPEN
         for leaf in leaves:
-            if not self.tree.is_sealed and any(map(self._audits.is_auditing, leaf.update_indexes)):
+            if is_open and any(map(self._audits.is_auditing, leaf.update_indexes)):
                 self._auditing_leaves.append(leaf)
             else:
                 self._score_leaf(leaf, is_last=self.is_scored and leaf is leaves[-1])
+        if is_open or not isinstance(self.merge, RangeMerge):
+            return
+        for leaf in advanced_leaves:
+            if estimates := leaf.pop_estimates():
+                weights = [(i.update, self._compute_credit(i, None).weight) for i in estimates]
+                reporters = sorted(leaf.reports.keys() - self.context.registry.suspended)
+                self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
+
+    def _compute_credit(self, result: MeasuredUpdate, audit: AuditResult | None) -> Credit:
+        return compute_credit(
+            self.context.rules,
+            result.measurement,
+            result.update.shard.sequence_count,
+            has_false_row=result.has_false_row,
+            has_failed_audit=audit is not None and not audit.is_passed,
+            is_audited=audit is not None and audit.is_passed,
+        )
 
     def _score_leaf(self, leaf: Leaf, *, is_last: bool) -> None:
-        accepted, scorers = [], tuple(leaf.counted)
-        for update, measurement, has_false_row in leaf.results:
-            audit = self._audits.finish_in_round_audit(update)
+        weights, scorers = [], tuple(leaf.counted)
+        for result in leaf.results:
+            audit = self._audits.finish_in_round_audit(result.update)
             self.audit_results += [audit] if audit else []
-            credit = compute_credit(
-                self.context.rules,
-                measurement,
-                update.shard.sequence_count,
-                has_false_row=has_false_row,
-                has_failed_audit=audit is not None and not audit.is_passed,
-                is_audited=audit is not None and audit.is_passed,
+            credit = self._compute_credit(result, audit)
+            self.updates[result.update.update_index] = ScoredUpdate(
+                result.measurement, result.has_false_row, scorers, *credit
             )
-            self.updates[update.update_index] = ScoredUpdate(
-                measurement, has_false_row, scorers, *credit
-            )
-            accepted += [(update, credit.weight)] if credit.weight else []
-        if accepted:
+            weights.append((result.update, credit.weight))
+        if isinstance(self.merge, RangeMerge):
+            self.merge.set_weights(weights, leaf.counted, (), is_final=True)
+        elif accepted := [item for item in weights if item[1]]:
             holders = [] if any(update.preview for update, _ in accepted) else leaf.counted
-            self.tree.add_leaf(accepted, holders, is_last=is_last)
+            self.merge.add_leaf(accepted, holders, is_last=is_last)

@@ -8,7 +8,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_SIZE
-from hearthline.protocol.committees.attempt import Attempt, ScoredUpdate
+from hearthline.protocol.committees.attempt import Attempt, RevealStage, ScoredUpdate
 from hearthline.protocol.committees.audits import Audit, Audits
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.costs import (
@@ -30,6 +30,7 @@ from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.committees.pay import iterate_paid_answers
 from hearthline.protocol.committees.precomputation import Precomputation
+from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.records import (
     AuditRequest,
     AuditResult,
@@ -40,7 +41,6 @@ from hearthline.protocol.committees.records import (
 )
 from hearthline.protocol.committees.registry import TaskRegistry
 from hearthline.protocol.committees.tasks import Event
-from hearthline.protocol.committees.waves import MAX_WAVE_COUNT
 from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
@@ -82,6 +82,7 @@ class Committees:
         self._deferred_reasons: dict[int, tuple[bool, str]] = {}
         self._deferred_suspensions: frozenset[int] = frozenset()
         self.is_complete = False  # once set, no answer changes a result
+        self.reveal_stage = RevealStage.OPEN
         self._seed = round_seed
         self._audits = Audits(self.registry, round_seed)
         self._inputs: tuple[Draws, RoundChallenge, Sequence[BatchId], Precomputation] | None = None
@@ -100,7 +101,7 @@ class Committees:
 
     @property
     def is_scored(self) -> bool:
-        """Whether the reveals are sealed and all have their weights."""
+        """Whether the reveal deadline is over, and every expected reveal has its weight."""
         return self.attempt is not None and self.attempt.is_scored
 
     @property
@@ -111,7 +112,13 @@ class Committees:
     @property
     def mean(self) -> BlobRef | None:
         """The weighted mean of the accepted updates, once it is stored."""
-        return self.attempt.tree.mean if self.attempt else None
+        return self.attempt.merge.mean if self.attempt else None
+
+    @property
+    def merge(self) -> RangeMerge | None:
+        """The sums of the accepted updates."""
+        merge = self.attempt.merge if self.attempt else None
+        return merge if isinstance(merge, RangeMerge) else None
 
     @property
     def step_losses(self) -> tuple[tuple[int, int], ...]:
@@ -145,13 +152,11 @@ class Committees:
         self._reveals.append(update)
         self._audits.add_reveal(update)
         if self.attempt is not None:
-            self.attempt.waves.add_update(update)
+            self.attempt.add_update(update)
 
-    def seal_reveals(self, step_batch: BatchId) -> None:
-        """Accept no further reveal. There must be at least one."""
-        self._step_batch = step_batch
-        if self.attempt is not None:
-            self.attempt.step_batch = step_batch
+    def close_reveals(self, stage: RevealStage, step_batch: BatchId) -> None:
+        """Score and merge the reveals so far. There must be at least one."""
+        self.reveal_stage, self._step_batch = stage, step_batch
 
     def check_answer(self, message: Signed[Report] | Signed[SumClaim]) -> Refusal | None:
         """Return why `message` does not answer an open task, if it does not."""
@@ -187,7 +192,7 @@ class Committees:
         if not self._is_mass_suspension():
             self._audits.advance_audits()
         if self.attempt and not self._is_mass_suspension():
-            self.attempt.advance_tasks()
+            self.attempt.advance_tasks(self.reveal_stage, self._step_batch)
         active_count = len(registry.keys) - len(registry.suspended)
         lacks_quorum = active_count < registry.parameters.quorum_size and not self.is_scored
         if self.attempt and (lacks_quorum or self._is_mass_suspension()):
@@ -256,7 +261,7 @@ class Committees:
     def build_tree_view(self) -> TreeView:
         """Return the public progress, which names no member of a committee."""
         attempt = self.attempt
-        levels = attempt.tree.levels if attempt else []
+        levels = attempt.merge.levels if attempt else []
         return TreeView(
             round_number=self.registry.opening.round_number,
             leaves=attempt.waves.build_views() if attempt else [],
@@ -328,8 +333,8 @@ class Committees:
             case ReissueTask() if attempt:
                 attempt.reissue_sum(entry.task_id)
             case CloseWave() if attempt and self.gradient:
-                if entry.wave_index == attempt.waves.closed_count < MAX_WAVE_COUNT - 1:
-                    attempt.waves.close_wave()
+                if entry.wave_index == attempt.waves.closed_count:
+                    attempt.close_wave()
             case RestartAttempt() if attempt and entry.attempt_index == self.attempt_index:
                 # A restart must not discard a conflict, or results that storage may have used.
                 if attempt.waves.disputes.is_idle and not self.is_scored:
@@ -357,7 +362,6 @@ class Committees:
         assert self._inputs is not None
         self._close_tasks()
         self.attempt = Attempt(AttemptContext(self.registry, *self._inputs), self._audits)
-        self.attempt.step_batch = self._step_batch
         self.attempt_index += 1
         for update in self._reveals:
-            self.attempt.waves.add_update(update)
+            self.attempt.add_update(update)

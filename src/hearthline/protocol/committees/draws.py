@@ -69,6 +69,7 @@ class Draws:
         bound = max(size, (size - 1) * commit_count // (count * SHARED_SEED_COUNT))
         self._sharing_members = draw_integers(seed, commit_count, bound, "sharing").tolist()
         self._owning_members = draw_integers(seed, commit_count, size, "owning").tolist()
+        self.sum_order = compute_shuffle(seed, validator_count, "sums")
         self._orders = {
             label: compute_shuffle(seed, validator_count, label)
             for label in ("gradients", "losses", "disputes")

@@ -37,6 +37,14 @@ class SumEntry(LogEntry, frozen=True):
     part_checksums: tuple[int, ...] = ()  # each of the vector that is zero outside the part
 
 
+class MeanEntry(LogEntry, frozen=True):
+    """A storage node's statement that it derived `mean` from the inputs with `input_digest`."""
+
+    round_number: Count
+    input_digest: Digest
+    mean: BlobRef
+
+
 class AddAssignees(LogEntry, frozen=True):
     """The scheduler's request to extend the draws for a task to `draw_count` in all."""
 
@@ -46,7 +54,7 @@ class AddAssignees(LogEntry, frozen=True):
 
 
 class ReissueTask(LogEntry, frozen=True):
-    """The scheduler's request to repeat a sum task whose result was lost."""
+    """The scheduler's request to repeat a sum whose result was lost, or to split a stalled one."""
 
     round_number: Count
     task_id: Count

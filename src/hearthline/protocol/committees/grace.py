@@ -50,6 +50,8 @@ class Progress:
     def __init__(self, opening: RoundOpening) -> None:
         self.start_ms: int | None = None  # when the wave closed
         self.end_ms: int | None = None
+        self.report_ms = 0  # of the latest report
+        self.work_ms = 0  # of one validator in this wave and the earlier ones
         self.active_ms = 0  # from the start to the latest report, without outages
         self.assignment_count = 0
         self.report_count = 0
@@ -58,7 +60,6 @@ class Progress:
         self._min_reporter_count = jury_size // 2 + 1
         self._reporters: set[int] = set()
         self._reference: Progress | None = None
-        self._report_ms = 0
         self._max_silence_ms = math.inf
 
     @property
@@ -81,8 +82,8 @@ class Progress:
 
         A silence beyond `work_ms`, a validator's whole work, and a task timeout is an outage.
         """
-        self.start_ms = self._report_ms = clock_ms
-        self._reference = reference
+        self.start_ms = self.report_ms = clock_ms
+        self.work_ms, self._reference = work_ms, reference
         if self._opening.protocol_rules.omits_outages_from_grace:
             self._max_silence_ms = work_ms + self._opening.parameters.task_timeout_ms
 
@@ -103,5 +104,5 @@ class Progress:
             self.end_ms = clock_ms + self.active_ms
 
     def _add_active_time(self, clock_ms: int) -> None:
-        self.active_ms += int(min(clock_ms - self._report_ms, self._max_silence_ms))
-        self._report_ms = clock_ms
+        self.active_ms += int(min(clock_ms - self.report_ms, self._max_silence_ms))
+        self.report_ms = clock_ms

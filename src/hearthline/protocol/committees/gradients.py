@@ -88,7 +88,8 @@ class GradientPool:
             count = self._assigner.registry.spec.value_count
             uploads = (vote.list_counted_uploads()[0] for vote in self.votes)
             terms = [FileTerm(SumInput(item.blob, 0, count), item.checksum) for item in uploads]
-            self.total = Sum(self._assigner, terms, SumLayout(0, count, divisor=len(terms)))
+            self.total = Sum(self._assigner, SumLayout(0, count, divisor=len(terms)))
+            self.total.set_terms(terms)
         return None
 
     def describe_progress(self) -> str:

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hearthline.protocol.committees.agreement import Agreement, Rows
+from hearthline.protocol.committees.agreement import Agreement, Rows, compute_medians
 from hearthline.protocol.committees.context import (
     AttemptContext,
     RevealedUpdate,
@@ -113,6 +113,7 @@ class Leaf(Agreement):
         self._shared_rows: dict[tuple[int, int], list[int]] = {}  # by (member, seed owner)
         self.next_check_ms = 0.0  # before which only a change of state can lock the leaf
         self.absent: list[int] = []  # the assignees that missed their grace period
+        self._estimated_counts: tuple[int, int] | None = None
         self._checked_counts: tuple[int, int] | None = None  # of reports and suspensions
         self.extend_draws(context.draws.committee_size)
         self.draw_missing(len(self.registry.keys))
@@ -160,14 +161,25 @@ class Leaf(Agreement):
         for validator in self.absent:
             registry.statistics[validator].missed_count += 1
             registry.unresponsive.add(validator)
-        rows = self.lock_rows().tolist()
-        checkers = set(self.counted) - registry.penalized
-        failed_rows = set().union(*(self._failed_rows[item] for item in checkers))
-        self.results = [
-            MeasuredUpdate(update, Measurement(*row), index in failed_rows)
-            for index, (update, row) in enumerate(zip(self.updates, rows, strict=True))
-        ]
+        rows = self.lock_rows()
+        self.results = self._build_results(rows, self._list_failed_rows())
         return True
+
+    def pop_estimates(self) -> list[MeasuredUpdate]:
+        """Return the probable results of an unlocked leaf with a quorum, if they may have changed.
+
+        Further matching measurements rarely change a weight, but a further failed row does.
+        """
+        if self.results or not self.has_quorum:
+            return []
+        reporters = self.reports.keys() - self.registry.suspended
+        failed_rows = self._list_failed_rows()
+        counts = (len(failed_rows), len(self.reports) - len(reporters))
+        if counts == self._estimated_counts:
+            return []
+        self._estimated_counts = counts
+        medians = compute_medians(self.reports[item][:, :MEASUREMENT_WIDTH] for item in reporters)
+        return self._build_results(medians, failed_rows)
 
     def advance_confirmations(self) -> bool:
         """Lock the finished confirmations, and return whether none is open.
@@ -212,6 +224,16 @@ class Leaf(Agreement):
         for pair, row_indexes in self._shared_rows.items():
             if validator in pair and all(member in self.reports for member in pair):
                 self._compare_row_checks(pair, row_indexes)
+
+    def _list_failed_rows(self) -> set[int]:
+        checkers = self._failed_rows.keys() - self.registry.penalized
+        return set().union(*(self._failed_rows[item] for item in checkers))
+
+    def _build_results(self, rows: Rows, failed_rows: set[int]) -> list[MeasuredUpdate]:
+        return [
+            MeasuredUpdate(update, Measurement(*row), index in failed_rows)
+            for index, (update, row) in enumerate(zip(self.updates, rows.tolist(), strict=True))
+        ]
 
     def _publish_update(self, validator: int, update: RevealedUpdate) -> None:
         context, registry = self._context, self.registry

@@ -1,15 +1,17 @@
-"""The tree of sums that ends in the round's mean update.
-
-A member sums its leaf. A merge adds many such sums, with one task per range of coordinates, so no
-validator reads them whole. The root joins the ranges, and storage divides it by the total weight.
-"""
+"""The sums of a version 2 round, which end in a root sum. Only the replay of a log uses them."""
 
 from collections.abc import Sequence
 
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.messages import PART_ALIGNMENT
-from hearthline.protocol.committees.sums import FileTerm, Sum, SumAssigner, SumLayout, SumTerm
-from hearthline.protocol.committees.tasks import SumInput
+from hearthline.protocol.committees.sums import (
+    FileTerm,
+    Sum,
+    SumAssigner,
+    SumLayout,
+    SumTerm,
+    build_update_term,
+)
 from hearthline.protocol.genesis import BlobRef
 
 MAX_PART_COUNT = 16
@@ -66,18 +68,13 @@ class MergeTree:
         self, updates: Sequence[tuple[RevealedUpdate, int]], holders: list[int], *, is_last: bool
     ) -> None:
         """Sum a leaf's accepted `updates` with their weights; `holders` have downloaded them."""
-        terms = [
-            FileTerm(
-                SumInput(update.blob, 0, self._value_count, weight, update.shard.sequence_count),
-                update.checksum,
-            )
-            for update, weight in updates
-        ]
+        terms = [build_update_term(item, self._value_count, weight) for item, weight in updates]
         self.total_weight += sum(weight for _, weight in updates)
         if is_last and not self.leaf_sums:
             self._open_root(terms, holders)
         else:
-            self.leaf_sums.append(Sum(self._assigner, terms, self._leaf_layout, holders))
+            self.leaf_sums.append(Sum(self._assigner, self._leaf_layout, holders=holders))
+            self.leaf_sums[-1].set_terms(terms)
             self._pending.append(self.leaf_sums[-1:])
 
     def advance_merges(self, unscored_leaf_count: int) -> None:
@@ -106,10 +103,12 @@ class MergeTree:
                 else SumTerm(vector[index])
                 for vector in vectors
             ]
-            sums.append(Sum(self._assigner, terms, layout, assignee_count=count))
+            sums.append(Sum(self._assigner, layout, assignee_count=count))
+            sums[-1].set_terms(terms)
         self.range_sums += sums
         self._pending.append(sums)
 
     def _open_root(self, terms: Sequence[FileTerm | SumTerm], holders: Sequence[int]) -> None:
         layout = SumLayout(0, self._value_count, divisor=self.total_weight)
-        self.root = Sum(self._assigner, terms, layout, holders, CRITICAL_ASSIGNEE_COUNT)
+        self.root = Sum(self._assigner, layout, None, holders, (), CRITICAL_ASSIGNEE_COUNT)
+        self.root.set_terms(terms)

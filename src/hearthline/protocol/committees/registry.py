@@ -56,7 +56,8 @@ class TaskRegistry:
         self.open_tasks: dict[int, OpenTask] = {}
         # Time since the round opened, without log outages, during which nobody can answer.
         self.clock_ms = 0
-        self._task_count = 0
+        self.last_answer_ms = 0
+        self.task_count = 0
 
     def publish_event(self, validators: Iterable[int], event: Event) -> None:
         """Append `event` to the feed of each of `validators`."""
@@ -66,9 +67,9 @@ class TaskRegistry:
 
     def add_task(self, task: "OpenTask") -> int:
         """Register `task` and return its ID."""
-        self.open_tasks[self._task_count] = task
-        self._task_count += 1
-        return self._task_count - 1
+        self.open_tasks[self.task_count] = task
+        self.task_count += 1
+        return self.task_count - 1
 
     def suspend_validator(self, validator: int, reason: str, *, is_slashable: bool) -> None:
         """Suspend `validator` for the round. The first of its gravest reasons is recorded."""
@@ -96,7 +97,7 @@ class TaskRegistry:
         """Return why `message` does not answer an open task, if it does not."""
         task_id = message.body.task_id
         validator, task = self.indexes.get(message.key), self.open_tasks.get(task_id)
-        if task is None and task_id < self._task_count:
+        if task is None and task_id < self.task_count:
             return Refusal(ErrorCode.TASK_CLOSED, f"task {task_id} is closed")
         if task is None or validator is None or validator not in task.assigned_ms:
             return Refusal(ErrorCode.NOT_ASSIGNED, f"task {task_id} is not assigned to this key")
@@ -117,6 +118,7 @@ class TaskRegistry:
         validator = self.indexes[entry.message.key]
         task, statistics = self.open_tasks[entry.message.body.task_id], self.statistics[validator]
         task.answered_ms[validator] = statistics.last_answer_ms = self.clock_ms
+        self.last_answer_ms = self.clock_ms
         self.unresponsive.discard(validator)
         if isinstance(entry, ReportEntry):
             statistics.token_count = max(statistics.token_count, entry.message.body.token_count)

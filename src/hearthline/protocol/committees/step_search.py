@@ -60,7 +60,7 @@ def compute_step_losses(steps: list[int], part_losses: list[int]) -> tuple[tuple
 
 
 class StepSearch:
-    """Measures step 0 while the tree is summed, and then every candidate step in parallel.
+    """Measures step 0 while the updates are summed, and then every candidate step in parallel.
 
     Each part of the step batch has its own vote for each step.
     """
@@ -77,13 +77,16 @@ class StepSearch:
     def advance_votes(self, mean: BlobRef | None) -> tuple[tuple[int, int], ...]:
         """Return (step, loss) of every step once all are decided, else nothing.
 
-        `mean` is None until the tree is summed, and has another holder after it is recomputed.
+        `mean` is None while a sum is missing. Another digest restarts the candidates' votes, with
+        the same voters.
         """
-        previous_mean, self._mean = self._mean, mean
-        if mean and not previous_mean:
+        previous_mean, self._mean = self._mean, mean or self._mean
+        if mean and not (previous_mean and previous_mean.digest == mean.digest):
+            while len(self.votes) > self._part_count:
+                self.votes.pop().close_task()
             for step in self._steps[1:]:
                 self._open_votes(step)
-        elif mean != previous_mean:
+        elif self._mean != previous_mean:
             for vote in (item for item in self.votes[self._part_count :] if item.is_open):
                 for validator in sorted(vote.awaited):
                     vote.publish_assignment(validator)

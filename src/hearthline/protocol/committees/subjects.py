@@ -28,6 +28,12 @@ def compute_sum_subject(task: tasks.SumTask) -> Digest:
     return hash_tagged("sum-subject", inputs)
 
 
+def compute_mean_digest(inputs: tasks.MeanInputs) -> Digest:
+    """Return `MeanEntry.input_digest`, which does not depend on the holders of `inputs`."""
+    sums = [(item.blob.digest, item.start) for item in inputs.sums]
+    return hash_tagged("mean-inputs", sums, inputs.total_weight)
+
+
 def build_claim(
     spec: ModelSpec,
     round_number: int,

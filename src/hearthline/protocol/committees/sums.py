@@ -1,15 +1,19 @@
 """Sum tasks. Storage's secret checksum decides them, so any one validator may compute a sum."""
 
-from collections import Counter
+import bisect
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence, Set
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from hearthline.protocol.arithmetic.merge import combine_checksums
+from hearthline.protocol.committees.context import RevealedUpdate
+from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
 from hearthline.protocol.committees.subjects import build_claim, compute_sum_subject
-from hearthline.protocol.committees.tasks import SumInput, SumTask
+from hearthline.protocol.committees.tasks import SumInput, SumInputAnnounced, SumTask
 
 
 class FileTerm(NamedTuple):
@@ -21,6 +25,12 @@ class FileTerm(NamedTuple):
     def build_input(self) -> SumInput:
         """Return the task's input."""
         return self.source
+
+
+def build_update_term(update: RevealedUpdate, value_count: int, weight: int) -> FileTerm:
+    """Return `update` times `weight`."""
+    source = SumInput(update.blob, 0, value_count, weight, update.shard.sequence_count)
+    return FileTerm(source, update.checksum)
 
 
 class SumTerm(NamedTuple):
@@ -56,68 +66,142 @@ class SumLayout(NamedTuple):
     divisor: int = 0
 
 
+@dataclass(slots=True, eq=False)
+class Cohort:
+    """Sums of one kind and wave, among which a slow one stands out."""
+
+    open_count: int = 0  # of those that have their terms
+    latencies_ms: list[int] = field(default_factory=list)  # of the finished ones, sorted
+
+
 class SumAssigner:
     """Spreads sums evenly over the validators that are known to answer."""
 
-    def __init__(self, registry: TaskRegistry) -> None:
+    def __init__(self, registry: TaskRegistry, draws: Draws) -> None:
         self.registry = registry
+        self.finished: list[Sum] = []  # since the attempt last advanced
+        self.stored: dict[str, list[Sum]] = defaultdict(list)  # by storage node
+        self.progress_ms = 0  # when a sum last got its terms or its result
+        # Consecutive validators share a task, so colluders must not be able to choose the order.
+        is_secret = registry.opening.protocol_rules.has_range_merge
+        self._order = draws.sum_order if is_secret else range(len(registry.keys))
+        self._balances: Counter[int] = Counter()  # uploaded minus missed sums
         self._holder_counts: Counter[int] = Counter()
-        self._cursor = 0
+        self._cursor = self._download_cursor = 0
 
-    def iterate_validators(self, holders: Sequence[int]) -> Iterator[int]:
-        """Yield `holders`, which have the inputs already, then responsive validators, then all."""
-        registry, drawn = self.registry, set(holders)
-        for holder in sorted(holders, key=self._holder_counts.__getitem__):
-            self._holder_counts[holder] += 1
-            yield holder
-        for must_be_responsive in (True, False):
-            start = self._cursor
-            for offset in range(len(registry.keys)):
-                validator = (start + offset) % len(registry.keys)
-                if validator not in drawn and self._is_responsive(validator) >= must_be_responsive:
-                    drawn.add(validator)
-                    self._cursor = validator + 1
-                    yield validator
-
-    def _is_responsive(self, validator: int) -> bool:
+    def is_reliable(self, validator: int) -> bool:
+        """Return whether `validator` answers, and has missed no more sums than it uploaded."""
         registry = self.registry
         is_excluded = validator in registry.unresponsive or validator in registry.suspended
-        return registry.statistics[validator].last_answer_ms is not None and not is_excluded
+        has_answered = registry.statistics[validator].last_answer_ms is not None
+        return has_answered and not is_excluded and self._balances[validator] >= 0
+
+    def iterate_validators(
+        self, holders: Sequence[int], spare_holders: Sequence[int]
+    ) -> Iterator[int]:
+        """Yield the validators that have the inputs already, then reliable ones, then all."""
+        registry = self.registry
+        candidates = [*holders, *filter(self.is_reliable, spare_holders)]
+        drawn = set(candidates)
+
+        def rank_holder(holder: int) -> tuple[int, ...]:
+            return self._balances[holder] < 0, holder not in holders, self._holder_counts[holder]
+
+        for holder in sorted(candidates, key=rank_holder):
+            self._holder_counts[holder] += 1
+            yield holder
+        for must_be_reliable in (True, False):
+            start = self._cursor
+            for offset in range(len(registry.keys)):
+                validator = self._order[index := (start + offset) % len(registry.keys)]
+                if validator not in drawn and self.is_reliable(validator) >= must_be_reliable:
+                    drawn.add(validator)
+                    self._cursor = index + 1
+                    yield validator
+
+    def choose_downloader(self) -> int:
+        """Return the next reliable validator in a rotation, if there is one."""
+        for _ in range(len(self.registry.keys) + 1):
+            self._download_cursor = (self._download_cursor + 1) % len(self.registry.keys)
+            if self.is_reliable(self._order[self._download_cursor]):
+                break
+        return self._order[self._download_cursor]
+
+    def record_result(self, task: "Sum", author: int, holders: Sequence[str]) -> None:
+        """Note that `author` finished `task`, which its earlier assignees have therefore missed."""
+        self.finished.append(task)
+        self.progress_ms = self.registry.clock_ms
+        for name in holders:
+            self.stored[name].append(task)
+        self._balances[author] += 1
+        self.record_misses(task, task.assigned_ms[author])
+
+    def record_misses(self, task: "Sum", before_ms: int) -> None:
+        """Count a miss for each awaited validator that got `task` before `before_ms`."""
+        if self.registry.opening.protocol_rules.has_range_merge:
+            self._balances.subtract(v for v in task.awaited if task.assigned_ms[v] < before_ms)
 
 
 class Sum(OpenTask):
-    """Closes on the first upload whose checksum is the weighted sum of its terms' checksums."""
+    """Closes on the first upload whose checksum is the weighted sum of its terms' checksums.
+
+    Until `set_terms`, its assignees only download the announced inputs.
+    """
 
     def __init__(
         self,
         assigner: SumAssigner,
-        terms: Sequence[FileTerm | SumTerm],
         layout: SumLayout,
+        cohort: Cohort | None = None,
         holders: Sequence[int] = (),
+        spare_holders: Sequence[int] = (),
         assignee_count: int = 1,
     ) -> None:
-        self.terms = terms
+        self.assigner = assigner
         self.layout = layout
+        self.cohort = cohort or Cohort()
         self.holders = holders
+        self.spare_holders = spare_holders
+        self.terms: Sequence[FileTerm | SumTerm] = ()
+        self.consumers: Sequence[Sum] = ()  # of the result's parts
+        self.is_splittable = False
         self.entry: SumEntry | None = None  # stays set while a lost result is recomputed
         self.entry_ms = 0
-        self._assigner = assigner
         self._assignee_count = assignee_count
+        self._announced: list[SumInput] = []
         self.open_task()
-        self._checksum = combine_checksums(
-            (term.checksum, item.weight) for term, item in zip(terms, self.task.inputs, strict=True)
-        )
 
     def open_task(self) -> None:
         """Open the task under a new ID."""
-        assigner = self._assigner
-        super().__init__(assigner.registry, assigner.iterate_validators(self.holders))
+        order = self.assigner.iterate_validators(self.holders, self.spare_holders)
+        super().__init__(self.assigner.registry, order)
+        self.cohort.open_count += bool(self.terms)
         self._build_task()
         self.extend_draws(self._assignee_count)
         self.draw_missing(len(self.registry.keys))
 
+    def close_task(self) -> None:
+        """Also leave the cohort."""
+        self.cohort.open_count -= self.is_open and bool(self.terms)
+        super().close_task()
+
+    def announce_input(self, item: SumInput) -> None:
+        """Tell the assignees to download `item`, which will probably be a term."""
+        if self.is_open and not self.terms:
+            self._announced.append(item)
+            self.registry.publish_event(self.assigned_ms, SumInputAnnounced(self.task_id, item))
+
+    def set_terms(self, terms: Sequence[FileTerm | SumTerm]) -> None:
+        """Publish the task. Its assignees' time starts now."""
+        self.terms, self._announced = terms, []
+        self.cohort.open_count += 1
+        self.assigner.progress_ms = clock_ms = self.registry.clock_ms
+        self.assigned_ms = dict.fromkeys(self.assigned_ms, clock_ms)
+        self.refresh_inputs()
+        self.draw_missing(len(self.registry.keys))
+
     def refresh_inputs(self) -> None:
-        """Publish the task again if one of its inputs has been recomputed."""
+        """Publish the task again if one of its inputs has changed."""
         previous = self.task
         self._build_task()
         if self.task != previous:
@@ -128,12 +212,17 @@ class Sum(OpenTask):
         return 0 if self.awaited - absent else 1
 
     def publish_assignment(self, validator: int) -> None:
-        """Publish the task with its current inputs."""
-        self.registry.publish_event([validator], self.task)
+        """Publish the task with its current inputs, or those that are announced."""
+        for item in self._announced:
+            self.registry.publish_event([validator], SumInputAnnounced(self.task_id, item))
+        if self.terms:
+            self.registry.publish_event([validator], self.task)
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept a claim that repeats the task's fields."""
-        return isinstance(answer, SumClaim) and answer == build_claim(
+        if not (self.terms and isinstance(answer, SumClaim)):
+            return False
+        return answer == build_claim(
             self.registry.spec,
             answer.round_number,
             self.task,
@@ -145,8 +234,11 @@ class Sum(OpenTask):
     def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
         """Close the task, or suspend the author of a wrong sum."""
         assert isinstance(entry, SumEntry)
-        if entry.checksum == self._checksum:
-            self.entry, self.entry_ms = entry, self.registry.clock_ms
+        terms, clock_ms = zip(self.terms, self.task.inputs, strict=True), self.registry.clock_ms
+        if entry.checksum == combine_checksums((term.checksum, i.weight) for term, i in terms):
+            self.entry, self.entry_ms = entry, clock_ms
+            bisect.insort(self.cohort.latencies_ms, clock_ms - self.assigned_ms[validator])
+            self.assigner.record_result(self, validator, entry.blob.holders)
             self.close_task()
             return
         reason = f"uploaded a sum with a wrong checksum for task {self.task_id}"

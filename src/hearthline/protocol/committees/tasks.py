@@ -89,6 +89,13 @@ class SumInput(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     part: SumPart | None = None  # set if the term is only this byte range of `blob`
 
 
+class SumInputAnnounced(_Event, frozen=True):
+    """Download `input` for the `SumTask` with `task_id`, which follows and may omit it."""
+
+    task_id: int
+    input: SumInput
+
+
 class SumTask(_Event, frozen=True):
     """Upload the weighted sum of `inputs`. The claim repeats the remaining fields."""
 
@@ -135,7 +142,7 @@ UpdateTask = ScoreTask | MeasureTask | RowTask
 UploadTask = GradientTask | SumTask
 ReportTask = UpdateTask | StepTask | EvaluationTask | AuditTask
 Task = UploadTask | ReportTask
-Event = CommitsAssigned | ScoringStarted | UpdateRevealed | Task | TaskClosed
+Event = CommitsAssigned | ScoringStarted | UpdateRevealed | SumInputAnnounced | Task | TaskClosed
 
 
 class Feed(msgspec.Struct, frozen=True):
@@ -143,3 +150,11 @@ class Feed(msgspec.Struct, frozen=True):
 
     events: list[Event]
     is_finished: bool  # the round is over, so no event follows
+
+
+class MeanInputs(msgspec.Struct, frozen=True):
+    """The finished sums that storage nodes add to the round's mean."""
+
+    version: int = 0  # changes with the other fields
+    sums: tuple[SumInput, ...] = ()
+    total_weight: int = 0  # the divisor; 0 until `sums` is complete

@@ -95,9 +95,11 @@ class Waves:
         return advanced
 
     def get_milestones(self) -> dict[str, int]:
-        """Return the milestones of the last closed wave."""
-        progress = self._closed_progress
+        """Return the milestones of the first wave that closed after the deadline."""
+        progress = self._deadline_progress or self._closed_progress
         return {
+            "wave_closed": True,
+            "last_wave_closed": self.closed_count,
             "majority_reported": progress.end_ms is not None,
             "nine_tenths_reported": 10 * progress.report_count >= 9 * progress.assignment_count,
             "last_member_reported": progress.report_count,

@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import Committees, RevealedUpdate
+from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.crypto import Digest, Seed, derive_seed, hash_tagged
 from hearthline.protocol.entries import ModelEntry, RevealEntry
@@ -31,6 +33,7 @@ from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
 from hearthline.protocol.training.schedule import choose_step, compute_procedure
 
 OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a round is overdue
+STRAGGLER_DIVISOR = 50  # the last wave closes without this share of the storage nodes
 _PROGRESS_INTERVAL_MS = 1000  # between two counts of the finished work, which take linear time
 
 
@@ -90,7 +93,7 @@ class Round:
         self._pool = pool
         self._spec = spec
         self._reveal_seconds: Counter[int] = Counter()
-        self._stored_model: ModelEntry | None = None
+        self._stored_models: dict[tuple[Digest, int], ModelEntry] = {}  # by (mean, step)
         self._finished_count = self._progress_ms = self._next_count_ms = 0
         self._open_audits(derive_seed(secret, "held-samples", self.number))
 
@@ -180,10 +183,16 @@ class Round:
         self._reveal_seconds[max(0, arrival_ms - deadlines.commit_deadline_ms) // 1000] += 1
         return receipt
 
+    def process_mean(self, entry: MeanEntry) -> None:
+        """Take the mean that a storage node has derived, if it is needed."""
+        if merge := self.committees.merge:
+            merge.process_mean(entry, self._list_silent_nodes())
+
     def process_model(self, entry: ModelEntry) -> None:
-        """Keep the first stored model that was built from the current recipe."""
-        if not self._is_current(self._stored_model):
-            self._stored_model = entry
+        """Keep the first stored model of each candidate step."""
+        if not self.opening.protocol_rules.has_range_merge and not self._find_stored_model():
+            self._stored_models.clear()
+        self._stored_models.setdefault((entry.recipe.mean.digest, entry.recipe.step), entry)
 
     def advance_phase(self) -> None:
         """Make the transitions that follow a batch's entries; the last one sets `final_model`."""
@@ -193,6 +202,8 @@ class Round:
         self._record_progress()
         if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
             self._seal_reveals()
+        elif self.phase is Phase.REVEAL and self.opening.protocol_rules.has_range_merge:
+            self._close_reveals(self._find_reveal_stage())
         committees.advance_tasks()
         for name, value in committees.get_milestones().items():
             if value != self._milestones.get(name, 0):
@@ -201,8 +212,8 @@ class Round:
             return
         if not self.submissions.reveals or (committees.is_complete and self.recipe is None):
             self.final_model = FinalModel(self.opening.model)
-        elif committees.is_complete and self._stored_model and self._is_current(self._stored_model):
-            self.final_model = FinalModel(self._stored_model.model, self._stored_model.velocity)
+        elif committees.is_complete and (stored := self._find_stored_model()):
+            self.final_model = FinalModel(stored.model, stored.velocity)
 
     def describe_delay(self) -> str | None:
         """Return what the round is waiting for, other than a deadline."""
@@ -220,11 +231,23 @@ class Round:
             self.committees.build_tree_view(), reveals_per_second=self.reveals_per_second
         )
 
-    def _is_current(self, entry: ModelEntry | None) -> bool:
-        """Return whether `entry` has the current mean and step; the mean's holders may differ."""
-        if entry is None or (recipe := self.recipe) is None:
-            return False
-        return (entry.recipe.mean.digest, entry.recipe.step) == (recipe.mean.digest, recipe.step)
+    def _find_stored_model(self) -> ModelEntry | None:
+        recipe = self.recipe
+        return self._stored_models.get((recipe.mean.digest, recipe.step)) if recipe else None
+
+    def _list_silent_nodes(self) -> set[str]:
+        timeout_ms = self.opening.parameters.storage_timeout_ms
+        return self._pool.storage_health.get_silent_nodes(timeout_ms)
+
+    def _find_reveal_stage(self) -> RevealStage:
+        """Return how far the storage nodes that still send heartbeats have drained."""
+        deadline_ms, storage = self.windows.deadlines.reveal_deadline_ms, self._pool.storage_health
+        if self._pool.time_ms <= deadline_ms:
+            return RevealStage.OPEN
+        draining = set(storage.get_undrained_nodes(deadline_ms)) - self._list_silent_nodes()
+        if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR:
+            return min(self.committees.reveal_stage, RevealStage.DRAINING)
+        return RevealStage.DRAINING if draining else RevealStage.DRAINED
 
     def _open_audits(self, seed: Seed) -> None:
         vesting = self._pool.vesting
@@ -283,7 +306,13 @@ class Round:
         self.submissions.is_sealed = True
         self.timeline_ms["reveal_deadline"] = self.windows.deadlines.reveal_deadline_ms
         self.timeline_ms["sealed"] = self._pool.time_ms
-        if self.submissions.reveals:
+        self._close_reveals(RevealStage.SEALED)
+
+    def _close_reveals(self, stage: RevealStage) -> None:
+        """Disclose the step batch: after the deadline, no worker can adapt to it."""
+        if stage is RevealStage.OPEN or not self.submissions.reveals:
+            return
+        if (step_batch := self.disclosed_batches.step) is None:
             (step_batch,) = self._pool.take_batches(self.opening.data, 1)
             self.disclosed_batches = replace(self.disclosed_batches, step=step_batch)
-            self.committees.seal_reveals(step_batch)
+        self.committees.close_reveals(stage, step_batch)

@@ -56,6 +56,15 @@ class StorageHealth(msgspec.Struct):
             name for name, node in self.nodes.items() if node.heartbeat_age_ms > timeout_ms
         )
 
+    def get_silent_nodes(self, timeout_ms: int) -> set[str]:
+        """Return the nodes whose last heartbeat is `timeout_ms` / 3 older than that of a third.
+
+        This suspects a node long before it is down, and none if all heartbeats are late.
+        """
+        ages_ms = sorted(node.heartbeat_age_ms for node in self.nodes.values())
+        limit_ms = ages_ms[len(ages_ms) // 3] + timeout_ms // 3
+        return {name for name, node in self.nodes.items() if node.heartbeat_age_ms > limit_ms}
+
     def get_undrained_nodes(self, deadline_ms: int) -> list[str]:
         """Return the nodes that may hold an unlogged reveal that arrived by `deadline_ms`."""
         return [name for name, node in self.nodes.items() if node.drained_ms <= deadline_ms]

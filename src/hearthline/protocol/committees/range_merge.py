@@ -1,0 +1,255 @@
+"""The sums from which storage nodes derive the round's mean update.
+
+One validator sums a *bundle* of updates. Range sums add the bundle sums of a wave, one task per
+range of coordinates, and their assignees download each input as soon as it is logged. Storage nodes
+add the range sums of all waves and divide by the total weight.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.committees.context import RevealedUpdate
+from hearthline.protocol.committees.entries import MeanEntry
+from hearthline.protocol.committees.messages import PART_ALIGNMENT
+from hearthline.protocol.committees.subjects import compute_mean_digest
+from hearthline.protocol.committees.sums import (
+    Cohort,
+    FileTerm,
+    Sum,
+    SumAssigner,
+    SumLayout,
+    SumTerm,
+    build_update_term,
+)
+from hearthline.protocol.committees.tasks import MeanInputs
+from hearthline.protocol.genesis import BlobRef
+
+MAX_RANGE_COUNT = 20  # every bundle sum logs a digest and a checksum per range
+MAX_JOINED_VALUE_COUNT = 2**22  # that storage adds per wave, unless it has only one vector
+MIN_GROUP_SIZE = 64  # bundles per set of range sums, below which a further set saves no time
+# Assignees of (a bundle sum, a range sum), before and after the deadline. With 15% that never
+# answer, one of 51 range sums has only such assignees in 2.5% of rounds.
+EARLY_ASSIGNEE_COUNTS = (1, 2)
+LATE_ASSIGNEE_COUNTS = (2, 4)
+MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
+
+
+@dataclass(slots=True, eq=False)
+class _Group:
+    """The bundles of one wave that one set of range sums adds. Without any, storage adds them."""
+
+    bundles: list["_Bundle"]
+    range_sums: list[Sum]
+    bundle_assignee_count: int
+    unfinished: set["_Bundle"]
+
+
+@dataclass(slots=True, eq=False)
+class _Bundle:
+    """A leaf's updates. With previews, it is the updates that one validator downloads whole."""
+
+    cohort: Cohort
+    updates: list[RevealedUpdate] = field(default_factory=list)
+    weights: dict[int, int] = field(default_factory=dict)  # by update index
+    final_count: int = 0  # of `weights`
+    terms: list[FileTerm] | None = None
+    sums: list[Sum] = field(default_factory=list)  # several after a split
+    group: _Group | None = None  # set when the wave closes
+
+
+class RangeMerge:
+    """Opens every sum as early as one of its inputs is known."""
+
+    def __init__(self, assigner: SumAssigner) -> None:
+        self.mean: BlobRef | None = None
+        self.total_weight = 0
+        self.inputs = MeanInputs()
+        self.unfinished_bundle_count = 0
+        self._assigner = assigner
+        self._registry = registry = assigner.registry
+        self._value_count = count = registry.spec.value_count
+        self._has_previews = has_previews(registry.parameters, count)
+        # Validators' links are the bottleneck for such updates, so redundancy costs more time than
+        # a replacement.
+        self._late_counts = EARLY_ASSIGNEE_COUNTS if self._has_previews else LATE_ASSIGNEE_COUNTS
+        task_count = max(1, len(registry.keys) * 3 // 4 // self._late_counts[1])
+        block_count = -(-count // (min(task_count, MAX_RANGE_COUNT) * PART_ALIGNMENT))
+        self._part_length = length = block_count * PART_ALIGNMENT
+        self._ranges = [
+            SumLayout(start, min(length, count - start)) for start in range(0, count, length)
+        ]
+        fan_in = min(registry.parameters.merge_fan_in, MAX_JOINED_VALUE_COUNT // count)
+        self._joined_vector_count = max(1, fan_in)
+        self._max_group_count = min(self._joined_vector_count, task_count // len(self._ranges))
+        self._cohort = Cohort()
+        self._open_bundles: dict[int, _Bundle] = {}
+        self._update_bundles: dict[int, _Bundle] = {}  # by update index
+        self._sum_bundles: dict[Sum, _Bundle] = {}
+        self._range_sums: list[Sum] = []
+        self._outputs: list[Sum] = []  # what storage adds
+
+    @property
+    def levels(self) -> list[list[Sum]]:
+        """The sums of the bundles, and those of the ranges."""
+        return [list(self._sum_bundles), self._range_sums]
+
+    @property
+    def outputs(self) -> Sequence[Sum]:
+        """The sums that storage adds."""
+        return self._outputs
+
+    def add_update(self, update: RevealedUpdate, committee_index: int) -> None:
+        """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
+        key = self._assigner.choose_downloader() if self._has_previews else committee_index
+        if (bundle := self._open_bundles.get(key)) is None:
+            bundle = self._open_bundles[key] = _Bundle(self._cohort)
+            self.unfinished_bundle_count += 1
+            if self._has_previews:
+                self._open_bundle_sum(bundle, [key]).is_splittable = True
+        bundle.updates.append(update)
+        self._update_bundles[update.update_index] = bundle
+        for task in bundle.sums:
+            task.announce_input(build_update_term(update, self._value_count, 1).source)
+        if self.inputs.total_weight:
+            self._publish_inputs(0)
+
+    def close_wave(self, *, is_after_deadline: bool) -> None:
+        """Assign the range sums of the open wave."""
+        bundles, self._open_bundles, self._cohort = list(self._open_bundles.values()), {}, Cohort()
+        bundle_count, count = self._late_counts if is_after_deadline else EARLY_ASSIGNEE_COUNTS
+        ranges = self._ranges if len(bundles) > self._joined_vector_count else []
+        group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
+        cohort = Cohort()
+        for index in range(group_count):
+            sums = [Sum(self._assigner, item, cohort, assignee_count=count) for item in ranges]
+            members = bundles[index::group_count]
+            group = _Group(members, sums, bundle_count, set(members))
+            self._range_sums += sums
+            for bundle in members:
+                bundle.group = group
+
+    def set_weights(
+        self,
+        weights: Sequence[tuple[RevealedUpdate, int]],
+        reporters: Sequence[int],
+        awaited: Sequence[int],
+        *,
+        is_final: bool,
+    ) -> None:
+        """Sum the updates of a leaf, which its `reporters` and `awaited` assignees download.
+
+        A sum signs its weights and is judged against them. If they change, a new task replaces it.
+        """
+        if self._has_previews:
+            if not is_final:
+                return  # a replaced sum would waste too many bytes
+            reporters = awaited = ()
+        bundles = [self._update_bundles[update.update_index] for update, _ in weights]
+        for bundle, (update, weight) in zip(bundles, weights, strict=True):
+            bundle.weights[update.update_index] = weight
+            bundle.final_count += is_final
+            self.total_weight += weight * is_final
+        for bundle in dict.fromkeys(bundles):
+            if len(bundle.weights) == len(bundle.updates):
+                self._start_bundle_sum(bundle, reporters, awaited)
+                self._check_bundle(bundle)
+
+    def split_sum(self, task: Sum) -> None:
+        """Divide the open sum `task` among several validators, since none has its inputs."""
+        bundle = self._sum_bundles[task]
+        self._close_bundle_sums(bundle)
+        count = min(MAX_SPLIT_COUNT, -(-len(task.terms) // 2))
+        for index in range(count):
+            self._open_bundle_sum(bundle, ()).set_terms(task.terms[index::count])
+
+    def advance_sums(self, finished: Sequence[Sum], *, is_scored: bool) -> None:
+        """Pass the newly `finished` sums on to the range sums and to storage."""
+        for task in finished:
+            if (bundle := self._sum_bundles.get(task)) is not None:
+                for index, consumer in enumerate(task.consumers):
+                    consumer.announce_input(SumTerm(task, index).build_input())
+                self._check_bundle(bundle)
+        if self.inputs.total_weight:
+            return
+        done_count = sum(task.entry is not None for task in self._outputs)
+        is_summed = not self.unfinished_bundle_count and done_count == len(self._outputs)
+        total_weight = self.total_weight if is_scored and is_summed else 0
+        if total_weight or done_count > len(self.inputs.sums):
+            self._publish_inputs(total_weight)
+
+    def refresh_inputs(self) -> None:
+        """Name the new holders of recomputed sums."""
+        self._publish_inputs(self.inputs.total_weight)
+
+    def process_mean(self, entry: MeanEntry, silent_nodes: set[str]) -> None:
+        """Keep the first mean of the complete inputs, until its holder is in `silent_nodes`."""
+        is_needed = self.mean is None or silent_nodes.issuperset(self.mean.holders)
+        is_complete = self.inputs.total_weight > 0
+        if is_needed and is_complete and entry.input_digest == compute_mean_digest(self.inputs):
+            self.mean = entry.mean
+
+    def _publish_inputs(self, total_weight: int) -> None:
+        sums = tuple(SumTerm(task).build_input() for task in self._outputs if task.entry)
+        self.inputs = MeanInputs(self.inputs.version + 1, sums, total_weight)
+        if not total_weight:
+            self.mean = None
+
+    def _open_bundle_sum(
+        self, bundle: _Bundle, holders: Sequence[int], spare_holders: Sequence[int] = ()
+    ) -> Sum:
+        count = bundle.group.bundle_assignee_count if bundle.group else 1
+        layout = SumLayout(0, self._value_count)
+        task = Sum(self._assigner, layout, bundle.cohort, holders, spare_holders, count)
+        bundle.sums.append(task)
+        self._sum_bundles[task] = bundle
+        self._connect_sum(task, bundle.group)
+        return task
+
+    def _connect_sum(self, task: Sum, group: _Group | None) -> None:
+        if group is not None and group.range_sums:
+            task.consumers = group.range_sums
+            task.layout = task.layout._replace(part_length=self._part_length)
+
+    def _close_bundle_sums(self, bundle: _Bundle) -> None:
+        while bundle.sums:
+            task = bundle.sums.pop()
+            task.close_task()
+            task.consumers = ()
+            del self._sum_bundles[task]
+
+    def _start_bundle_sum(
+        self, bundle: _Bundle, reporters: Sequence[int], awaited: Sequence[int]
+    ) -> None:
+        terms = [
+            build_update_term(update, self._value_count, weight)
+            for update in bundle.updates
+            if (weight := bundle.weights[update.update_index])
+        ]
+        if terms == bundle.terms:
+            return
+        if bundle.terms or not terms:
+            self._close_bundle_sums(bundle)
+        bundle.terms = terms
+        if terms:
+            (task,) = bundle.sums or [self._open_bundle_sum(bundle, reporters, awaited)]
+            self._connect_sum(task, bundle.group)
+            task.set_terms(terms)
+
+    def _check_bundle(self, bundle: _Bundle) -> None:
+        """Once the last bundle of a group has its final sums, complete the group's range sums."""
+        group, is_final = bundle.group, bundle.final_count == len(bundle.updates)
+        assert group is not None
+        if not (is_final and bundle in group.unfinished and all(t.entry for t in bundle.sums)):
+            return
+        group.unfinished.remove(bundle)
+        self.unfinished_bundle_count -= 1
+        if group.unfinished:
+            return
+        sums = [task for item in group.bundles for task in item.sums]
+        for index, task in enumerate(group.range_sums):
+            if sums:
+                task.set_terms([SumTerm(item, index) for item in sums])
+            else:
+                task.close_task()
+        self._outputs += group.range_sums if sums and group.range_sums else sums
