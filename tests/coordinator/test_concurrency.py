@@ -1,12 +1,9 @@
 import asyncio
-import threading
 from collections import Counter
 
 from hearthline.coordinator.concurrency import (
-    HELPER_THREAD_COUNT,
     AdmissionQueue,
     Waiters,
-    map_in_threads,
 )
 from hearthline.protocol.errors import RefusedError
 
@@ -44,14 +41,3 @@ async def test_notified_waiters_resume_gradually():
     polls = [waiters.wait_for_topic("status") for _ in range(100)]
     iterations = await record_iterations(polls, waiters.notify_all)
     assert (max(Counter(iterations).values()), waiters.waiter_count) == (8, 0)
-
-
-def test_map_in_threads_runs_in_parallel_and_keeps_the_order():
-    barrier = threading.Barrier(HELPER_THREAD_COUNT + 1)
-
-    def negate_in_lockstep(item):
-        barrier.wait(timeout=60)
-        return -item
-
-    items = range(20 * barrier.parties)
-    assert map_in_threads(negate_in_lockstep, items) == [-item for item in items]

@@ -225,15 +225,3 @@ async def test_clock_of_a_remaining_node_follows_a_majority_that_restarted(repli
     remaining_status = await cluster.create_client(remaining_name).get_status()
     later_status = await cluster.create_client(*others).get_status()
     assert remaining_status.now_ms < later_status.now_ms + 4000
-
-
-async def test_clients_move_away_from_the_writer(replicated_cluster):
-    cluster, preferred_urls = replicated_cluster, set()
-    term_writer = None
-    while term_writer != (writer := await get_writer(cluster)):
-        term_writer, preferred_urls = writer, set()
-        for _ in range(40):
-            client = cluster.create_client(*cluster.urls)
-            await client.send_request("/internal/v1/durable-index", int)
-            preferred_urls.add(client.urls[0])
-    assert preferred_urls == set(cluster.urls.values()) - {cluster.urls[writer]}

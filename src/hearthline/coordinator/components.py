@@ -32,7 +32,6 @@ class Coordinator:
         self.tokens = TokenTable(pool, replica)
         self.response_cache = TaskCache[Raw](capacity=16)
         self.settlement_cache = TaskCache[bytes](capacity=4)
-        # Workers' messages have no queue here: `SubmissionHandler` admits them in batches.
         self.admission_queues = {
             "validator": AdmissionQueue(requests_per_iteration=16),
             "public": AdmissionQueue(requests_per_iteration=8),

@@ -1,23 +1,17 @@
-"""Event-loop primitives for long polls, shared work, rate limits and parallel calls."""
+"""Event-loop primitives for long polls, shared work and rate limits."""
 
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Hashable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 T = TypeVar("T")
-ItemT = TypeVar("ItemT")
-
-HELPER_THREAD_COUNT = 2  # more threads lose their gain to contention for the GIL
-MIN_ITEMS_PER_THREAD = 8
 
 # uvloop's timers can be this early, and a caller that waits for the remainder would spin.
 _TIMER_MARGIN_S = 0.0015
-_helper_threads = ThreadPoolExecutor(HELPER_THREAD_COUNT, "helper")
 
 
 class Waiters:
@@ -142,11 +136,6 @@ class AdmissionQueue:
         self._admitted_count = 0
         self._queue: deque[asyncio.Future[None]] = deque()
 
-    @property
-    def is_backlogged(self) -> bool:
-        """Whether requests are waiting for admission."""
-        return bool(self._queue)
-
     async def wait_for_admission(self) -> None:
         """Return when the request may proceed, or refuse with `overloaded`."""
         if self._admitted_count == 0:
@@ -165,25 +154,3 @@ class AdmissionQueue:
             _resolve_future(self._queue.popleft())
         if self._admitted_count:
             asyncio.get_running_loop().call_soon(self._start_iteration)
-
-
-def map_in_threads(function: Callable[[ItemT], T], items: Sequence[ItemT]) -> list[T]:
-    """Return `function(item)` for each of `items`, computed by this thread and a few others.
-
-    `function` must release the GIL. The event loop is blocked on purpose: beside a running loop,
-    a thread waits longer for the GIL than one signature takes.
-    """
-    results: dict[int, T] = {}
-    pending = enumerate(items)
-
-    def process_items() -> None:
-        for index, item in pending:
-            results[index] = function(item)
-
-    helper_count = min(HELPER_THREAD_COUNT, len(items) // MIN_ITEMS_PER_THREAD - 1)
-    futures = [_helper_threads.submit(process_items) for _ in range(helper_count)]
-    process_items()
-    for future in futures:
-        if not future.cancel():
-            future.result()
-    return [results[index] for index in range(len(items))]

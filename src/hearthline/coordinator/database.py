@@ -19,6 +19,7 @@ from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
 from hearthline.coordinator.round_tables import ChunkQuery, FinalRound, read_chunk
 from hearthline.coordinator.schema import prepare_schema
+from hearthline.coordinator.timing import FLUSH_INTERVAL_S
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 
@@ -26,7 +27,6 @@ T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 DATABASE_FILE_NAME = "coordinator.db"
-FLUSH_INTERVAL_S = 1.0
 MAX_BUFFERED_ROUNDS = 4
 MAX_BUFFERED_RECORDS = 100_000
 

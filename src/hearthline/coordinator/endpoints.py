@@ -19,7 +19,7 @@ from hearthline.service.requests import check_size, convert_parameters
 
 Function = Callable[..., Awaitable[Any]]
 FunctionT = TypeVar("FunctionT", bound=Function)
-Caller = Literal["operator", "storage", "validator", "worker", "public"]
+Caller = Literal["operator", "storage", "validator", "public"]
 
 # Only shared caches may store a response, and briefly: a restore can lose a final round.
 _IMMUTABLE = "public, max-age=0, s-maxage=60"

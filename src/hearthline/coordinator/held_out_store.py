@@ -12,14 +12,13 @@ from msgspec import Raw
 
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, TRANSFER_IDLE_TIMEOUT_S
 from hearthline.pool.files import create_temporary_file, replace_durably
 from hearthline.pool.held_out import read_held_out_batch
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import DataSegment, ModelSpec
 
-REPAIR_INTERVAL_S = 2.0
-TRANSFER_IDLE_TIMEOUT_S = 10.0
 _CACHED_BATCH_COUNT = 8
 
 _logger = logging.getLogger(__name__)
@@ -83,7 +82,7 @@ class HeldOutStore:
                 digest = segment.held_out_digest
                 if digest in self._unreadable_digests or not (self.directory / digest).exists():
                     await self._fetch_file(digest)
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
     async def _fetch_file(self, digest: Digest) -> None:
         path = f"/internal/v1/held-out/{digest}"

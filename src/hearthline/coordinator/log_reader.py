@@ -15,15 +15,15 @@ from hearthline.coordinator.replication.log import (
     check_page,
 )
 from hearthline.coordinator.snapshots import restore_from_peers
+from hearthline.coordinator.timing import (
+    MAX_BARRIER_TIMEOUT_S,
+    MIN_BARRIER_TIMEOUT_S,
+    MIN_BATCH_INTERVAL_S,
+    PROBE_INTERVAL_S,
+    RETRY_DELAY_S,
+)
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
-BARRIER_INTERVAL_S = 0.4  # idle barriers detect a lost quorum, and serve expiring long polls
-MIN_BARRIER_INTERVAL_S = 0.02  # each barrier is a write of all members, so busy readers share more
-MIN_BARRIER_TIMEOUT_S = 2.0  # longer than an election
-MAX_BARRIER_TIMEOUT_S = 10.0
-PUBLIC_POLL_GRACE_S = 2.5  # an election must not make every waiting client reconnect
-RETRY_DELAY_S = 0.05
-READ_TIMEOUT_S = 1.0
 MAX_LONG_POLLS = 40_000
 
 _logger = logging.getLogger(__name__)
@@ -76,8 +76,7 @@ class LogReader:
         """Serve a long poll: return whether `predicate` became true within `timeout_s`."""
         deadline = time.monotonic() + timeout_s
         while not predicate():
-            if waiters is not self._replica.public_waiters or self._is_outage_long():
-                self.require_available()
+            self.require_available()
             if (remaining_s := deadline - time.monotonic()) <= 0:
                 return False
             if waiters.waiter_count >= MAX_LONG_POLLS:
@@ -92,7 +91,7 @@ class LogReader:
             delay_s = RETRY_DELAY_S
             try:
                 if not replica.database.is_backlogged:
-                    records = await self._log.read_records(replica.position, READ_TIMEOUT_S)
+                    records = await self._log.read_records(replica.position, MIN_BARRIER_TIMEOUT_S)
                     replica.apply_records(records)
                     delay_s = 0
             except OpenVersion1RoundError as error:
@@ -122,11 +121,11 @@ class LogReader:
                 await asyncio.sleep(RETRY_DELAY_S)
             else:
                 await self._wait_until_barrier_due()
-                await asyncio.sleep(start_time + MIN_BARRIER_INTERVAL_S - time.monotonic())
+                await asyncio.sleep(start_time + MIN_BATCH_INTERVAL_S - time.monotonic())
 
     async def _wait_until_barrier_due(self) -> None:
         while self._requested_time < self._barrier_time:
-            if (delay_s := self._barrier_time + BARRIER_INTERVAL_S - time.monotonic()) <= 0:
+            if (delay_s := self._barrier_time + PROBE_INTERVAL_S - time.monotonic()) <= 0:
                 return
             await self._waiters.wait_for_topic("requested", delay_s)
 
@@ -144,7 +143,7 @@ class LogReader:
             while True:
                 self._set_failure(self._describe_blocked_replica() or failure)
                 self._waiters.notify_topic("finished")
-                await asyncio.sleep(BARRIER_INTERVAL_S)
+                await asyncio.sleep(PROBE_INTERVAL_S)
 
         reporter = asyncio.create_task(report_timeouts())
         try:
@@ -169,15 +168,13 @@ class LogReader:
         return self._replica.describe_outdated_round()
 
     def _is_outage_long(self) -> bool:
-        return time.monotonic() - self._barrier_time > PUBLIC_POLL_GRACE_S
+        return time.monotonic() - self._barrier_time > MIN_BARRIER_TIMEOUT_S + PROBE_INTERVAL_S
 
     def _set_failure(self, failure: str | None) -> None:
         was_available, self.failure = self.failure is None, failure
-        if failure is not None and self._is_outage_long():
-            self._replica.public_waiters.notify_all()
         if was_available and failure is not None:
             _logger.warning("unavailable: %s", failure)
-            self._replica.waiters.notify_all()
+            self._replica.notify_all()
         elif not was_available and failure is None:
             self._replica.clock.is_synchronized = False
             _logger.info("available at log index %d", self._replica.position.index)

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline.client.sessions import create_session
-from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, STREAM_PATH, WRITER_HEADER
+from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, STREAM_PATH
 from hearthline.coordinator import (
     alerts,
     internal_api,
@@ -25,7 +25,6 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.endpoints import Endpoint
-from hearthline.coordinator.log_reader import RETRY_DELAY_S
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
@@ -35,10 +34,12 @@ from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
 from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, RETRY_DELAY_S
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.records import Phase
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service import (
     METRICS_REGISTRY,
@@ -114,8 +115,6 @@ def build_application(coordinator: Coordinator) -> web.Application:
     async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
         response.headers[PROTOCOL_HEADER] = str(PROTOCOL_VERSION)
         response.headers[POOL_HEADER] = coordinator.pool.pool_id
-        if coordinator.replica.writer == coordinator.name:
-            response.headers[WRITER_HEADER] = "1"
 
     application = create_application("coordinator", partial(get_health, coordinator), get_priority)
     application.on_response_prepare.append(add_headers)
@@ -152,6 +151,8 @@ async def run_background_tasks(
             tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
             tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
             tasks.create_task(collector.follow_rounds())
+            tasks.create_task(peers.run_streams())
+            tasks.create_task(_schedule_full_collections(replica))
             tasks.create_task(probe_silent_nodes(coordinator))
             tasks.create_task(_register_storage_nodes(coordinator))
     except ExceptionGroup as group:
@@ -159,6 +160,19 @@ async def run_background_tasks(
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
         raise error from None
+
+
+async def _schedule_full_collections(replica: Replica) -> None:
+    """Defer full garbage collections from the commit deadline until workers have their results.
+
+    With 20,000 workers, one blocks the event loop for up to 0.6 s.
+    """
+    was_busy = False
+    while True:
+        is_busy = replica.get_status().phase not in (Phase.COMMIT, Phase.FINAL)
+        gc.set_threshold(_YOUNG_OBJECT_COUNT, 10, 1000 if is_busy or was_busy else 10)
+        was_busy = is_busy
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
 
 async def _register_storage_nodes(coordinator: Coordinator) -> None:

@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import aiohttp
 
 from hearthline.client.sessions import build_authorization_headers, read_response
+from hearthline.client.stream import StreamGroup
 from hearthline.client.wire import PROTOCOL_HEADER
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
@@ -21,6 +22,26 @@ class Peers:
             PROTOCOL_HEADER: str(PROTOCOL_VERSION)
         }
         self.session = session
+        self._streams: dict[str, StreamGroup] = {}
+
+    async def run_streams(self) -> None:
+        """Keep a stream to each peer until cancelled, so that a new writer needs no handshake."""
+        async with AsyncExitStack() as stack:
+            for name, url in self.urls.items():
+                self._streams[name] = streams = StreamGroup(self.session, self._headers)
+                stack.push_async_callback(streams.close)
+                streams.add_coordinator([url])
+            await asyncio.Event().wait()
+
+    async def send_call(self, name: str, path: str, timeout_s: float, body: bytes) -> bytes:
+        """POST `body` to peer `name`, on its stream if that is connected."""
+        if (streams := self._streams.get(name)) is None or not streams.is_connected:
+            return await self.send_request(name, path, timeout_s, body)
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await streams.send_call(path, body)
+        except TimeoutError:
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name} did not answer") from None
 
     @asynccontextmanager
     async def open_response(

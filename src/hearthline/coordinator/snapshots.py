@@ -14,11 +14,9 @@ from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError, check_page
 from hearthline.coordinator.round_tables import FinalRound, read_last_round_number
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, TRANSFER_IDLE_TIMEOUT_S
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
-
-TRIM_INTERVAL_S = 5.0
-TRANSFER_IDLE_TIMEOUT_S = 15.0
 
 _logger = logging.getLogger(__name__)
 
@@ -36,7 +34,7 @@ async def run_trimming(name: str, log: Log, replica: Replica, peers: Peers) -> N
     """
     trim_index = 0
     while True:
-        await asyncio.sleep(TRIM_INTERVAL_S)
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
         if replica.writer != name:
             trim_index = 0
             continue

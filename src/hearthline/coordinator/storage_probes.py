@@ -13,13 +13,13 @@ from http import HTTPStatus
 import aiohttp
 
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.timing import PROBE_INTERVAL_S
 from hearthline.protocol.entries import StorageStopped
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Phase
 
-PROBE_INTERVAL_S = 0.25
-PROBE_TIMEOUT = aiohttp.ClientTimeout(total=4 * PROBE_INTERVAL_S)
+PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2 * PROBE_INTERVAL_S)
 MAX_CONCURRENT_PROBES = 8  # all nodes look silent when the coordinators are overloaded
 
 

@@ -29,15 +29,15 @@ Reports = Annotated[list[Signed[Report]], Meta(min_length=1, max_length=MAX_REPO
 ENDPOINTS = EndpointTable()
 
 
-@ENDPOINTS.add_endpoint("POST", "/v1/reservations", Signed[Slot], caller="worker")
+@ENDPOINTS.add_endpoint("POST", "/v1/reservations", Signed[Slot])
 async def submit_reservation(
-    coordinator: Coordinator, message: Signed[Reservation]
+    coordinator: Coordinator, message: Signed[Reservation], principal: str | None
 ) -> Signed[Slot]:
     """Ask for a slot. While `shard_seed` is null, repeat the request after the draw."""
-    return await coordinator.submissions.submit_worker_entry(ReservationEntry(message))
+    return await coordinator.submissions.submit_worker_entry(ReservationEntry(message), principal)
 
 
-@ENDPOINTS.add_endpoint("POST", "/v1/commits", Signed[Receipt], caller="worker")
+@ENDPOINTS.add_endpoint("POST", "/v1/commits", Signed[Receipt])
 async def submit_commit(coordinator: Coordinator) -> web.Response:
     """Commit to an update at a storage node. A coordinator answers with a 307 to one."""
     await coordinator.wait_for_storage_nodes()

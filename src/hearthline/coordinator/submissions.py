@@ -4,13 +4,13 @@ import asyncio
 from collections.abc import Hashable, Sequence
 from typing import Any
 
-from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.compat.v1.views import decode_update_result
 from hearthline.coordinator import ledger_tables
-from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter, map_in_threads
+from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
+from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
@@ -18,7 +18,6 @@ from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
 from hearthline.protocol.entries import (
     CommitEntry,
-    Entry,
     LeaveEntry,
     OperatorEntry,
     PayoutAddressEntry,
@@ -39,9 +38,7 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.version import PROTOCOL_VERSION
 
-MAX_PENDING_MESSAGES = 40_000  # reservations and commits
-WORKER_BATCH_SIZE = 256  # at most one batch starts per event-loop iteration
-MAX_WORKER_BATCHES = 16  # that wait for the log at once
+WORKER_MESSAGES_PER_ITERATION = 64  # all workers reserve at once, which must not delay heartbeats
 
 _WorkerEntry = ReservationEntry | CommitEntry
 _SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry
@@ -50,7 +47,7 @@ _SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry
 class SubmissionHandler:
     """The write path. Only a message that would change the state is appended to the log.
 
-    A storage node has already verified the signature of each reveal that it relays.
+    A storage node has already verified the signature of each worker's message that it relays.
     """
 
     def __init__(
@@ -61,33 +58,31 @@ class SubmissionHandler:
         self._reader = reader
         self._writer = writer
         self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
-        self._worker_batcher = RequestBatcher(
-            self._submit_worker_batch, MAX_WORKER_BATCHES, WORKER_BATCH_SIZE
-        )
-        self._worker_batch_queue = AdmissionQueue(requests_per_iteration=1)
-        self._pending_count = 0
+        self._worker_queue = AdmissionQueue(WORKER_MESSAGES_PER_ITERATION)
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
         self._new_key_limiter = RateLimiter("payout addresses of keys without a reward", 2, 200)
 
-    async def submit_worker_entry(self, entry: _WorkerEntry) -> Signed[Any]:
+    async def submit_worker_entry(self, entry: _WorkerEntry, principal: str | None) -> Signed[Any]:
         """Return the `Slot` of a reservation or the `Receipt` of a commit, once the log has it."""
-        if self._pending_count >= MAX_PENDING_MESSAGES:
-            raise RefusedError(ErrorCode.OVERLOADED, f"{MAX_PENDING_MESSAGES} messages are pending")
-        self._pending_count += 1
-        try:
-            answer = await self._worker_batcher.submit_item(entry)
-        finally:
-            self._pending_count -= 1
-        if isinstance(answer, Refusal) and answer.code is ErrorCode.COMMIT_LATE:
-            answer = self._sign_answer(await self._find_archived_receipt(entry.message, answer))
+        if principal in (None, OPERATOR):
+            self._require_signature(entry.message)
+        await self._worker_queue.wait_for_admission()
+        outcome = await self._submit_entry(entry)
+        if isinstance(outcome, Refusal) and outcome.code is ErrorCode.COMMIT_LATE:
+            outcome = await self._find_archived_receipt(entry.message, outcome)
+        answer = self._sign_answer(outcome)
         if isinstance(answer, Refusal):
             raise RefusedError.from_refusal(answer)
         return answer
 
     async def submit_reports(self, messages: Sequence[Signed[Report]]) -> list[Refusal]:
         """Log the valid reports among `messages`, and return the refusals of the others."""
-        outcomes = await self._submit_entries([ReportEntry(message) for message in messages])
+
+        async def submit_report(message: Signed[Report]) -> Outcome:
+            return self._check_signature(message) or await self._submit_entry(ReportEntry(message))
+
+        outcomes = await asyncio.gather(*map(submit_report, messages))
         return [outcome for outcome in outcomes if isinstance(outcome, Refusal)]
 
     async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
@@ -96,7 +91,7 @@ class SubmissionHandler:
         await self._reader.wait_for_barrier()
         stake = self._replica.machine.pool.stakes.get(message.key)
         if stake is None or stake.release_round is None:
-            (outcome,) = await self._submit_entries([LeaveEntry(message)])
+            outcome = await self._submit_entry(LeaveEntry(message))
             _raise_refusal(outcome)
 
     async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
@@ -152,51 +147,21 @@ class SubmissionHandler:
                 outcomes[index] = await self._find_archived_receipt(entry.message, outcome)
         return [self._sign_outcome(outcome, time_ms) for outcome in outcomes]
 
-    async def _submit_worker_batch(
-        self, entries: list[_WorkerEntry]
-    ) -> list[Signed[Any] | Refusal]:
-        await self._worker_batch_queue.wait_for_admission()
-        return [self._sign_answer(outcome) for outcome in await self._submit_entries(entries)]
-
-    async def _submit_entries(self, entries: Sequence[_SubmittedEntry]) -> list[Outcome]:
-        """Log those of `entries` that are validly signed and would change the state.
+    async def _submit_entry(self, entry: _SubmittedEntry) -> Outcome:
+        """Log `entry` if it would change the state.
 
         Entries with an equal subject are serialized, so only one of them is logged.
         """
-        messages: list[Signed[Any]] = [entry.message for entry in entries]
-        subjects = [_get_subject(message) for message in messages]
-        outcomes: list[Outcome] = map_in_threads(self._check_signature, messages)
-        indexes = [index for index, outcome in enumerate(outcomes) if outcome is None]
-        while indexes:
-            prechecks = await self._precheck_messages([messages[index] for index in indexes])
-            index_by_subject: dict[Hashable, int] = {}
-            blocked_indexes = []
-            for index, outcome in zip(indexes, prechecks, strict=True):
-                if outcome is not None:
-                    outcomes[index] = outcome
-                elif subjects[index] in self._in_flight or subjects[index] in index_by_subject:
-                    blocked_indexes.append(index)
-                else:
-                    index_by_subject[subjects[index]] = index
-            if index_by_subject:
-                logged = await self._log_entries(
-                    {subject: entries[index] for subject, index in index_by_subject.items()}
-                )
-                for index, outcome in zip(index_by_subject.values(), logged, strict=True):
-                    outcomes[index] = outcome
-            elif blocked_indexes:
-                await asyncio.wait([self._in_flight[subjects[blocked_indexes[0]]]])
-            indexes = blocked_indexes
-        return outcomes
-
-    async def _log_entries(self, entry_by_subject: dict[Hashable, Entry]) -> list[Outcome]:
-        future = self._writer.propose_entries(list(entry_by_subject.values()))
-        self._in_flight.update(dict.fromkeys(entry_by_subject, future))
-        try:
-            return (await future).outcomes
-        finally:
-            for subject in entry_by_subject:
-                del self._in_flight[subject]
+        subject = _get_subject(entry.message)
+        while (outcome := (await self._precheck_messages([entry.message]))[0]) is None:
+            if subject not in self._in_flight:
+                self._in_flight[subject] = self._writer.propose_entries([entry])
+                try:
+                    return (await self._in_flight[subject]).outcomes[0]
+                finally:
+                    del self._in_flight[subject]
+            await asyncio.wait([self._in_flight[subject]])
+        return outcome
 
     async def _precheck_messages(self, messages: Sequence[Signed[Any]]) -> list[Outcome]:
         """Check `messages`. A stale replica may refuse wrongly, so a refusal needs a barrier."""

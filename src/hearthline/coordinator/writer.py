@@ -16,11 +16,19 @@ import msgspec
 from msgspec import Raw
 
 from hearthline.coordinator.formats import LogBatch, Proposal
-from hearthline.coordinator.log_reader import RETRY_DELAY_S, LogReader
+from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import AppliedProposal, Replica, list_deadlines
 from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError
 from hearthline.coordinator.snapshots import restore_from_peers
+from hearthline.coordinator.timing import (
+    FINALIZING_BATCH_INTERVAL_S,
+    FORWARD_TIMEOUT_S,
+    MAX_BATCH_INTERVAL_S,
+    MIN_BATCH_INTERVAL_S,
+    RETRY_DELAY_S,
+    TAKEOVER_DELAY_S,
+)
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
@@ -28,15 +36,7 @@ from hearthline.scheduler import Scheduler
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
-TAKEOVER_DELAY_S = 0.5  # without a new record while an append is due
-FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's proposals
-FORWARDER_COUNT = 2  # concurrent requests to the writer
-# Every append and forward has a fixed cost, so a busy coordinator collects proposals this long.
-MIN_BATCH_INTERVAL_S = 0.02
-MAX_BATCH_INTERVAL_S = 0.1
-BATCHES_UNTIL_DEADLINE = 100  # between those bounds, the interval shrinks as a deadline nears
-# From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
-FINALIZING_BATCH_INTERVAL_S = 0.01
+BATCHES_UNTIL_DEADLINE = 100  # between its bounds, the batch interval shrinks as a deadline nears
 
 _logger = logging.getLogger(__name__)
 
@@ -61,7 +61,7 @@ class Writer:
         self._forward_target: str | None = None
         self._has_forward_failed = False
         self._append_time = 0.0
-        self._forward_tasks: set[asyncio.Task[None]] = set()
+        self._next_forward_time = 0.0
         self._futures: dict[str, tuple[asyncio.Future[AppliedProposal], float]] = {}
         self._scheduler = Scheduler()
         self._scheduler_proposal_id = ""
@@ -92,8 +92,9 @@ class Writer:
                 ErrorCode.TOO_LARGE, f"the entries exceed the limit of {MAX_PROPOSAL_SIZE} bytes"
             )
         if proposal.id not in self._forwarded:
+            if not self._queued:
+                self._wake_appender()
             self._queued[proposal.id] = Raw(encoded)
-            self._wake_appender()
 
     async def run_appends(self) -> None:
         """Append or forward proposals until cancelled."""
@@ -105,8 +106,10 @@ class Writer:
                     continue
                 self._start_forwarding(tasks)
                 self._run_scheduler()
-                if (delay_s := self._compute_append_time() - time.monotonic()) > 0:
-                    await self._replica.waiters.wait_for_topic("writer", delay_s)
+                if (wake_time := self._compute_append_time()) > (now := time.monotonic()):
+                    if self._forward_target and self._queued:
+                        wake_time = min(wake_time, self._next_forward_time)
+                    await self._replica.waiters.wait_for_topic("writer", wake_time - now)
                 elif self._forward_target is None or await self._confirm_takeover():
                     await self._append_batch()
 
@@ -142,11 +145,14 @@ class Writer:
         if (target := self._choose_forward_target()) != self._forward_target:
             self._forward_target = target
             self._requeue_forwarded()
-        while target and self._queued and len(self._forward_tasks) < FORWARDER_COUNT:
-            proposals, now = _select_batch(self._queued.items()), time.monotonic()
+        if (now := time.monotonic()) < self._next_forward_time:
+            return
+        while target and self._queued:
+            self._next_forward_time = now + get_batch_interval_s(self._replica) / 2
+            proposals = _select_batch(self._queued.items())
             for proposal_id in proposals:
                 self._forwarded[proposal_id] = (self._queued.pop(proposal_id), now)
-            self._forward_tasks.add(tasks.create_task(self._forward_proposals(target, proposals)))
+            tasks.create_task(self._forward_proposals(target, proposals))
 
     def _compute_append_time(self) -> float:
         """Return the monotonic time at which this coordinator should append."""
@@ -204,21 +210,15 @@ class Writer:
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))
-        end_time = time.monotonic() + FORWARDER_COUNT * get_batch_interval_s(self._replica)
         try:
-            await self._peers.send_request(
-                target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body
-            )
-            await asyncio.sleep(end_time - time.monotonic())
+            await self._peers.send_call(target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body)
         except RefusedError:
-            self._has_forward_failed |= not proposals.keys().isdisjoint(self._forwarded)
-        self._forward_tasks -= {asyncio.current_task()}
-        self._wake_appender()
+            if target == self._forward_target and not proposals.keys().isdisjoint(self._forwarded):
+                self._has_forward_failed = True
+                self._wake_appender()
 
     def _requeue_forwarded(self) -> None:
         self._has_forward_failed = False
-        while self._forward_tasks:
-            self._forward_tasks.pop().cancel()
         if self._forwarded:
             forwarded = {key: encoded for key, (encoded, _) in self._forwarded.items()}
             self._queued, self._forwarded = forwarded | self._queued, {}
