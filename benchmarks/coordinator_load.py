@@ -1,209 +1,264 @@
-"""Measure what one full-size round costs real coordinators and their etcd members.
+"""Rehearse full-size rounds against real coordinators, without a model or update bytes.
 
-Workers, validators and storage nodes are scripted and move no update bytes, but each has its own
-real client, signs its messages and keeps the round's real pace.
-Run: python -m benchmarks.coordinator_load
+One machine: python -m benchmarks.coordinator_load run --output report.json
+Several: run that on each with `--hosts A,B,... --machine-index N` and otherwise equal options, then
+`python -m benchmarks.coordinator_load merge REPORT...`. The first hosts run only coordinators.
+The pool's secret is a public constant, so use a private network.
 """
 
 import argparse
 import asyncio
-import gc
 import json
-import random
 import tempfile
-import time
-from contextlib import AsyncExitStack, suppress
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
-import psutil
+import aiohttp
+import numpy as np
+from msgspec.structs import replace
 
-from hearthline.client.batching import RequestBatcher
-from hearthline.client.coordinator import STATEMENT_POLLS_PER_S, CoordinatorClient
-from hearthline.client.reservations import reserve_slot
+from hearthline.bench.addresses import build_config
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.sessions import create_session
+from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.local.processes import ProcessGroup
+from hearthline.pool.config import write_config
 from hearthline.protocol import entries
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.service import create_application, serve_application
-from hearthline.service.connections import raise_open_file_limit
-from hearthline.service.relay import PublicationRelay
 from tests.support import synthetic_pool as synthetic
 
-PROCESS_COUNTS = {"storage": 5, "validator": 4, "worker": 8}
-BURST_SHARE = 0.7  # of the reveals, in the last quarter of the window
-HEARTBEAT_INTERVAL_S = 0.5
-HEARTBEAT_TIMEOUT_S = 3.0
+ROLES = "benchmarks.coordinator_load_roles"
+SAMPLE_INTERVAL_S = 0.5
+LOOP_WINDOW_MS = 5000
+PEAK_LEAD_MS = 10_000  # new connections count from this long before the reveal deadline
 
 
-async def sleep_until(client, time_ms):
-    await asyncio.sleep((time_ms - client.get_pool_time_ms()) / 1000)
-
-
-async def follow_status(client):
-    await synthetic.wait_for_status(client, lambda status: False)
-
-
-async def run_storage(pool, info, index, options):
-    config = pool.config.storage[index]
-    token = pool.get_storage_token(config.name)
-    client = CoordinatorClient(info.coordinator_urls, operator_token=token, pool=info)
-    appender, application = RequestBatcher(client.append_entries, 2, 500), create_application("")
-    PublicationRelay(client).add_routes(application)
-
-    async def send_heartbeat():
-        entry = entries.HeartbeatEntry(config.name, client.get_pool_time_ms())
-        with suppress(TimeoutError):
-            await asyncio.wait_for(client.append_entries([entry]), HEARTBEAT_TIMEOUT_S)
-
-    async def send_heartbeats():
-        while True:
-            tasks.create_task(send_heartbeat())
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-
-    async def log_reveal(worker_index):
-        await asyncio.sleep(random.uniform(0, options.commit_window_s / 2))
-        submission = synthetic.build_submission(pool.pool_id, opening, worker_index)
-        share = random.uniform(*((0, 0.25) if random.random() < BURST_SHARE else (0.25, 0.95)))
-        lead_ms = 500 + share * 1000 * options.reveal_window_s
-        await sleep_until(client, status.reveal_deadline_ms - lead_ms)
-        if (await client.check_reveal(submission.reveal)).refusal is None:
-            await appender.submit_item(submission.build_entry(client.get_pool_time_ms()))
-
-    async with AsyncExitStack() as stack:
-        await stack.enter_async_context(serve_application(application, config.listen))
-        tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        await asyncio.sleep(random.uniform(0, HEARTBEAT_INTERVAL_S))
-        tasks.create_task(send_heartbeats())
-        status = await synthetic.wait_for_status(client, lambda status: status.round_number)
-        opening = await client.get_opening(1)
-        for worker_index in range(index, options.workers, options.storage_nodes):
-            tasks.create_task(log_reveal(worker_index))
-        await synthetic.store_model(client, 1)
-        await follow_status(client)
-
-
-async def run_validator(pool, info, index, options):
-    client = CoordinatorClient(info.coordinator_urls, role="validator", pool=info)
-    storage = CoordinatorClient(
-        info.coordinator_urls, operator_token=pool.operator_token, pool=info
+def create_pool(directory, options):
+    """Return the same pool on every machine, with certificates of one authority."""
+    hosts, count = options.hosts, options.coordinators
+    node_hosts = hosts[count:] or hosts
+    config = build_config(
+        [hosts[index % len(hosts)] for index in range(count)],
+        [(node_hosts[index % len(node_hosts)], "") for index in range(options.storage_nodes)],
+        options.base_port if len(hosts) > 1 else None,
+        directory if options.tls else None,
     )
-
-    async def send_answer(client, entry):
-        await synthetic.send_answer(storage if hasattr(entry, "blob") else client, entry)
-
-    await synthetic.wait_for_status(client, lambda status: status.round_number)
-    key = synthetic.derive_key("validator", index)
-    answers = synthetic.run_scripted_validator(client, pool, key, 1, send_answer)
-    await asyncio.gather(follow_status(client), answers)
-
-
-async def run_worker(pool, info, index, options):
-    """Return the time from the reveal deadline until the worker has its statement."""
-    await asyncio.sleep(random.uniform(0, options.workers / 2000))
-    client = CoordinatorClient(info.coordinator_urls, role="worker", pool=info)
-    status = await synthetic.wait_for_status(client, lambda status: status.round_number)
-    opening = await client.get_worker_opening(1)
-    await reserve_slot(client, synthetic.derive_key("worker", index), pool.pool_id, opening)
-    lead_ms = random.uniform(0.05, 0.5) * 1000 * options.commit_window_s
-    await sleep_until(client, status.commit_deadline_ms - lead_ms)
-    submission = synthetic.build_submission(pool.pool_id, opening, index)
-    await client.submit_commit(submission.commit)
-    while (await client.get_status()).phase is Phase.COMMIT:
-        remaining_ms = status.commit_deadline_ms - client.get_pool_time_ms()
-        delay_ms = remaining_ms + random.uniform(10, options.workers / 5)
-        await asyncio.sleep(min(delay_ms, client.choose_wait_ms(STATEMENT_POLLS_PER_S)) / 1000)
-    statement = await client.wait_for_statement(1, submission.key)
-    assert statement.result.commit == submission.commit
-    delay_ms = client.get_pool_time_ms() - status.reveal_deadline_ms
-    await asyncio.sleep(5)  # closing would delay the other workers of this process
-    await client.close()
-    return delay_ms
-
-
-async def run_host(role, pool, info, indexes, options):
-    raise_open_file_limit()
-    gc.disable()
-    function = {"storage": run_storage, "validator": run_validator, "worker": run_worker}[role]
-    delays_ms = await asyncio.gather(*(function(pool, info, index, options) for index in indexes))
-    (pool.path / f"delay-{indexes[0]}").write_text(str(max(delays_ms)))
-
-
-def read_cpu_times(cluster):
-    """Return the CPU seconds of each coordinator, and of its etcd member."""
-    processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.urls]
-    return [
-        (sum(item.cpu_times()[:2]), sum(sum(child.cpu_times()[:2]) for child in item.children()))
-        for item in processes
-    ]
-
-
-async def measure_round(cluster, options):
-    pool, client, info = cluster.pool, cluster.client, await cluster.client.get_pool()
-
-    def start_hosts(role, count):
-        for first in range(PROCESS_COUNTS[role]):
-            indexes = range(first, count, PROCESS_COUNTS[role])
-            arguments = {"role": role, "pool": pool, "info": info, "indexes": indexes}
-            target = f"{__spec__.name}:run_host"
-            cluster.processes.start_node(
-                f"{role}s-{first}", target, arguments | {"options": options}
-            )
-
-    def measure_cpu_s():
-        pairs = zip(read_cpu_times(cluster), start_times, strict=True)
-        return [(round(now[0] - start[0]), round(now[1] - start[1])) for now, start in pairs]
-
-    start_hosts("storage", options.storage_nodes)
-    start_hosts("validator", options.validators)
-    await asyncio.sleep(5)
-    start_times, cpu_s, slowest_read_s = read_cpu_times(cluster), {}, {}
-    await client.append_entries([entries.SetPaused(False)])
-    start_hosts("worker", options.workers)
-    async with CoordinatorClient(info.coordinator_urls) as reader:
-        while len(paths := list(pool.path.glob("delay-*"))) < PROCESS_COUNTS["worker"]:
-            cluster.processes.check_exit_codes()
-            start_time, status = time.monotonic(), await reader.get_status()
-            phase = status.phase if status.round_number == 1 else Phase.FINAL
-            read_s = round(time.monotonic() - start_time, 2)
-            slowest_read_s[phase] = max(read_s, slowest_read_s.get(phase, 0))
-            cpu_s[phase] = measure_cpu_s()
-            await asyncio.sleep(0.25)
-    record = await client.get_record(1)
-    timeline_ms = record.diagnostics.timeline_ms
-    return {
-        "reveals": record.header.reveal_count,
-        "cumulative_cpu_s": cpu_s,
-        "slowest_status_read_s": slowest_read_s,
-        "final_after_deadline_ms": timeline_ms["final"] - timeline_ms["reveal_deadline"],
-        "last_statement_after_deadline_ms": max(int(path.read_text()) for path in paths),
-        "max_cpu_s": max(map(sum, measure_cpu_s())),
-    }
-
-
-async def run_benchmark(options, directory):
+    write_credentials(synthetic.SECRET, set(hosts), directory / "tls")
     parameters = Parameters(
         commit_window_ms=1000 * options.commit_window_s,
         reveal_window_ms=1000 * options.reveal_window_s,
         max_workers=options.workers * 5 // 4,
         min_ticket_bits=0,
-        task_timeout_ms=60_000,  # one process hosts many validators, which wait for each other
+        plateau_rounds=0,
     )
-    counts = (options.coordinators, options.storage_nodes)
-    pool = synthetic.create_synthetic_pool(directory, *counts, parameters)
-    async with synthetic.start_cluster(pool, options.validators) as cluster:
-        async with asyncio.timeout(options.commit_window_s + options.reveal_window_s + 120):
-            print(json.dumps(await measure_round(cluster, options)), flush=True)
+    pool = synthetic.create_synthetic_pool(directory / "pool", parameters=parameters)
+    write_config(pool.config_path, replace(config, parameters=parameters))
+    return pool
+
+
+class Machine:
+    """Runs one machine's share of the nodes, injects its faults and samples its coordinators."""
+
+    def __init__(self, pool, processes, session, options):
+        self.pool, self.processes, self.session, self.options = pool, processes, session, options
+        self.cluster = synthetic.Cluster(pool, processes, session, options.validators)
+        self.client = CoordinatorClient(
+            pool.config.coordinator_urls,
+            operator_token=pool.operator_token,
+            session=session,
+            role="storage",  # for streams, so that this client adds no connection at the peak
+        )
+        self.coordinators = pool.config.coordinators[options.machine_index :: len(options.hosts)]
+        self.samples = {config.name: [] for config in self.coordinators}
+        dedicated_count = options.coordinators * (len(options.hosts) > options.coordinators)
+        first = options.machine_index - dedicated_count
+        step = len(options.hosts) - dedicated_count
+        self.share = slice(first, None, step) if first >= 0 else slice(0)
+
+    async def wait_until(self, predicate):
+        while not predicate():
+            self.processes.check_exit_codes()
+            await self.client.get_status(self.client.latest_status.version)
+
+    def start_nodes(self):
+        """storage-0 has its own process, so that it can crash alone."""
+        names = [node.name for node in self.pool.config.storage[self.share]]
+        indexes, groups = range(self.options.validators)[self.share], {}
+        if "storage-0" in names:
+            groups["storage-0"] = ([names.pop(0)], [])
+        count = min(self.options.processes, len(names))
+        groups |= {f"nodes-{i}": (names[i::count], indexes[i::count]) for i in range(count)}
+        for name, (storage_names, validator_indexes) in groups.items():
+            arguments = {"storage_names": storage_names, "validator_indexes": validator_indexes}
+            self.processes.start_node(name, f"{ROLES}:run_nodes", {"pool": self.pool, **arguments})
+
+    def start_workers(self, info):
+        indexes, count = range(self.options.workers)[self.share], self.options.processes
+        paths = [self.pool.path / f"workers-{i}.json" for i in range(count if indexes else 0)]
+        for first, path in enumerate(paths):
+            arguments = {"pool": self.pool, "info": info, "indexes": indexes[first::count]}
+            arguments |= {"round_count": self.options.rounds, "output_path": path}
+            self.processes.start_node(path.stem, f"{ROLES}:run_workers", arguments)
+        return paths
+
+    async def join_first_round(self):
+        """Stake this machine's validators. The pool starts once all machines have done so."""
+        self.cluster.validator_keys = self.cluster.validator_keys[self.share]
+        if self.cluster.validator_keys:
+            await self.cluster.register_validators()
+            if len(await self.client.get_stakes()) == self.options.validators:
+                await self.client.append_entries([entries.SetPaused(False)])
+
+    async def sample_coordinator(self, config):
+        """Record the pool time, the loop's CPU seconds and the accepted connections."""
+        names = ("hearthline_loop_cpu_seconds_total", "hearthline_accepted_connections_total")
+        while True:
+            with suppress(aiohttp.ClientError, OSError):
+                async with self.session.get(f"{config.url}/metrics") as response:
+                    rows = [line.rsplit(" ", 1) for line in (await response.text()).splitlines()]
+                values = [sum(float(v) for k, v in rows if k.startswith(name)) for name in names]
+                self.samples[config.name].append((self.client.get_pool_time_ms(), *values))
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def inject_faults(self):
+        """Shortly before the last deadline, crash the writer and its successors, or pause."""
+        options, client = self.options, self.client
+        status = await synthetic.wait_for_status(
+            client, lambda item: (item.round_number, item.phase) == (options.rounds, Phase.REVEAL)
+        )
+        fault_ms = status.reveal_deadline_ms - 1000 * options.fault_lead_s
+        await asyncio.sleep((fault_ms - client.get_pool_time_ms()) / 1000 - 2)
+        names = list(self.cluster.urls)
+        own_names = [config.name for config in self.coordinators]
+        victims = ["storage-0"] * bool(options.crash_coordinators)
+        if own_names:
+            first = names.index((await self.cluster.wait_for_health(own_names[0]))["writer"])
+            victims += (2 * names)[first : first + options.crash_coordinators]
+        await asyncio.sleep((fault_ms - client.get_pool_time_ms()) / 1000)
+        for name in set(victims) & set(self.processes.names):
+            self.processes.kill_node(name)
+        if options.pause_s:
+            for name in set(own_names) - set(victims):
+                self.processes.pause_node(name)
+                asyncio.get_running_loop().call_later(
+                    options.pause_s, self.processes.resume_node, name
+                )
+
+    async def run_rounds(self):
+        client, round_count = self.client, self.options.rounds
+        for config in self.coordinators:
+            arguments = {"pool": self.pool, "name": config.name}
+            target = "hearthline.coordinator.node:run_coordinator"
+            self.processes.start_node(config.name, target, arguments)
+        info = await client.get_pool()
+        await client.get_status()
+        self.start_nodes()
+        paths = self.start_workers(info)
+        await self.wait_until(lambda: all(path.exists() for path in paths))
+        await self.join_first_round()
+        await self.wait_until(lambda: client.latest_status.round_number)
+        async with asyncio.TaskGroup() as group:
+            samplers = [group.create_task(self.sample_coordinator(c)) for c in self.coordinators]
+            group.create_task(self.inject_faults())
+            await self.wait_until(lambda: client.latest_status.round_number > round_count)
+            await self.wait_until(lambda: all(path.stat().st_size for path in paths))
+            # Other machines need this one until their workers have reserved again.
+            end_ms = client.latest_status.draw_deadline_ms + 2 * LOOP_WINDOW_MS
+            rounds = [
+                await client.send_request(f"/v1/rounds/{number}/summary", dict)
+                for number in range(1, round_count + 1)
+            ]
+            await asyncio.sleep((end_ms - client.get_pool_time_ms()) / 1000)
+            for sampler in samplers:
+                sampler.cancel()
+        await client.close()
+        workers = [row for path in paths for row in json.loads(path.read_text())]
+        return {"rounds": rounds, "samples": self.samples, "workers": workers}
+
+
+async def run_machine(options, directory):
+    pool = create_pool(directory, options)
+    timeout_s = 300 + options.rounds * (options.commit_window_s + options.reveal_window_s + 120)
+    with ProcessGroup(options.output.with_suffix(".logs").absolute()) as processes:
+        async with create_session(pool.config.ca_file) as session, asyncio.timeout(timeout_s):
+            return await Machine(pool, processes, session, options).run_rounds()
+
+
+def summarize_round(summary, workers, samples):
+    """The loop's load counts from the commit deadline until the next round's reservations."""
+    header, timeline_ms = summary["header"], summary["diagnostics"]["timeline_ms"]
+    deadline_ms = timeline_ms["reveal_deadline"] - header["extension_ms"]
+    workers = [row for row in workers if row["round_number"] == header["round_number"]]
+    connection_count, loop_percents = 0, {}
+    for name, rows in sorted(samples.items()):
+        times_ms, cpu_s, counts = np.array(rows).T
+        bounds_ms = (deadline_ms - PEAK_LEAD_MS, timeline_ms["final"])
+        connection_count += round(np.ptp(np.interp(bounds_ms, times_ms, counts)))
+        starts_ms = np.arange(timeline_ms["commit_deadline"], bounds_ms[1] + LOOP_WINDOW_MS, 100)
+        start_s, end_s = np.interp([starts_ms, starts_ms + LOOP_WINDOW_MS], times_ms, cpu_s)
+        loop_percents[name] = round(100 * 1000 * max(end_s - start_s) / LOOP_WINDOW_MS)
+
+    def compute_percentiles(field, *percents):
+        values = [row[field] for row in workers if field in row] or [np.nan]
+        return {f"p{item}": round(float(np.percentile(values, item)), 2) for item in percents}
+
+    return {
+        "round_number": header["round_number"],
+        "commit_count": header["commit_count"],
+        "reveal_count": header["reveal_count"],
+        "refusals": Counter(row["refusal"] for row in workers if "refusal" in row),
+        "acknowledgement_s": compute_percentiles("acknowledgement_s", 50, 99, 100),
+        "deadline_to_result_s": compute_percentiles("result_s", 0, 50, 100),
+        "new_connection_count": connection_count,
+        "max_loop_percent": loop_percents,
+        "timeline_ms": {k: v - deadline_ms for k, v in timeline_ms.items() if v > deadline_ms},
+    }
+
+
+def print_summary(reports):
+    workers = [row for report in reports for row in report["workers"]]
+    samples = {name: rows for report in reports for name, rows in report["samples"].items()}
+    for summary in reports[0]["rounds"]:
+        print(json.dumps(summarize_round(summary, workers, samples)), flush=True)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("merge").add_argument("reports", type=Path, nargs="+")
+    run = commands.add_parser("run", formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    run.add_argument("--output", type=Path, required=True, help="the logs are written beside it")
+    run.add_argument("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"])
+    run.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True)
+    for name, default, description in (
+        ("machine-index", 0, "of this machine in --hosts"),
+        ("base-port", 17_400, "with several hosts, the first of consecutive ports"),
+        ("processes", 8, "per machine for storage nodes and validators, and as many for workers"),
+        ("coordinators", 5, "count"),
+        ("storage-nodes", 201, "count"),
+        ("validators", 400, "count"),
+        ("workers", 20_000, "count"),
+        ("rounds", 2, "the faults are in the last"),
+        ("commit-window-s", 60, "duration"),
+        ("reveal-window-s", 120, "duration"),
+        ("crash-coordinators", 1, "the writer is the first; storage-0 crashes with them"),
+        ("pause-s", 0, "of all coordinators"),
+        ("fault-lead-s", 2, "before the reveal deadline"),
+    ):
+        run.add_argument(f"--{name}", type=int, default=default, help=description)
+    return parser.parse_args()
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--coordinators", type=int, default=5)
-    parser.add_argument("--workers", type=int, default=20_000)
-    parser.add_argument("--validators", type=int, default=400)
-    parser.add_argument("--storage-nodes", type=int, default=50)
-    parser.add_argument("--commit-window-s", type=int, default=420)
-    parser.add_argument("--reveal-window-s", type=int, default=120)
-    with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(run_benchmark(parser.parse_args(), Path(directory)))
+    options = parse_options()
+    if options.command == "run":
+        with tempfile.TemporaryDirectory() as directory:
+            report = asyncio.run(run_machine(options, Path(directory)))
+        options.output.write_text(json.dumps(report))
+        options.reports = [options.output]
+    print_summary([json.loads(path.read_text()) for path in options.reports])
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Measure how long commits wait when the leading coordinator is killed or paused.
 
-New keys, each with its own client, send 50 commits per second to real coordinators.
+The clients of 20 storage nodes send 50 commits per second on their streams to real coordinators.
 Run: python -m benchmarks.failover
 """
 
@@ -17,18 +17,17 @@ from tests.support import synthetic_pool as synthetic
 SEND_INTERVAL_S = 0.02
 COMMITS_BEFORE_FAULT = 25
 COMMITS_PER_TRIAL = 150
+CLIENT_COUNT = 20
 VALIDATOR_COUNT = 200  # for enough slots
 
 
-async def run_trial(cluster, opening, fault, worker_indexes):
+async def run_trial(cluster, clients, opening, fault, worker_indexes):
     """Return the time from the fault to the first new receipt, and the highest latency."""
-    info = await cluster.client.get_pool()
 
     async def time_commit(index):
-        commit = synthetic.build_submission(info.pool_id, opening, index).commit
-        client = CoordinatorClient(info.coordinator_urls, session=cluster.session, pool=info)
+        commit = synthetic.build_submission(cluster.pool.pool_id, opening, index).commit
         start_s = time.monotonic()
-        await client.submit_commit(commit)
+        await clients[index % CLIENT_COUNT].submit_commit(commit)
         return start_s, time.monotonic()
 
     await asyncio.gather(*(cluster.reserve_slot(opening, index) for index in worker_indexes))
@@ -49,12 +48,18 @@ async def run_trial(cluster, opening, fault, worker_indexes):
 
 async def measure_failover(pool, trial_count):
     async with synthetic.start_cluster(pool, VALIDATOR_COUNT) as cluster:
+        options = {"operator_token": pool.get_storage_token("storage-0"), "role": "storage"}
+        clients = [
+            CoordinatorClient(cluster.urls.values(), session=cluster.session, **options)
+            for _ in range(CLIENT_COUNT)
+        ]
+        await asyncio.gather(*(client.get_pool() for client in clients))
         opening, first_index = await cluster.open_round(), 0
         for fault in ("kill", "pause"):
             trials = []
             for _ in range(trial_count):
                 indexes = range(first_index, first_index := first_index + COMMITS_PER_TRIAL)
-                trials.append(await run_trial(cluster, opening, fault, indexes))
+                trials.append(await run_trial(cluster, clients, opening, fault, indexes))
             recoveries_s, latencies_s = zip(*trials, strict=True)
             print(
                 f"{fault}: recovery median {statistics.median(recoveries_s):.2f} s, "

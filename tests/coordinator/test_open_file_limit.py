@@ -116,7 +116,7 @@ async def test_round_finishes_and_every_client_gets_its_statement(cluster):
         clients = [CoordinatorClient(cluster.urls[NAME], session=session) for _ in keys]
         polls = []
         for client, key in zip(clients, keys, strict=True):
-            client.choose_wait_ms = lambda polls_per_s: 30_000  # as in a large pool
+            client.choose_wait_ms = lambda: 30_000  # as in a large pool
             polls.append(group.create_task(client.wait_for_statement(number, key)))
         await asyncio.sleep(2)
         await cluster.client.append_entries([item.build_entry() for item in submissions])

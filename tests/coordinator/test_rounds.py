@@ -195,5 +195,3 @@ async def test_one_statement_has_the_header_the_result_and_the_next_opening(clus
     assert len(opening.validators) == len(cluster.validator_keys)
     assert statement.next_opening == replace(opening, validators=())
     assert statement.next_opening == await cluster.client.get_worker_opening(number + 1)
-    cluster.processes.kill_node("coordinator-0")
-    assert await client.get_worker_opening(number + 1) == statement.next_opening

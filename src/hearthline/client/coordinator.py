@@ -11,17 +11,11 @@ from nacl.signing import SigningKey
 
 from hearthline.client.coordinator_transport import Request
 from hearthline.client.pool_time import get_monotonic_ms
-from hearthline.client.status_client import (
-    STATEMENT_POLLS_PER_S,
-    STATUS_POLLS_PER_S,
-    StatusClient,
-    create_decoder,
-)
+from hearthline.client.status_client import StatusClient, create_decoder
 from hearthline.client.wire import (
     CREDENTIAL_HEADER,
     MAX_ENTRIES_PER_REQUEST,
     MAX_PAGE_SIZE,
-    SIGNATURE_HEADER,
     Accepted,
     BatchPurpose,
 )
@@ -57,8 +51,6 @@ from hearthline.protocol.records import (
     UpdateResult,
 )
 
-__all__ = ["STATEMENT_POLLS_PER_S", "STATUS_POLLS_PER_S", "CoordinatorClient", "Outcome"]
-
 
 class Outcome(msgspec.Struct, frozen=True):
     """The result of an entry or a precheck. Without a refusal, it is (or would be) accepted."""
@@ -89,8 +81,6 @@ class CoordinatorClient(StatusClient):
 
     async def get_worker_opening(self, round_number: int) -> RoundOpening:
         """Return the opening without `validators`, which are most of its bytes."""
-        if self._opening is not None and self._opening.round_number == round_number:
-            return self._opening
         request = Request(f"/v1/rounds/{round_number}/opening?validators=false")
         return await self._transport.send_request(request, views.decode_opening)
 
@@ -166,7 +156,7 @@ class CoordinatorClient(StatusClient):
             headers = {CREDENTIAL_HEADER: msgspec.json.encode(credential).decode()}
             self._transport.open_streams(pool, headers)
         path = f"/v1/rounds/{round_number}/feeds/{credential.key}?cursor={cursor}&wait_ms={wait_ms}"
-        request = Request(path, headers={SIGNATURE_HEADER: credential.signature}, wait_ms=wait_ms)
+        request = Request(path, signature=credential.signature, wait_ms=wait_ms)
         feed: Feed = await self._transport.send_request(request, create_decoder(Feed).decode)
         return feed
 
@@ -224,7 +214,7 @@ class CoordinatorClient(StatusClient):
 
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
-        return await self._submit_worker_message("/v1/reservations", Signed[Slot], message)
+        return await self.send_request("/v1/reservations", Signed[Slot], message)
 
     async def check_commit(self, message: Signed[Commit]) -> Outcome:
         """Return whether a commit is logged, refused or acceptable. Needs a token."""

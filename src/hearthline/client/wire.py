@@ -17,7 +17,6 @@ BatchPurpose = Literal["score", "step"]
 
 PROTOCOL_HEADER = "Hearthline-Protocol"  # the sender's protocol version, in both directions
 POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
-WRITER_HEADER = "Hearthline-Writer"  # every write waits for this coordinator, so prefer the others
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
 STREAM_PATH = "/v1/stream"

@@ -1,0 +1,206 @@
+"""The storage nodes, validators and workers of `coordinator_load`.
+
+Each has its own real client and connections. Storage nodes run their real status follower,
+heartbeats and home service. Nothing runs a model or moves an update's bytes.
+"""
+
+import asyncio
+import gc
+import json
+import random
+import time
+from contextlib import suppress
+from types import SimpleNamespace
+
+import msgspec
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from hearthline import service
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
+from hearthline.client.reservations import reserve_slot
+from hearthline.client.sessions import create_session
+from hearthline.client.storage import StorageClient
+from hearthline.client.wire import CommitRequest
+from hearthline.protocol.committees.entries import SumEntry
+from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.messages import Reveal
+from hearthline.service.connections import raise_open_file_limit
+from hearthline.storage.context import NodeContext
+from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.home import HomeService
+from hearthline.storage.store import BlobStore
+from tests.support import synthetic_pool as synthetic
+
+BURST_SHARE = 0.7  # of the reveals, at a rising rate in the last quarter of the window
+LAST_SEND_LEAD_S = 1.0
+COPY_DURATION_S = 0.25  # stands for the replication of an update
+
+
+def create_context(pool, name):
+    session, token = create_session(pool.config.ca_file), pool.get_storage_token(name)
+    coordinator = CoordinatorClient(
+        pool.config.coordinator_urls, operator_token=token, session=session, role="storage"
+    )
+    store = BlobStore(pool.get_node_directory(name), pool.public_directory, 0)
+    peers = StorageClient(pool.config.storage_nodes, session=session)
+    return NodeContext(pool, name, store, coordinator, peers)
+
+
+async def run_storage(pool, context):
+    coordinator, heartbeats = context.coordinator, HeartbeatLogger(context)
+    holders = (context.name, *(node.name for node in random.sample(pool.config.storage, 2)))
+
+    async def store_copies(blob, location):
+        return replace(blob, holders=holders)
+
+    async def log_reveal(request):
+        message = await service.read_message(request, Signed[Reveal])
+        key, arrival_ms = (message.body.round_number, message.key), heartbeats.read_clock_ms()
+        heartbeats.unlogged_arrivals_ms[key] = arrival_ms
+        try:
+            outcome = await coordinator.check_reveal(message)
+            if not (outcome.receipt or outcome.refusal):
+                await asyncio.sleep(COPY_DURATION_S)
+                entry = replace(world.build_reveal_entry(message, arrival_ms), holders=holders)
+                outcome = await context.append_entry(entry)
+        finally:
+            heartbeats.unlogged_arrivals_ms.pop(key, None)
+        outcome.raise_refusal()
+        return service.encode_response(outcome.receipt)
+
+    async def log_models():
+        while True:
+            if (status := context.status).recipe and context.name in ("storage-1", "storage-2"):
+                await context.append_entry(world.build_model(status.round_number, status.recipe))
+            await context.wait_for_change(status.version)
+
+    application = service.create_application("storage")
+    application.router.add_post("/reveals", log_reveal)
+    HomeService(context, SimpleNamespace(store_copies=store_copies)).add_routes(application)
+    listen = pool.config.get_storage_config(context.name).listen
+    async with (
+        service.serve_application(application, listen, pool.config.tls),
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(context.follow_status())
+        await context.wait_for_status()
+        tasks.create_task(heartbeats.send_heartbeats())
+        tasks.create_task(log_models())
+
+
+async def run_validator(pool, index, contexts):
+    session, key = create_session(pool.config.ca_file), synthetic.derive_key("validator", index)
+    client = CoordinatorClient(pool.config.coordinator_urls, session=session, role="validator")
+
+    async def send_answer(client, entry):
+        is_sum = isinstance(entry, SumEntry)
+        await synthetic.send_answer(
+            random.choice(contexts).coordinator if is_sum else client, entry
+        )
+
+    status, number = await client.get_status(), 0
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            if status.round_number > number:
+                number = status.round_number
+                tasks.create_task(
+                    synthetic.run_scripted_validator(client, pool, key, number, send_answer)
+                )
+            status = await client.get_status(status.version)
+
+
+async def run_nodes(pool, storage_names, validator_indexes):
+    """Run storage nodes, and validators whose sums those nodes log."""
+    raise_open_file_limit()
+    gc.disable()  # a collection would pause all nodes of this process together
+    contexts = [create_context(pool, name) for name in storage_names]
+    await asyncio.gather(
+        *(run_storage(pool, context) for context in contexts),
+        *(run_validator(pool, index, contexts) for index in validator_indexes),
+    )
+
+
+def draw_reveal_lead_s(window_s):
+    burst_s = window_s / 4
+    if random.random() < BURST_SHARE:
+        return random.triangular(LAST_SEND_LEAD_S, burst_s, LAST_SEND_LEAD_S)
+    return random.uniform(burst_s, window_s - LAST_SEND_LEAD_S)
+
+
+async def sleep_until(home, time_ms):
+    await asyncio.sleep((time_ms - home.get_pool_time_ms()) / 1000)
+
+
+async def run_worker_round(home, pool_id, index, opening):
+    """Return what one worker with a slot observes in the round of `opening`."""
+    number, deadlines, parameters = opening.round_number, opening.deadlines, opening.parameters
+    lead_ms = random.uniform(0.1, 0.6) * parameters.commit_window_ms
+    await sleep_until(home, deadlines.commit_deadline_ms - lead_ms)
+    submission = synthetic.build_submission(pool_id, opening, index)
+    declarations = bytes(4 * submission.commit.body.sequence_count)
+    await home.submit_commit(
+        CommitRequest(*msgspec.structs.astuple(submission.commit), declarations)
+    )
+    await home.wait_for_commit_close(number)
+    lead_ms = 1000 * draw_reveal_lead_s(parameters.reveal_window_ms / 1000)
+    await sleep_until(home, deadlines.reveal_deadline_ms - lead_ms)
+    result, start_s = {"round_number": number}, time.monotonic()
+    is_timely = home.get_pool_time_ms() <= deadlines.reveal_deadline_ms
+    try:
+        # As in a real upload, the worker stays with a node that has received the last byte.
+        await home.send_request("/reveals", bytes, submission.reveal, wait_ms=30_000)
+        result["acknowledgement_s"] = time.monotonic() - start_s
+    except RefusedError as error:
+        result["refusal"] = error.code if is_timely else "sent_late"
+    statement = await home.wait_for_statement(number, submission.key)
+    assert statement.result.commit == submission.commit
+    assert (statement.result.reveal is None) == ("refusal" in result)
+    return result | {"result_s": (home.get_pool_time_ms() - deadlines.reveal_deadline_ms) / 1000}
+
+
+async def run_worker(home, pool_id, index, round_count):
+    """Return one result per round. The worker also reserves a slot after the last round."""
+    key, results = synthetic.derive_key("worker", index), []
+    for number in range(1, round_count + 2):
+        while home.latest_status.round_number < number:
+            await home.get_status(home.latest_status.version)
+        try:
+            await reserve_slot(home, key, pool_id, opening := home.opening)
+            if number <= round_count:
+                results.append(await run_worker_round(home, pool_id, index, opening))
+        except RefusedError as error:
+            results.append({"round_number": number, "refusal": error.code})
+    return results
+
+
+async def run_workers(pool, info, indexes, round_count, output_path):
+    """Connect the workers `indexes`, create `output_path`, and fill it after the last round."""
+    raise_open_file_limit()
+    gc.disable()
+    join_slots = asyncio.Semaphore(16)
+
+    async def join_pool():
+        async with join_slots:
+            session = create_session(pool.config.ca_file)
+            coordinator = CoordinatorClient(info.coordinator_urls, session=session, pool=info)
+            home = HomeClient(info, coordinator, session)
+            await home.get_status()
+            return home
+
+    homes = await asyncio.gather(*(join_pool() for _ in indexes))
+    output_path.touch()
+    results = await asyncio.gather(
+        *(
+            run_worker(home, pool.pool_id, index, round_count)
+            for home, index in zip(homes, indexes, strict=True)
+        )
+    )
+    output_path.with_suffix(".new").write_text(
+        json.dumps([row for rows in results for row in rows])
+    )
+    output_path.with_suffix(".new").rename(output_path)
+    with suppress(asyncio.CancelledError):
+        await asyncio.Event().wait()  # closing the connections would delay other workers
