@@ -5,7 +5,7 @@ from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.operations.pay_defaults import fit_replay_count, fit_validator_percent
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, ROW_PASS_COUNT
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.simulation import fit_parameters
 
@@ -22,6 +22,6 @@ def test_validators_get_their_share_of_the_work_in_a_small_pool():
     works = dict.fromkeys(world.build_keys("worker", 4), HONEST_WORK)
     header = PayStudy(pool).run_round(works).header
     validator_work = sum(map(pool.get_evaluation_count, pool.validator_keys))
-    worker_work = len(works) * (GRADIENT_PASS_COST + ROW_PASS_COUNT)
+    worker_work = len(works) * 2 * GRADIENT_PASS_COST
     pay_share = header.validator_reward / (header.validator_reward + header.worker_reward)
     assert pay_share == pytest.approx(validator_work / (validator_work + worker_work), abs=0.05)

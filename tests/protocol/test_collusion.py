@@ -10,7 +10,7 @@ from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import CloseWave
 from hearthline.protocol.records import Phase
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
 from tests.support.committees import (
     finish_round,
     list_events,
@@ -139,6 +139,19 @@ def test_commitments_without_a_reveal_cause_no_task_and_no_pay():
     run_until(pool, lambda: pool.machine.committees.is_scored)
     assert len(list_events(pool, tasks.UpdateRevealed | tasks.UpdateTask)) == 2 * 7
     assert [len(leaf.answers.reports) for leaf in finish_round(pool).body.evidence.leaves] == [7]
+
+
+@pytest.mark.parametrize("reveal_count", [10, 200])
+def test_unrevealed_commitments_leave_each_member_a_row_of_the_first_reveals(reveal_count):
+    pool = create_pool(7, scoring=ScoringConfig(evaluation_budget=8))
+    workers = world.build_keys("worker", 200)
+    pool.start_round(workers, unrevealed=set(workers[reveal_count:]))
+    run_until(pool, lambda: pool.machine.committees.is_scored)
+    events = list_events(pool, tasks.UpdateRevealed)
+    rules = finish_round(pool).body.challenge.rules
+    assert rules.row_check_percent < 20 and 10 < rules.whole_row_reveal_count < 100
+    expected_count = min(len(events), 7 * rules.whole_row_reveal_count)
+    assert sum(event.has_whole_row for _, event in events) == expected_count > 0
 
 
 @pytest.mark.parametrize(("validator_count", "offline_count"), [(4, 1), (20, 11)])

@@ -127,10 +127,25 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
         plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
         assert plan.slice_sequence_count * plan.slice_length >= min(24, length)
         assert plan.row_check_percent >= 15
-        assert (
-            plan.tokens_per_validator
-            <= (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count
-        )
+        budget = (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count
+        # Whole rows add at most the 85% of a row that the floor lacks.
+        assert plan.tokens_per_validator <= budget * (1.85 if plan.whole_row_reveal_count else 1)
+        if plan.row_check_percent >= 100:
+            flooded = plan_evidence(spec, PARAMETERS, validator_count, capacity)
+            assert (
+                flooded.row_check_percent >= 100 or flooded.whole_row_reveal_count >= commit_count
+            )
+
+
+@pytest.mark.parametrize("length", [64, 128])
+@pytest.mark.parametrize("validator_count", [4, 40, 400])
+def test_default_evidence_equals_that_of_version_2(length, validator_count):
+    spec = replace(SPEC, sequence_length=length)
+    old_parameters = replace(PARAMETERS, scoring=replace(PARAMETERS.scoring, evaluation_budget=25))
+    for commit_count in (validator_count * count for count in (1, 10, 25, 50)):
+        old = plan_evidence(spec, old_parameters, validator_count, commit_count, 2)
+        new = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
+        assert new[:4] == pytest.approx(old[:4], rel=0.02)
 
 
 def test_capacity_refuses_3000_workers_for_12_validators_of_a_large_model():

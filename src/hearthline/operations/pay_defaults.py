@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, ROW_PASS_COUNT
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 
 MAX_BUSY_PERCENT = 80  # of a round, for a validator's scoring and audits together
 MAX_SCORING_EVALUATION_COUNT = 64  # per round, with votes, disputes and backups
@@ -29,7 +29,7 @@ def fit_validator_percent(
     """Raise `validator_percent` to the validators' share of a round's tokens."""
     sequence_count = parameters.training.shard_sequence_count
     replay_tokens = count_replay_tokens(spec, sequence_count)
-    declaration_tokens = ROW_PASS_COUNT * sequence_count * spec.sequence_length
+    declaration_tokens = GRADIENT_PASS_COST * sequence_count * spec.sequence_length
     scoring_tokens = parameters.scoring.evaluation_budget * spec.batch_token_count
     audit_tokens = parameters.replays_per_validator * replay_tokens
     validator_tokens = validator_count * (scoring_tokens + audit_tokens)

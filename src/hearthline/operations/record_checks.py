@@ -118,7 +118,9 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield "the training procedure does not follow from the parameters and the schedule"
     if body.challenge.rules != compute_rules(spec, opening, len(body.updates)):
         yield "the scoring rules do not follow from the opening"
-    capacity = opening.capacity and compute_capacity(spec, parameters, validator_count)
+    capacity = opening.capacity and compute_capacity(
+        spec, parameters, validator_count, opening.protocol_version
+    )
     yield from compare_values("capacity", opening.capacity, capacity)
     if len(body.updates) > capacity:
         yield f"it has {len(body.updates)} commitments, but its capacity is {capacity}"

@@ -149,6 +149,9 @@ class Committees:
 
     def add_reveal(self, update: RevealedUpdate) -> None:
         """Send `update` to its committee."""
+        assert self._inputs is not None
+        if len(self._reveals) < (self._inputs[1].rules.whole_row_reveal_count or 0):
+            update = update._replace(has_whole_row=True)
         self._reveals.append(update)
         self._audits.add_reveal(update)
         if self.attempt is not None:
@@ -275,7 +278,13 @@ class Committees:
         attempt = self.attempt
         evidence = attempt.build_evidence() if attempt else Evidence()
         reviews = attempt.waves.disputes.reviews.build_evidence() if attempt else ()
-        evidence = replace(evidence, audits=self._audits.build_evidence(), reviews=reviews or UNSET)
+        indexes = tuple(update.update_index for update in self._reveals if update.has_whole_row)
+        evidence = replace(
+            evidence,
+            audits=self._audits.build_evidence(),
+            reviews=reviews or UNSET,
+            whole_row_indexes=indexes or UNSET,
+        )
         audits, unfinished_audits = self._audits.list_requested_results()
         evaluation = attempt.evaluation.result if attempt else None
         return CommitteeResults(

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
+from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS, count_replay_tokens
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.grace import Backlog
 from hearthline.protocol.committees.precomputation import Precomputation
@@ -27,13 +27,16 @@ class RevealedUpdate(NamedTuple):
     checksum: int
     sketch: bytes
     preview: BlobRef | None = None
+    has_whole_row: bool = False  # it is among the first `whole_row_reveal_count`
 
 
 def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
     """Return `update` with the check seed of validator `checker`, if there is one."""
     index = update.update_index
     seed = UNUSED_CHECK_SEED if checker is None else draws.derive_check_seed(index, checker)
-    return UpdateRevealed(index, update.shard, update.blob, seed, update.preview)
+    return UpdateRevealed(
+        index, update.shard, update.blob, seed, update.preview, update.has_whole_row
+    )
 
 
 class AttemptContext:
@@ -62,11 +65,15 @@ class AttemptContext:
         token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update
         self.measure_ms = registry.costs.estimate_compute_ms(token_count)
         self._slice_ms = registry.costs.estimate_compute_ms(self.rules.tokens_per_update)
+        self._row_ms = registry.costs.estimate_compute_ms(count_replay_tokens(registry.spec, 1))
 
-    def add_arrival(self, validator: int, update_index: int) -> None:
+    def add_arrival(self, validator: int, update: RevealedUpdate) -> None:
         """Add the work on a revealed update to the backlog of `validator`."""
-        is_precomputed = self.precomputation.is_precomputed(validator, update_index, self.backlog)
-        compute_ms = self._slice_ms if is_precomputed else self.measure_ms
+        compute_ms = self.measure_ms
+        if update.has_whole_row:
+            compute_ms = self._slice_ms + self._row_ms
+        elif self.precomputation.is_precomputed(validator, update.update_index, self.backlog):
+            compute_ms = self._slice_ms
         self.backlog.add_work(validator, self.registry.clock_ms, self.read_ms, compute_ms)
 
     def estimate_report_ms(self, validator: int) -> int:

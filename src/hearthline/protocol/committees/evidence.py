@@ -86,6 +86,7 @@ class _EvidenceChecker:
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
         self._confirmed_rows: dict[tuple[int | None, int], Rows | None] = {}  # None: overridden
         self._scored_indexes: set[int] = set()
+        self._whole_row_indexes = set(self._evidence.whole_row_indexes or ())
         self._replays: dict[tuple[int, Shard], tuple[int, list[int]]] = {}
 
     def iterate_problems(self, pool_id: Digest) -> Iterator[str]:
@@ -193,7 +194,8 @@ class _EvidenceChecker:
                 key, derive_shard_seed(self._body.seed, key), result.commit.body.sequence_count
             )
             preview = BlobRef(result.preview_digest, 0) if result.preview_digest else None
-            updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview))
+            has_whole_row = index in self._whole_row_indexes
+            updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview, has_whole_row))
         return updates
 
     def _compute_subject(
@@ -353,6 +355,9 @@ class _EvidenceChecker:
             )
             is_covered = index in self._scored_indexes or not needs_report
             _require(is_covered, f"no committee signed a measurement of update {index}")
+        count = min(len(self._scored_indexes), self._rules.whole_row_reveal_count or 0)
+        checked_indexes = self._whole_row_indexes & self._scored_indexes
+        _require(len(checked_indexes) == count, f"{count} updates must have whole row checks")
         if self._scored_indexes:
             has_gradients = len(self._evidence.gradients) == len(self._body.score_batches)
             _require(self._evidence.gradient and has_gradients, "a gradient is missing")

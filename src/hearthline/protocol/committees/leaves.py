@@ -240,7 +240,7 @@ class Leaf(Agreement):
         event = build_update_event(context.draws, update, validator)
         self._events[validator].append(event)
         registry.publish_event((validator,), event)
-        context.add_arrival(validator, update.update_index)
+        context.add_arrival(validator, update)
 
     def _publish_task(self, validator: int) -> None:
         self.due_ms[validator] = self._context.estimate_report_ms(validator)

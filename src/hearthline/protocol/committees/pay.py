@@ -1,5 +1,6 @@
 """Validators' pay units, which follow from the signed answers in a round's evidence."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 
 from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
@@ -45,18 +46,18 @@ def _compute_review_results(
 
 
 def _pay_rows(
-    rules: ScoringRules, task: RepeatEvidence, results: _ReviewResults, token_count: int
+    rules: ScoringRules, task: RepeatEvidence, results: _ReviewResults, token_counts: list[int]
 ) -> Iterator[tuple[Iterable[SignedAnswer], int]]:
-    """Pay `token_count` for each reported row of `task` that no review contradicts."""
+    """Pay the `token_counts` of those rows of `task` that no review contradicts."""
     expected_rows = [results.get((task.checker, index)) for index in task.update_indexes]
     if not any(expected_rows):
-        yield task.answers.reports, len(expected_rows) * token_count
+        yield task.answers.reports, sum(token_counts)
         return
     is_close = build_comparator(get_tolerance(rules, task.checker))
     for report in task.answers.reports:
         pairs = zip(_list_rows(rules, task, report), expected_rows, strict=True)
-        count = sum(not item or is_close(row, item, SUSPENSION_DISTANCE) for row, item in pairs)
-        yield [report], count * token_count
+        are_paid = (not item or is_close(row, item, SUSPENSION_DISTANCE) for row, item in pairs)
+        yield [report], sum(itertools.compress(token_counts, are_paid))
 
 
 def iterate_paid_answers(
@@ -69,12 +70,14 @@ def iterate_paid_answers(
     groups += [(claims, count_gradient_tokens(spec)) for claims in evidence.gradients]
     reviews = evidence.reviews or ()
     results = _compute_review_results(rules, reviews)
+    whole_rows = dict.fromkeys(evidence.whole_row_indexes or (), count_replay_tokens(spec, 1))
     for leaf in evidence.leaves:
         task = RepeatEvidence(leaf.update_indexes, None, leaf.answers)
-        groups += _pay_rows(rules, task, results, measure_tokens + row_tokens)
+        counts = [measure_tokens + whole_rows.get(item, row_tokens) for item in task.update_indexes]
+        groups += _pay_rows(rules, task, results, counts)
     for task in evidence.confirmations + evidence.disputes + reviews:
         token_count = measure_tokens if task.checker is None else row_tokens
-        groups += _pay_rows(rules, task, results, token_count)
+        groups += _pay_rows(rules, task, results, [token_count] * len(task.update_indexes))
     groups += [(answers.reports, step_tokens) for answers in evidence.steps]
     if evidence.evaluation:
         groups.append((evidence.evaluation.reports, spec.batch_token_count))

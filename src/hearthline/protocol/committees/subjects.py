@@ -69,6 +69,7 @@ class Subjects:
         """Return the subject of a task of `task_type` on `updates`."""
         inputs = [
             (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
+            + (("whole-row",) if item.has_whole_row else ())
             for item in updates
         ]
         name = task_type.__struct_config__.tag

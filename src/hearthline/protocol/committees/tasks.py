@@ -42,6 +42,7 @@ class UpdateRevealed(_Event, frozen=True):
     blob: BlobRef
     check_seed: Seed
     preview: BlobRef | None = None  # if set, it is measured and checked instead of `blob`
+    has_whole_row: bool = False  # one row is checked, although `row_check_percent` is lower
 
     @property
     def measured_blob(self) -> BlobRef:

@@ -48,7 +48,8 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
     """Return the opening of `pool`'s next round."""
     parameters, validators = pool.parameters, pool.get_active_validators()
     procedure = compute_procedure(parameters, pool.schedule)
-    capacity = 0 if pool.get_stop_reason() else compute_capacity(spec, parameters, len(validators))
+    capacity = compute_capacity(spec, parameters, len(validators), pool.protocol_version)
+    capacity = 0 if pool.get_stop_reason() else capacity
     return RoundOpening(
         protocol_version=pool.protocol_version,
         round_number=pool.next_round_number,

@@ -17,7 +17,6 @@ ROW_GAIN_UNIT = 10  # of a gain in an update file, so that int32 reaches 21 nats
 MALFORMED_NORM = -1
 MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
-ROW_PASS_COUNT = 2  # forward passes for the gain of one row, a central difference
 NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
 
 ScoringMode = Literal["exact", "bounded"]
@@ -63,7 +62,7 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         describe_setting(
             "Evaluations per validator for gradients and updates; sets capacity.", 8, 10**6
         ),
-    ] = 25
+    ] = 32
     gradient_batch_count: Annotated[
         int, describe_setting("Held-out batches in a round's pooled gradient, at most.", 1, 64)
     ] = 16
@@ -120,6 +119,8 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     tokens_per_update: int  # for a measurement
     row_tokens_per_update: int  # for a row check, on average
     shared_token_count: int  # spent once per validator
+    # Set if `row_check_percent` is below 100: each member checks a row of this many first reveals.
+    whole_row_reveal_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def divergence_ceiling(self) -> int:

@@ -2,10 +2,13 @@
 
 Whatever sets an honest update's credit is fixed at the opening. The number of commitments, which
 anyone can inflate, only divides the tokens of the slice and of the row checks, down to a floor.
+Even then, every member checks a row of as many reveals as the budget would cover alone.
 """
 
 from math import isqrt
 from typing import NamedTuple
+
+from msgspec import UNSET
 
 from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
 from hearthline.protocol.genesis import ModelSpec
@@ -16,19 +19,16 @@ from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
     MIN_SEQUENCE_COUNT,
-    ROW_PASS_COUNT,
     Measurement,
     Reference,
     RowCheck,
     ScoringRules,
 )
 from hearthline.protocol.scoring.reference import relax_reference
+from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
-# Work on an update starts at its reveal and can delay the round. It gets more of the budget than
-# this only as far as one row per member needs it.
-_UPDATE_BUDGET_PERCENT = 57
 _MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
 _MIN_ROW_PERCENT = 15  # a committee of seven then checks one row per update
@@ -45,6 +45,18 @@ class EvidencePlan(NamedTuple):
     row_check_percent: int
     tokens_per_update: int  # for the slice and the row check
     tokens_per_validator: int  # for gradients and updates, if every commitment is revealed
+    whole_row_reveal_count: int  # 0 unless `row_check_percent` is below 100
+
+
+class _UpdateCosts(NamedTuple):
+    """The evidence per update and seat, in tokens."""
+
+    row_tokens: int  # for checking one row
+    floor: int  # the smallest slice, and part of a row
+    target: int  # one whole row, and a slice of two thirds of a sequence
+    # Work on an update can delay the round. It gets more than this share of the budget only as far
+    # as `target` needs it.
+    budget_percent: int
 
 
 def _count_tasks(parameters: Parameters, validator_count: int, committee_count: int) -> int:
@@ -57,38 +69,42 @@ def _count_committees(parameters: Parameters, validator_count: int, task_count: 
     return task_count * validator_count // min(parameters.committee_size, validator_count)
 
 
-def _compute_token_floor(spec: ModelSpec) -> int:
-    """Return the least evidence per update and seat: the smallest slice, and part of a row."""
-    row_tokens = ROW_PASS_COUNT * spec.sequence_length
-    return _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * _MIN_ROW_PERCENT // 100)
+def _compute_update_costs(spec: ModelSpec, version: int) -> _UpdateCosts:
+    """Version 2 checked a row by two forward passes, and had a smaller default budget."""
+    has_gradients = get_rules(version).has_gradient_row_checks
+    pass_cost, budget_percent = (GRADIENT_PASS_COST, 62) if has_gradients else (2, 57)
+    row_tokens = pass_cost * spec.sequence_length
+    return _UpdateCosts(
+        row_tokens,
+        _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * _MIN_ROW_PERCENT // 100),
+        row_tokens + max(_MIN_SLICE_TOKEN_COUNT, 2 * spec.sequence_length // 3),
+        budget_percent,
+    )
 
 
-def _compute_token_target(spec: ModelSpec) -> int:
-    """Return the evidence per update and seat that has one whole row, and a third more."""
-    row_tokens = ROW_PASS_COUNT * spec.sequence_length
-    return row_tokens + max(_MIN_SLICE_TOKEN_COUNT, row_tokens // 3)
-
-
-def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
+def compute_capacity(
+    spec: ModelSpec, parameters: Parameters, validator_count: int, version: int = PROTOCOL_VERSION
+) -> int:
     """Return how many updates the validators can measure with the least evidence each."""
     config = parameters.scoring
     if config.mode == "exact":
         return parameters.max_workers
     evaluation_count = config.evaluation_budget - _MIN_GRADIENT_TASK_COUNT * GRADIENT_PASS_COST
-    update_count = evaluation_count * spec.batch_token_count // _compute_token_floor(spec)
+    floor = _compute_update_costs(spec, version).floor
+    update_count = evaluation_count * spec.batch_token_count // floor
     capacity = _count_committees(parameters, max(1, validator_count), update_count)
     return max(1, min(parameters.max_workers, capacity))
 
 
 def compute_gradient_batch_count(
-    spec: ModelSpec, parameters: Parameters, validator_count: int
+    spec: ModelSpec, parameters: Parameters, validator_count: int, version: int = PROTOCOL_VERSION
 ) -> int:
     """Return the batches per pooled gradient. They get what a full pool's updates leave."""
     config, validator_count = parameters.scoring, max(1, validator_count)
-    capacity = compute_capacity(spec, parameters, validator_count)
+    capacity = compute_capacity(spec, parameters, validator_count, version)
     budget = config.evaluation_budget * spec.batch_token_count
     update_count = _count_tasks(parameters, validator_count, capacity)
-    remaining = budget - update_count * _compute_token_target(spec)
+    remaining = budget - update_count * _compute_update_costs(spec, version).target
     task_count = min(budget // 2, remaining) // (GRADIENT_PASS_COST * spec.batch_token_count)
     task_count = max(_MIN_GRADIENT_TASK_COUNT, task_count)
     batch_count = _count_committees(parameters, validator_count, task_count)
@@ -96,22 +112,25 @@ def compute_gradient_batch_count(
 
 
 def plan_evidence(
-    spec: ModelSpec, parameters: Parameters, validator_count: int, commit_count: int
+    spec: ModelSpec,
+    parameters: Parameters,
+    validator_count: int,
+    commit_count: int,
+    version: int = PROTOCOL_VERSION,
 ) -> EvidencePlan:
     """Divide each validator's budget among its gradient tasks and its share of the updates."""
     config, length = parameters.scoring, spec.sequence_length
+    row_tokens, floor, target, budget_percent = _compute_update_costs(spec, version)
     validator_count = max(1, validator_count)
-    batch_count = compute_gradient_batch_count(spec, parameters, validator_count)
+    batch_count = compute_gradient_batch_count(spec, parameters, validator_count, version)
     gradient_tokens = GRADIENT_PASS_COST * spec.batch_token_count
     gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
     update_count = max(1, _count_tasks(parameters, validator_count, commit_count))
-    budget, row_tokens = config.evaluation_budget * spec.batch_token_count, ROW_PASS_COUNT * length
-    share = max(
-        budget * _UPDATE_BUDGET_PERCENT // (100 * update_count), _compute_token_target(spec)
-    )
-    share = min(share, (budget - gradient_tokens) // update_count)
-    share = max(share, floor := _compute_token_floor(spec))
-    slice_share = min(_MAX_SLICE_TOKEN_COUNT, share // 4, _MIN_SLICE_TOKEN_COUNT + share - floor)
+    budget = config.evaluation_budget * spec.batch_token_count
+    share = max(budget * budget_percent // (100 * update_count), target)
+    share = max(floor, min(share, (budget - gradient_tokens) // update_count))
+    slice_share = share * 2 * length // (2 * length + 3 * row_tokens)  # as in `target`
+    slice_share = min(_MAX_SLICE_TOKEN_COUNT, slice_share, _MIN_SLICE_TOKEN_COUNT + share - floor)
     slice_share = max(_MIN_SLICE_TOKEN_COUNT, slice_share)
     if config.mode == "exact":
         slice_share = spec.batch_token_count
@@ -121,8 +140,16 @@ def plan_evidence(
     slice_tokens = slice_count * slice_length
     row_percent = max(1, min(100 * _MAX_ROW_COUNT, 100 * (share - slice_tokens) // row_tokens))
     update_tokens = slice_tokens + row_percent * row_tokens // 100
+    whole_row_count = 0
+    if row_percent < 100 and get_rules(version).has_gradient_row_checks:
+        whole_row_tokens = min(target, row_tokens + min(length, _MAX_SLICE_TOKEN_COUNT))
+        whole_row_count = max(0, budget - gradient_tokens) // whole_row_tokens
     total = gradient_tokens + slice_tokens + update_count * update_tokens
-    return EvidencePlan(batch_count, slice_count, slice_length, row_percent, update_tokens, total)
+    total += whole_row_count * (100 - row_percent) * row_tokens // 100
+    reveal_count = _count_committees(parameters, validator_count, whole_row_count)
+    return EvidencePlan(
+        batch_count, slice_count, slice_length, row_percent, update_tokens, total, reveal_count
+    )
 
 
 def _choose_excess_limit(reference: Reference, row_count: int, held_out_count: int) -> int | None:
@@ -166,9 +193,8 @@ def compute_rules(spec: ModelSpec, opening: RoundOpening, commit_count: int) -> 
     """Return the rules of the round of `opening`, once it has `commit_count` commitments."""
     shard_count, validator_count = opening.procedure.shard_sequence_count, len(opening.validators)
     reference = relax_reference(opening.reference, opening.procedure)
-    return build_rules(
-        spec, opening.parameters, reference, shard_count, validator_count, commit_count
-    )
+    counts = (shard_count, validator_count, commit_count)
+    return build_rules(spec, opening.parameters, reference, *counts, opening.protocol_version)
 
 
 def build_rules(
@@ -178,10 +204,11 @@ def build_rules(
     shard_sequence_count: int,
     validator_count: int,
     commit_count: int,
+    version: int = PROTOCOL_VERSION,
 ) -> ScoringRules:
     """Return the rules for the given parts of an opening."""
     config = parameters.scoring
-    plan = plan_evidence(spec, parameters, validator_count, commit_count)
+    plan = plan_evidence(spec, parameters, validator_count, commit_count, version)
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
@@ -189,7 +216,7 @@ def build_rules(
     # Gains vary about half as much among held-out rows as among a shard's own.
     gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
     typical_credit = smooth_gain(reference.gain, gain_margin)
-    capacity = compute_capacity(spec, parameters, validator_count)
+    capacity = compute_capacity(spec, parameters, validator_count, version)
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
     budget += parameters.replays_per_validator * replay_tokens
@@ -226,4 +253,5 @@ def build_rules(
         tokens_per_update=slice_tokens,
         row_tokens_per_update=plan.tokens_per_update - slice_tokens,
         shared_token_count=slice_tokens,
+        whole_row_reveal_count=plan.whole_row_reveal_count or UNSET,
     )
