@@ -85,6 +85,7 @@ def main():
         colluders = frozenset(rng.sample(active, round(0.15 * len(active))))
         allies = frozenset(key for key, name in strategies.items() if "honest" not in name)
         pool.coalition = Coalition(arguments.strategy, colluders, allies, arguments.seed)
+        pool.machine.pool.ticket_bits = 0  # tickets cost nothing
         pool.start_round(
             [key for key, *_ in workers], {key: content for key, _, content in workers}
         )

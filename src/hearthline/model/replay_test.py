@@ -16,7 +16,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.tokens import Tokens
 from hearthline.protocol.training.procedure import ReplayTest, TrainingProcedure
 
-TOLERANCE_SHARE = 0.1  # of `audit_tolerance`; the rest is for other shards, models and auditors
+TOLERANCE_SHARE = 0.15  # of `audit_tolerance`; the rest is for other shards, models and auditors
 _SEQUENCE_COUNT = 12
 _BATCH_SIZE = 4
 _SEED = hash_tagged("replay-test")

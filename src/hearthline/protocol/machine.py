@@ -74,6 +74,7 @@ class StateMachine:
         self.pool = pool
         self.spec = genesis.model
         self._secret = secret
+        self._body_buffer = bytearray()  # in which every round's body is encoded for its digest
         self._round: Round | None = None
         self._final_tree_view: TreeView | None = None
 
@@ -119,7 +120,9 @@ class StateMachine:
         if self._round is not None:
             self._round.advance_phase()
             if self._round.final_model is not None:
-                record = finalize_round(self.pool_id, self._secret, pool, self._round)
+                record = finalize_round(
+                    self.pool_id, self._secret, pool, self._round, self._body_buffer
+                )
                 self._final_tree_view, self._round = self._round.build_tree_view(), None
         elif pool.get_opening_blocker(batch.protocol_version) is None:
             self._round = Round(self.pool_id, self.spec, self._secret, pool)

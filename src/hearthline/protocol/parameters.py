@@ -106,7 +106,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 2
     audit_tolerance: Annotated[
         float, Meta(description="Largest distance from a replay, relative to its norm.", ge=0, le=1)
-    ] = 0.003
+    ] = 0.002
     last_waived_round: Annotated[
         int, describe_setting("Last round whose audits pass without a replay; for lost models.", 0)
     ] = 0

@@ -18,6 +18,7 @@ from hearthline.protocol.crypto import (
     Signature,
     Signed,
     hash_tagged,
+    hash_tagged_in_buffer,
     is_signature_valid,
 )
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode, decode_genesis
@@ -312,9 +313,9 @@ def compute_header_digest(header: RoundHeader | msgspec.Raw) -> Digest:
     return hash_tagged("round-header", header)
 
 
-def compute_body_digest(body: RoundBody | msgspec.Raw) -> Digest:
+def compute_body_digest(body: RoundBody | msgspec.Raw, buffer: bytearray | None = None) -> Digest:
     """Return `RoundHeader.body_digest`. Pass a stored body as its stored JSON."""
-    return hash_tagged("round-body", body)
+    return hash_tagged_in_buffer(bytearray() if buffer is None else buffer, "round-body", body)
 
 
 def is_header_signed(

@@ -27,13 +27,17 @@ from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_re
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
 
-def finalize_round(pool_id: Digest, secret: bytes, pool: PoolState, round_: Round) -> RoundRecord:
+def finalize_round(
+    pool_id: Digest, secret: bytes, pool: PoolState, round_: Round, body_buffer: bytearray
+) -> RoundRecord:
     """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`."""
     results = round_.committees.build_results()
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
     body = _settle_round(pool, round_, results, derive_seed(secret, "audit-samples", round_.number))
-    header = _build_header(round_, body, results.evaluation_loss)
+    header = _build_header(
+        round_, body, compute_body_digest(body, body_buffer), results.evaluation_loss
+    )
     _advance_pool(pool, round_, header, body)
     statement = HeaderStatement(round_.number, pool.previous_digest)
     signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
@@ -147,7 +151,9 @@ def _settle_awards(
     return transfers
 
 
-def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -> RoundHeader:
+def _build_header(
+    round_: Round, body: RoundBody, body_digest: Digest, evaluation_loss: int | None
+) -> RoundHeader:
     assert round_.final_model is not None
     step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
     passed_audit_count = sum(audit.is_passed for audit in body.audits)
@@ -155,7 +161,7 @@ def _build_header(round_: Round, body: RoundBody, evaluation_loss: int | None) -
         protocol_version=round_.opening.protocol_version,
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
-        body_digest=compute_body_digest(body),
+        body_digest=body_digest,
         model=round_.final_model.model,
         velocity=round_.final_model.velocity,
         step=choose_step(step_losses),
