@@ -8,6 +8,9 @@ import msgspec
 
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.protocol.committees.audits import Audit
+from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.scoring.rules import list_scoring_warnings
@@ -55,15 +58,11 @@ def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
     if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
         yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
         registry = machine.committees.registry
-        keys = [
-            key[:8]
-            for key, statistics in zip(registry.keys, registry.statistics, strict=True)
-            if statistics.last_answer_ms is None
-        ]
-        if status.reveal_count and keys:
+        if status.reveal_count and (keys := _list_awaited_validators(registry, status.phase)):
+            prefixes = ", ".join(key[:8] for key in keys[:_MAX_NAMED_KEY_COUNT])
             yield (
-                f"{len(keys)} of {len(registry.keys)} validators have not answered in this round, "
-                f"including {', '.join(keys[:_MAX_NAMED_KEY_COUNT])}. Have them restarted."
+                f"{len(keys)} of {len(registry.keys)} validators have not answered, "
+                f"including {prefixes}. Have them restarted."
             )
     if status.is_overdue:
         yield (
@@ -76,6 +75,20 @@ def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
         and not (status.is_paused or status.stop_reason)
     ):
         yield f"No round can open. The pool is waiting for {status.waiting_for}."
+
+
+def _list_awaited_validators(registry: TaskRegistry, phase: Phase) -> list[PublicKey]:
+    """Return who has not answered at all or, after the seal, owes an answer to the round.
+
+    Auditors stay secret, because an audit can outlast the round.
+    """
+    tasks = registry.open_tasks.values() if phase in (Phase.SCORE, Phase.MERGE) else ()
+    awaited = {index for task in tasks if not isinstance(task, Audit) for index in task.awaited}
+    return [
+        key
+        for index, key in enumerate(registry.keys)
+        if index in awaited or registry.statistics[index].last_answer_ms is None
+    ]
 
 
 def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:

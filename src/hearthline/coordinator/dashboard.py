@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline.protocol.scoring.credit import explain_zero
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.measurements import Measurement, RowCheck, ZeroReason
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
@@ -24,8 +24,14 @@ def add_dashboard_routes(application: web.Application) -> None:
         route = "/" if path.name == "index.html" else f"/static/{path.name}"
         handler = partial(_send_file, path.read_bytes(), _CONTENT_TYPES[path.suffix])
         application.router.add_get(route, handler)
-    explanations = msgspec.json.encode({reason: explain_zero(reason) for reason in ZeroReason})
-    module = b"export const ZERO_EXPLANATIONS = " + explanations + b";"
+    constants = {
+        b"ZERO_EXPLANATIONS": {reason: explain_zero(reason) for reason in ZeroReason},
+        b"REPORT_FIELDS": {"measurement": Measurement._fields, "row_check": RowCheck._fields},
+    }
+    module = b"".join(
+        b"export const %s = %s;" % (name, msgspec.json.encode(value))
+        for name, value in constants.items()
+    )
     application.router.add_get(
         "/static/reasons.js", partial(_send_file, module, _CONTENT_TYPES[".js"])
     )

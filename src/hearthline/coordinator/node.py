@@ -14,6 +14,7 @@ from hearthline.client.sessions import create_session
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, STREAM_PATH
 from hearthline.coordinator import (
     alerts,
+    dashboard_api,
     internal_api,
     ledger_api,
     pool_api,
@@ -54,6 +55,7 @@ ENDPOINTS = [
     *round_api.ENDPOINTS,
     *ledger_api.ENDPOINTS,
     *alerts.ENDPOINTS,
+    *dashboard_api.ENDPOINTS,
     *internal_api.ENDPOINTS,
 ]
 

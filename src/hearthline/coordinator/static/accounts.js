@@ -1,92 +1,88 @@
-// The list of balances, and the view of one worker or validator key.
+// The view of one worker or validator key.
 
-import { fetchJson } from "./api.js";
+import { fetchFinal, fetchJson } from "./api.js";
 import {
-  createDefinitions, createElement, createKeyLinks, createPageLinks, createPlaceholder,
-  createRoundLink, createSection, createTable,
+  createDefinitions, createElement, createNote, createPageLinks, createPlaceholder,
+  createRoundLink, createSection, createTable, formatValue,
 } from "./elements.js";
+import { describeStake } from "./ledger.js";
 import {
-  describeTransfer, describeUpdate, describeValidator, explainZero, getGain,
+  describeTransfer, describeUpdate, describeValidator, explainZero, fetchUpdateKeys, getGain, linkKeys,
 } from "./results.js";
+import { fetchAttributedEntries } from "./vesting.js";
 
-const ENTRY_PAGE_SIZE = 25;
-const BALANCE_PAGE_SIZE = 100;
-const PREFIX_LENGTH = 3;
-const UNKNOWN_KEY = "This pool knows no such public key, so the text was not sent. A key file holds "
-  + "the private key; `hearthline rewards` prints the public one.";
+const PAGE_SIZE = 25;
+const SENT_PREFIX_LENGTH = 3;
+const UNKNOWN_KEY = "No final round has this key. A new worker appears here once its first round is "
+  + "final. Otherwise, compare the key with the one that `hearthline rewards` prints.";
+const VESTING_ORDER = "An audit settles several rounds' rewards together; the oldest count as vested first.";
 
 // A private key can look like a public one. Only a key that the pool lists may leave the page.
-export async function checkPublicKey(key) {
-  if (!/^[0-9a-f]{64}$/.test(key)) {
-    throw new Error("Enter a round number, or a public key of 64 hexadecimal digits.");
-  }
-  const knownKeys = await fetchJson(`keys?prefix=${key.slice(0, PREFIX_LENGTH)}`);
-  if (!knownKeys.includes(key)) throw new Error(UNKNOWN_KEY);
+export async function findKeys(prefix) {
+  const keys = await fetchJson(`keys?prefix=${prefix.slice(0, SENT_PREFIX_LENGTH)}`);
+  return keys.filter((key) => key.startsWith(prefix));
 }
 
-export async function createBalancesView(after) {
-  const query = `limit=${BALANCE_PAGE_SIZE + 1}${after ? `&after=${after}` : ""}`;
-  const balances = await fetchJson(`balances?${query}`);
-  const rows = balances.slice(0, BALANCE_PAGE_SIZE).map((item) =>
-    [createKeyLinks([item.key]), item.balance, item.pending, item.vested, item.forfeited, item.paid]);
-  const table = createTable(["Key", "Earned", "Pending", "Vested", "Forfeited", "Settled"], rows);
-  return [createSection("Balances", table || createPlaceholder("No key has a reward yet."),
-    createPageLinks({
-      First: after && "balances",
-      Next: balances.length > BALANCE_PAGE_SIZE && `balances/${balances.at(-2).key}`,
-    }))];
+export function createUnresolvedKeyView(keys) {
+  if (keys.length === 0) return [createSection("No final round yet", createPlaceholder(UNKNOWN_KEY))];
+  const rows = keys.map((key) => [createElement("a", { href: `#${key}`, class: "key" }, key)]);
+  return [createSection("Several keys match", createTable(["Key"], rows))];
 }
 
-export async function createAccountView(key, before) {
-  await checkPublicKey(key);
-  const query = `limit=${ENTRY_PAGE_SIZE + 1}${before ? `&before=${before}` : ""}`;
-  const [account, entries] = await Promise.all(
-    [`accounts/${key}`, `accounts/${key}/entries?${query}`].map(fetchJson));
-  const rows = await Promise.all(
-    entries.slice(0, ENTRY_PAGE_SIZE).map((entry) => fetchEntryRow(account, entry)));
+export async function createAccountView(status, key, before) {
+  const account = await fetchJson(`accounts/${key}`);
+  const entries = await fetchAttributedEntries(account, Number(before ?? Infinity), PAGE_SIZE + 1);
+  const rows = await Promise.all(entries.slice(0, PAGE_SIZE).map((entry) => fetchEntryRow(account, entry)));
   const summary = createElement("dl", {}, ...createDefinitions({
     [`Earned up to round ${account.last_round}`]: account.balance,
     Pending: account.pending,
     Vested: account.vested,
     Forfeited: account.forfeited,
     Settled: account.paid,
+    Owed: Math.max(0, account.vested - account.paid),
     "Payout address": account.payout_address?.address,
-    [describeStake(account.stake)]: account.stake?.amount,
+    ...account.stake && { [`Stake (${describeStake(account.stake, status)})`]: account.stake.amount },
   }));
+  const table = createTable(["Round", "Reward", "Status", "Held-out gain", "Why"], rows);
   return [
-    createSection(`Key ${key.slice(0, 16)}…`, summary),
+    createSection(account.stake ? "Validator" : "Worker", createElement("p", { class: "key" }, key), summary),
     createSection(
       "History",
-      createTable(["Round", "Reward", "Held-out gain", "Why"], rows)
-        || createPlaceholder("This key took part in no final round."),
+      entries.some((entry) => entry.worker_reward) ? createNote(VESTING_ORDER) : "",
+      table || createPlaceholder("No final round yet."),
       createPageLinks({
         Newest: before && key,
-        Older: entries.length > ENTRY_PAGE_SIZE && `${key}/${entries.at(-2).round_number}`,
+        Older: entries.length > PAGE_SIZE && `${key}/${entries.at(-2).round_number}`,
       }),
     ),
   ];
 }
 
-function describeStake(stake) {
-  if (stake?.release_round == null) return "Stake";
-  return `Stake (${stake.is_ejected ? "ejected" : "retired"}; free from round ${stake.release_round})`;
+function createRewardStatus(parts) {
+  const amounts = Object.entries(parts).filter(([, amount]) => amount);
+  const lines = amounts.map(([status, amount]) => createElement(
+    "div", { class: `status ${status}` }, amounts.length > 1 ? `${formatValue(amount)} ${status}` : status));
+  return lines.length ? createElement("div", {}, ...lines) : null;
 }
 
 async function fetchEntryRow({ key, stake }, entry) {
+  const number = entry.round_number;
   const [update, validator] = await Promise.all([
-    fetchJson(`rounds/${entry.round_number}/updates/${key}`),
-    stake && fetchJson(`rounds/${entry.round_number}/validators/${key}`),
+    fetchFinal(`rounds/${number}/updates/${key}`),
+    stake && fetchFinal(`rounds/${number}/validators/${key}`),
   ]);
+  const updateKeys = validator && await fetchUpdateKeys(number, [validator]);
   const reasons = [
     update && `Update ${describeUpdate(update)}.`,
     update?.zero_reason && explainZero(update.zero_reason),
-    validator && `As a validator: ${describeValidator(validator)}.`,
+    validator && `As a validator: ${describeValidator(validator, updateKeys)}.`,
     ...entry.transfers.map(describeTransfer),
   ];
   return [
-    createRoundLink(entry.round_number),
+    createRoundLink(number),
     entry.worker_reward + entry.validator_reward,
+    createRewardStatus(entry.parts),
     update && getGain(update),
-    reasons.filter(Boolean).join(" "),
+    linkKeys(reasons.filter(Boolean).join(" ")),
   ];
 }

@@ -1,12 +1,14 @@
 // Polls the coordinator and renders the pool. No response grows with the number of workers.
 
-import { LOSS_SCALE, fetchJson, fetchWithPoolId } from "./api.js";
+import { LOSS_SCALE, clearResponseCache, fetchJson, fetchWithPoolId } from "./api.js";
 import { createLineChart } from "./charts.js";
 import {
-  createDefinitions, createElement, createPageLinks, createPlaceholder, setContent,
+  createDefinitions, createDigest, createElement, createPageLinks, createPlaceholder, formatValue,
+  setContent,
 } from "./elements.js";
+import { formatLoss, linkKeys } from "./results.js";
 import { createRoundTable, subtractRounds } from "./rounds.js";
-import { lookUpText, renderRoute } from "./routes.js";
+import { lookUpText, navigateTo, renderRoute } from "./routes.js";
 import { renderTreePanels } from "./tree.js";
 
 const PHASES = ["commit", "reveal", "score", "merge", "final"];
@@ -15,7 +17,7 @@ const COUNTDOWN_INTERVAL_MS = 200;
 const CHART_ROUND_COUNT = 1000;
 const TABLE_ROUND_COUNT = 10;
 
-const INITIAL_STATE = { pool: null, status: null, receivedAt: 0, opening: null, headers: [] };
+const INITIAL_STATE = { pool: null, status: null, totals: null, receivedAt: 0, opening: null, headers: [] };
 const state = { ...INITIAL_STATE, historyId: null };
 
 async function refreshDashboard() {
@@ -23,26 +25,29 @@ async function refreshDashboard() {
   const receivedAt = performance.now();
   // Another pool or a restore invalidates everything that the page holds.
   const historyId = JSON.stringify([poolId, status.lost_rounds]);
-  if (historyId !== state.historyId) Object.assign(state, INITIAL_STATE, { historyId });
+  if (historyId !== state.historyId) {
+    Object.assign(state, INITIAL_STATE, { historyId });
+    clearResponseCache();
+  }
   if (status.storage_version !== state.status?.storage_version) state.pool = await fetchJson("pool");
   const hasChanged = status.version !== state.status?.version;
   if (hasChanged) await fetchNewHeaders(status);
-  const tree = await fetchJson("tree");
+  const [tree, totals] = await Promise.all(["tree", "totals"].map(fetchJson));
   const openingNumber = tree?.round_number ?? status.round_number;
   if (openingNumber !== (state.opening?.round_number ?? 0)) {
     state.opening = await fetchJson(`rounds/${openingNumber}/opening`);
   }
-  Object.assign(state, { status, receivedAt });
+  Object.assign(state, { status, totals, receivedAt });
   renderStatus(state);
-  await renderRoute(`${historyId} ${state.headers.at(-1)?.round_number}`, status);
   renderHeaders(state.headers);
-  renderTreePanels(tree, state.opening, state.pool.genesis.model);
+  renderTreePanels(tree, state.opening, state.pool.genesis.model, state.headers.at(-1)?.round_number);
+  await renderRoute({ ...state });
 }
 
 // A coordinator without a quorum still answers this, so it has its own loop.
 async function refreshAlerts() {
   const alerts = await fetchJson("alerts").catch(() => []);
-  setContent("alerts", ...alerts.map((item) => createElement("p", { class: item.severity }, item.message)));
+  setContent("alerts", ...alerts.map((item) => createElement("p", { class: item.severity }, linkKeys(item.message))));
 }
 
 async function fetchNewHeaders(status) {
@@ -52,7 +57,7 @@ async function fetchNewHeaders(status) {
   state.headers = [...state.headers, ...headers].slice(-CHART_ROUND_COUNT);
 }
 
-function renderStatus({ pool, status, opening }) {
+function renderStatus({ pool, status, totals }) {
   const nodeCount = pool.storage_nodes.length;
   const notices = [
     status.waiting_for && `Waiting for ${status.waiting_for}.`,
@@ -60,7 +65,7 @@ function renderStatus({ pool, status, opening }) {
     status.extension_ms && `Outages extended the round by ${status.extension_ms / 1000} s.`,
     ...status.lost_rounds.map(([first, last]) => `A restore skipped rounds ${first} to ${last}.`),
   ];
-  setContent("pool", `${pool.genesis.model.name} · pool ${pool.pool_id.slice(0, 12)}`);
+  setContent("pool", `${pool.genesis.model.name} · pool `, createDigest(pool.pool_id));
   setContent("round", status.round_number ? `Round ${status.round_number}` : "No round yet");
   setContent("phases", ...PHASES.map((phase) => {
     const isCurrent = status.round_number > 0 && phase === status.phase;
@@ -70,11 +75,17 @@ function renderStatus({ pool, status, opening }) {
   setContent("counters", ...createDefinitions({
     Commits: status.phase === "final" ? null : status.commit_count,
     Reveals: status.phase === "final" ? null : status.reveal_count,
-    Validators: opening?.validators.length,
+    Validators: totals.validator_count,
     "Storage nodes up": `${nodeCount - status.down_storage_nodes.length} of ${nodeCount}`,
-    Spent: status.spent_amount,
-    "Of that, pending": status.pending_amount,
     "Rounds of data left": status.remaining_round_count,
+  }));
+  const budget = totals.total_budget;
+  setContent("amounts", ...createDefinitions({
+    Budget: budget || "unlimited",
+    [budget ? `Spent (${Math.floor((100 * status.spent_amount) / budget)}%)` : "Spent"]: status.spent_amount,
+    "Pending audits": status.pending_amount,
+    Owed: totals.owed_amount,
+    Settled: createElement("a", { href: "#settlements" }, formatValue(totals.settled_amount)),
   }));
 }
 
@@ -94,9 +105,11 @@ function renderCountdown() {
 }
 
 function renderHeaders(headers) {
-  const points = headers
-    .filter((header) => header.evaluation_loss !== null)
-    .map((header) => [header.round_number, header.evaluation_loss / LOSS_SCALE]);
+  const measured = headers.filter((header) => header.evaluation_loss !== null);
+  const points = measured.map((header) => [header.round_number, header.evaluation_loss / LOSS_SCALE]);
+  const ends = [...new Set([measured.at(-1), measured[0]])].filter(Boolean);
+  setContent("loss-values", ends.map((header) =>
+    `${formatLoss(header.evaluation_loss)} in round ${header.round_number}`).join(", from "));
   setContent("loss", points.length
     ? createLineChart(points, { title: "Loss by round", xLabel: "round" })
     : createPlaceholder("No final round has measured the loss yet."));
@@ -113,7 +126,7 @@ async function refreshOrShowError() {
     await refreshDashboard();
     banner.hidden = true;
   } catch (error) {
-    banner.textContent = `This page may be out of date; retrying. (${error.message})`;
+    setContent("error", `${error.message} This page may be out of date, and keeps trying.`);
     banner.hidden = false;
   }
 }
@@ -127,7 +140,10 @@ document.getElementById("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   lookUpText(document.getElementById("key").value);
 });
-addEventListener("hashchange", () => renderRoute());
+document.querySelector("header nav").addEventListener("click", ({ target }) => {
+  if (target.href === location.href) navigateTo(location.hash);
+});
+addEventListener("hashchange", () => navigateTo(location.hash));
 setInterval(renderCountdown, COUNTDOWN_INTERVAL_MS);
 pollCoordinator(refreshOrShowError);
 pollCoordinator(refreshAlerts);

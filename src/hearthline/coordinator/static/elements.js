@@ -15,11 +15,27 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
-// Leaves equal content in place, which preserves text selections and tooltips.
+// Changes only the nodes that differ, which preserves the focus, text selections and tooltips.
 export function setContent(id, ...children) {
   const element = document.getElementById(id);
-  const replacement = fillElement(element.cloneNode(), {}, children);
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+  const link = element.querySelector("a:focus");
+  patchChildren(element, fillElement(element.cloneNode(), {}, children));
+  if (link === null || link.isConnected) return;
+  const links = [...element.querySelectorAll("a")];
+  const findLink = (name) => links.find((item) => item[name] === link[name]);
+  (findLink("href") ?? findLink("textContent") ?? links[0])?.focus({ preventScroll: true });
+}
+
+function patchChildren(element, replacement) {
+  const [oldNodes, newNodes] = [[...element.childNodes], [...replacement.childNodes]];
+  newNodes.forEach((node, index) => {
+    const oldNode = oldNodes[index];
+    if (oldNode === undefined) element.append(node);
+    else if (oldNode.isEqualNode(node)) return;
+    else if (oldNode.cloneNode().isEqualNode(node.cloneNode())) patchChildren(oldNode, node);
+    else oldNode.replaceWith(node);
+  });
+  for (const node of oldNodes.slice(newNodes.length)) node.remove();
 }
 
 export function createPlaceholder(text) {
@@ -38,12 +54,25 @@ export function createTable(columns, rows) {
 
 export function createSection(title, ...children) {
   if (!children.some(Boolean)) return "";
-  return createElement("section", { class: "wide" }, createElement("h2", {}, title), ...children);
+  const heading = createElement("h2", { tabindex: -1 }, title);
+  return createElement("section", { class: "wide" }, heading, ...children);
+}
+
+export function createNote(...children) {
+  return createElement("p", { class: "note" }, ...children);
+}
+
+// The style sheet shortens digests and keys, so copying or searching gets all of their digits.
+export function createDigest(digest) {
+  return createElement("span", { class: "key short", title: digest }, digest);
+}
+
+export function createKeyLink(key) {
+  return createElement("a", { href: `#${key}`, class: "key short", title: key }, key);
 }
 
 export function createKeyLinks(keys) {
-  const createLink = (key) => createElement("a", { href: `#${key}`, class: "key" }, key.slice(0, 8));
-  return createElement("span", {}, ...keys.flatMap((key) => [createLink(key), " "]));
+  return createElement("span", {}, ...keys.flatMap((key) => [createKeyLink(key), " "]));
 }
 
 export function createRoundLink(number) {

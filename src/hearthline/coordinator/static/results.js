@@ -1,10 +1,25 @@
 // Words for the results of workers and validators.
 
-import { LOSS_SCALE } from "./api.js";
-import { ZERO_EXPLANATIONS } from "./reasons.js";
+import { LOSS_SCALE, fetchFinal } from "./api.js";
+import { createElement, createKeyLink, formatValue } from "./elements.js";
+import { REPORT_FIELDS, ZERO_EXPLANATIONS } from "./reasons.js";
+
+const INDEXES_PER_REQUEST = 500;
+const UPDATE_PATTERN = /\bupdate (\d+)/;
+const DISAGREEMENT_PATTERN = /^reported (\[[-\d, ]*\]) for (.+); [a-z ]+ (\[[-\d, ]*\])$/;
 
 export function formatCode(code) {
   return code.replaceAll("_", " ");
+}
+
+export function formatLoss(loss) {
+  return loss === null ? null : (loss / LOSS_SCALE).toFixed(4);
+}
+
+// Links the whole keys in `text`, and the prefixes that an alert lists.
+export function linkKeys(text) {
+  const parts = text.split(/(?<= )([0-9a-f]{64}\b|[0-9a-f]{8}(?=[,.] ))/);
+  return createElement("span", {}, ...parts.map((part, index) => (index % 2 ? createKeyLink(part) : part)));
 }
 
 export function explainZero(reason) {
@@ -20,15 +35,53 @@ export function getGain({ measurement, arrival_ms: arrivalMs }) {
   return measurement && measurement[isVersion1 ? 2 : 1] / LOSS_SCALE;
 }
 
-export function describeValidator(result) {
-  const work = `${result.valid_report_count} answers counted, ${result.missed_seat_count} missed`;
-  if (!result.conviction) return work;
-  const slashed = result.slashed.toLocaleString("en-US");
-  return `${result.slashed ? `lost ${slashed} of its stake` : "suspended"}: ${result.conviction}`;
+// Returns the workers' keys, by index, of the updates that `validators` and `disputes` name.
+export async function fetchUpdateKeys(number, validators, disputes = []) {
+  const indexes = [...new Set([
+    ...validators.flatMap((result) => result.conviction?.match(UPDATE_PATTERN)?.[1] ?? []).map(Number),
+    ...disputes.map((dispute) => dispute.update_index),
+  ])];
+  const keys = {};
+  while (indexes.length) {
+    const query = `indexes=${indexes.splice(0, INDEXES_PER_REQUEST)}`;
+    Object.assign(keys, await fetchFinal(`rounds/${number}/keys?${query}`));
+  }
+  return keys;
 }
 
-export function describeTransfer({ vested, forfeited, reason, audited_round: number }) {
-  const amount = (vested || forfeited).toLocaleString("en-US");
+// The signed record has a conviction as text, with the reported and the agreed row as arrays.
+function explainConviction(conviction) {
+  const [, reportedText, subject, agreedText] = conviction.match(DISAGREEMENT_PATTERN) ?? [];
+  if (subject === undefined) return conviction;
+  const [reported, agreed] = [JSON.parse(reportedText), JSON.parse(agreedText)];
+  let names = UPDATE_PATTERN.test(subject) ? REPORT_FIELDS.measurement : [];
+  if (subject.startsWith("a row check")) names = REPORT_FIELDS.row_check;
+  if (subject.startsWith("the loss")) names = ["loss"];
+  if (names.length !== reported.length || !conviction.includes("the agreed values")) {
+    return `disagreed with the majority about ${subject}`;
+  }
+  const differences = names.flatMap((name, index) => {
+    const scale = ["norm", "witness"].includes(name) ? 1 : LOSS_SCALE;
+    const [actual, expected] = [reported, agreed].map((row) =>
+      (row[index] / scale).toLocaleString("en-US", { maximumFractionDigits: 9 }));
+    return actual === expected ? [] : `${name} ${actual} instead of ${expected}`;
+  });
+  return `reported ${differences.join(", ")} for ${subject}`;
+}
+
+export function describeValidator(result, updateKeys) {
+  const work = `${result.valid_report_count} answers counted, ${result.missed_seat_count} missed`;
+  if (!result.conviction) return work;
+  const penalty = result.slashed ? `lost ${formatValue(result.slashed)} of its stake` : "unpaid";
+  const reason = explainConviction(result.conviction).replace(UPDATE_PATTERN, (text, index) =>
+    (index in updateKeys ? `the update of worker ${updateKeys[index]}` : text));
+  return `${penalty}: ${reason}`;
+}
+
+export function describeTransfer({ vested, forfeited, refunded, reason, audited_round: number }) {
+  if (reason === "refund") {
+    return `Refund of ${formatValue(refunded)}: updates that had diluted its rewards failed their audits.`;
+  }
   const outcome = reason === "audit_failed" ? "forfeited" : "vested";
-  return `${amount} ${outcome} (${formatCode(reason)}, round ${number}).`;
+  return `${formatValue(vested || forfeited)} ${outcome} (${formatCode(reason)}, round ${number}).`;
 }

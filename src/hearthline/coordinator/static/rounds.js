@@ -2,21 +2,26 @@
 
 import { fetchJson } from "./api.js";
 import {
-  createDefinitions, createElement, createKeyLinks, createPageLinks, createPlaceholder,
-  createRoundLink, createSection, createTable,
+  createDefinitions, createDigest, createElement, createKeyLink, createKeyLinks, createNote,
+  createPageLinks, createPlaceholder, createRoundLink, createSection, createTable,
 } from "./elements.js";
-import { describeUpdate, describeValidator, explainZero, formatCode, getGain } from "./results.js";
-import { createDisputeTable } from "./tree.js";
+import {
+  describeUpdate, describeValidator, explainZero, fetchUpdateKeys, formatCode, formatLoss, getGain,
+  linkKeys,
+} from "./results.js";
 
 const PAGE_SIZE = 100;
 const MAX_PAGE_SIZE = 1000;
+const REFUND_NOTE = "Forfeited rewards return to the keys whose rewards they had diluted, pending an audit.";
 
 function listHeaderFields(header) {
   return {
+    "Loss at start": formatLoss(header.evaluation_loss),
     "To workers": header.worker_reward,
     "To validators": header.validator_reward,
     Vested: header.vested_amount ?? header.worker_reward,
     Forfeited: header.forfeited_amount ?? 0,
+    Refunded: header.refunded_amount ?? 0,
     Commits: header.commit_count,
     Reveals: header.reveal_count,
     Disputes: header.jury_count,
@@ -53,52 +58,93 @@ export async function createRoundListView(status, before = status.round_number +
 }
 
 async function fetchValidatorResults(number, after) {
-  const page = await fetchJson(`rounds/${number}/validators${after ? `?after=${after}` : ""}`) ?? [];
+  const page = await fetchJson(`rounds/${number}/validators${after ? `?after=${after}` : ""}`);
   if (page.length < MAX_PAGE_SIZE) return page;
   return [...page, ...await fetchValidatorResults(number, page.at(-1).key)];
 }
 
-export async function createRoundView(number, after) {
-  const [summary, opening, updates, validators] = await Promise.all([
-    fetchJson(`rounds/${number}/summary`),
-    fetchJson(`rounds/${number}/opening`),
-    fetchJson(`rounds/${number}/updates?limit=${PAGE_SIZE + 1}${after ? `&after=${after}` : ""}`),
-    fetchValidatorResults(number),
-  ]);
-  if (summary === null) throw new Error(`Round ${number} is not final.`);
-  const { header } = summary;
-  const zeros = Object.entries(summary.zero_reason_counts)
-    .map(([reason, count]) => [formatCode(reason), count, explainZero(reason)]);
-  const workerRows = updates.slice(0, PAGE_SIZE).map((update) => [
-    createKeyLinks([update.commit.key]),
+// Returns up to PAGE_SIZE keys' items from the list at `path`, and the links to other pages.
+async function fetchPage(number, path, table, after, getKey = (item) => item.key) {
+  const query = `limit=${PAGE_SIZE + 1}${after ? `&after=${after}` : ""}`;
+  const items = await fetchJson(`rounds/${number}/${path}${query}`);
+  const keys = [...new Set(items.map(getKey))];
+  const links = createPageLinks({
+    [`First ${table}`]: after && `round/${number}`,
+    [`Next ${table}`]: keys.length > PAGE_SIZE && `round/${number}/${table}/${keys.at(-2)}`,
+  });
+  return { items: items.filter((item) => getKey(item) !== keys[PAGE_SIZE]), links };
+}
+
+async function createAuditSection({ round_number: number, failed_audit_count: count }, after) {
+  if (!count) return "";
+  const { items, links } = await fetchPage(number, "transfers?reason=audit_failed&", "audits", after);
+  const rows = items.map((item) => [createKeyLink(item.key), createRoundLink(item.audited_round), item.forfeited]);
+  return createSection("Failed audits", createTable(["Key", "Audited round", "Forfeited"], rows), links);
+}
+
+async function createRefundSection({ round_number: number, refunded_amount: amount }, after) {
+  if (!amount) return "";
+  const { items, links } = await fetchPage(number, "transfers?reason=refund&", "refunds", after);
+  const rows = items.map((item) => [createKeyLink(item.key), item.refunded]);
+  return createSection("Refunds", createNote(REFUND_NOTE), createTable(["Key", "Refund"], rows), links);
+}
+
+function createWorkerSection({ items, links }, linkValidators) {
+  const rows = items.map((update) => [
+    createKeyLink(update.commit.key),
     update.reward,
     describeUpdate(update),
     getGain(update),
     update.commit.body.sequence_count,
-    createKeyLinks(update.scorers.map((index) => opening.validators[index])),
+    linkValidators(update.scorers),
+  ]);
+  const table = createTable(["Key", "Reward", "Result", "Held-out gain", "Sequences", "Committee"], rows);
+  const note = table && createNote("A key's page shows whether its reward has since vested or been forfeited.");
+  return createSection("Workers", note, table, links);
+}
+
+// With `after`, the view has only the header and the next page of `table`.
+export async function createRoundView(number, table = "workers", after = undefined) {
+  if (await fetchJson(`rounds/${number}`) === null) throw new Error(`Round ${number} is not final.`);
+  const [summary, opening, updates, validators] = await Promise.all([
+    fetchJson(`rounds/${number}/summary`),
+    fetchJson(`rounds/${number}/opening`),
+    fetchPage(number, "updates?", "workers", after, (update) => update.commit.key),
+    after ? [] : fetchValidatorResults(number),
+  ]);
+  const { header } = summary;
+  const linkValidators = (indexes) => createKeyLinks(indexes.map((index) => opening.validators[index]));
+  const [audits, refunds, updateKeys] = await Promise.all([
+    createAuditSection(header, after),
+    createRefundSection(header, after),
+    fetchUpdateKeys(number, validators, summary.juries),
+  ]);
+  const workers = createWorkerSection(updates, linkValidators);
+  const totals = createSection(`Round ${number}`, createElement("dl", {}, ...createDefinitions({
+    ...listHeaderFields(header),
+    "Audits passed": header.passed_audit_count,
+    "Audits failed": header.failed_audit_count,
+    Step: header.step / 1000,
+    Model: createDigest(header.model.digest),
+  })));
+  if (after) return [totals, { audits, refunds, workers }[table]];
+  const zeros = Object.entries(summary.zero_reason_counts)
+    .map(([reason, count]) => [formatCode(reason), count, explainZero(reason)]);
+  const disputes = summary.juries.map((dispute) => [
+    createKeyLink(updateKeys[dispute.update_index]),
+    linkValidators(dispute.parties),
+    dispute.convicted.length ? linkValidators(dispute.convicted) : "nobody",
   ]);
   const validatorRows = validators
     .sort((first, second) => Boolean(second.conviction) - Boolean(first.conviction))
-    .map((result) => [createKeyLinks([result.key]), result.reward, describeValidator(result)]);
+    .map((item) => [createKeyLink(item.key), item.reward, linkKeys(describeValidator(item, updateKeys))]);
   return [
-    createSection(`Round ${number}`, createElement("dl", {}, ...createDefinitions({
-      ...listHeaderFields(header),
-      "Audits passed": header.passed_audit_count,
-      "Audits failed": header.failed_audit_count,
-      Step: header.step / 1000,
-      Model: header.model.digest.slice(0, 12),
-    }))),
+    totals,
     createSection("Why updates earned zero", createTable(["Reason", "Updates", "Meaning"], zeros)),
-    createSection("Disputes", createDisputeTable(summary.juries, opening.validators)),
-    createSection(
-      "Workers",
-      createTable(["Key", "Reward", "Result", "Held-out gain", "Sequences", "Committee"], workerRows),
-      createPageLinks({
-        "First workers": after && `round/${number}`,
-        "Next workers":
-          updates.length > PAGE_SIZE && `round/${number}/${updates[PAGE_SIZE - 1].commit.key}`,
-      }),
-    ),
+    audits,
+    createSection("Disputes", createTable(["Worker", "Validators that disagreed", "Found wrong"], disputes)),
+    refunds,
+    workers,
     createSection("Seconds from the reveal deadline", createTimeline(summary.diagnostics ?? header)),
     createSection("Validators", createTable(["Key", "Reward", "Result"], validatorRows)),
   ];

@@ -2,13 +2,14 @@
 
 import { createBarChart } from "./charts.js";
 import {
-  createElement, createKeyLinks, createPlaceholder, createTable, formatValue, setContent,
+  createElement, createKeyLinks, createNote, createPageLinks, createPlaceholder, formatValue, setContent,
 } from "./elements.js";
 
 const CELL_STATES = ["waiting", "reporting", "done", "disputed"];
+const SUM_LEVELS = ["Bundle sums", "Range sums"];
 const MAX_PER_MEDIAN = 8;
 
-export function renderTreePanels(tree, opening, model) {
+export function renderTreePanels(tree, opening, model, finalRoundNumber) {
   if (tree === null || opening === null) {
     for (const id of ["reveals", "tree", "evaluations"]) {
       setContent(id, createPlaceholder("Shown once commits close."));
@@ -19,7 +20,7 @@ export function renderTreePanels(tree, opening, model) {
   }
   renderReveals(tree, opening.parameters);
   renderTasks(tree);
-  setContent("disputes", createDisputeTable(tree.juries, opening.validators));
+  renderDisputes(tree, opening.validators, tree.round_number <= finalRoundNumber);
   renderEvaluations(tree, model);
 }
 
@@ -40,6 +41,7 @@ function createCell(state, title) {
 }
 
 function createLevel(label, cells) {
+  if (cells.length === 0) return "";
   const row = createElement("div", { class: cells.length > 70 ? "cells dense" : "cells" }, ...cells);
   const heading = createElement("span", { class: "note" }, label);
   return createElement("div", { class: "level" }, heading, row);
@@ -63,7 +65,7 @@ function renderTasks({ round_number: number, leaves, sums, juries }) {
     `Leaf ${index}: ${leaf.update_count} updates, ${leaf.report_count}/${leaf.seat_count} reports`,
   ));
   const sumLevels = sums.map((level, height) => createLevel(
-    height === sums.length - 1 ? "Root sum" : `Sums ${height}`,
+    SUM_LEVELS[height] ?? "Sums",
     level.map((isDone, index) => createCell(isDone ? "done" : "waiting", `Sum ${index}`)),
   ));
   const keys = CELL_STATES.map((state) => createElement("span", {}, createCell(state, ""), state));
@@ -73,18 +75,15 @@ function renderTasks({ round_number: number, leaves, sums, juries }) {
   setContent("tree", ...sumLevels.reverse(), createLevel("Scores", leafCells), legend);
 }
 
-export function createDisputeTable(disputes, validators) {
-  const linkKeys = (indexes) => createKeyLinks(indexes.map((index) => validators[index]));
-  const describeOutcome = (dispute) => {
-    if (!dispute.is_closed) return "still voting";
-    return dispute.convicted.length ? linkKeys(dispute.convicted) : "nobody";
-  };
-  const rows = disputes.map((dispute) => [
-    dispute.update_index,
-    dispute.parties.length ? linkKeys(dispute.parties) : "on the final round's page",
-    describeOutcome(dispute),
-  ]);
-  return createTable(["Disputed update", "Validators that disagreed", "Found wrong"], rows);
+function renderDisputes({ round_number: number, juries: disputes }, validators, isFinal) {
+  const keys = [...new Set(disputes.flatMap((dispute) => dispute.convicted))].map((index) => validators[index]);
+  const openCount = disputes.filter((dispute) => !dispute.is_closed).length;
+  setContent(
+    "disputes",
+    createPageLinks({ "Workers and parties of the disputes": isFinal && disputes.length && `round/${number}` }),
+    openCount ? createNote(`Disputes still voting: ${openCount}`) : "",
+    keys.length ? createNote("Found wrong: ", createKeyLinks(keys)) : "",
+  );
 }
 
 function renderEvaluations(tree, model) {

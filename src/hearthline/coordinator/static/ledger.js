@@ -1,0 +1,64 @@
+// The lists of balances, settlements and stakes.
+
+import { fetchJson } from "./api.js";
+import {
+  createDefinitions, createDigest, createElement, createKeyLink, createNote, createPageLinks,
+  createPlaceholder, createSection, createTable,
+} from "./elements.js";
+
+const PAGE_SIZE = 100;
+
+export async function createBalancesView(after) {
+  const balances = await fetchJson(`balances?limit=${PAGE_SIZE + 1}${after ? `&after=${after}` : ""}`);
+  const rows = balances.slice(0, PAGE_SIZE).map(({ key, balance, pending, vested, forfeited, paid }) =>
+    [createKeyLink(key), balance, pending, vested, forfeited, paid, Math.max(0, vested - paid)]);
+  const table = createTable(["Key", "Earned", "Pending", "Vested", "Forfeited", "Settled", "Owed"], rows);
+  return [createSection("Balances", table || createPlaceholder("No key has a reward yet."),
+    createPageLinks({
+      First: after && "balances",
+      Next: balances.length > PAGE_SIZE && `balances/${balances.at(-2).key}`,
+    }))];
+}
+
+export async function createSettlementsView(before) {
+  const history = await fetchJson("settlements");
+  const page = history.settlements.filter((item) => item.number < (before ?? Infinity)).slice(-PAGE_SIZE);
+  const rows = page.map((item) => [
+    createElement("a", { href: `v1/settlements/${item.number}` }, String(item.number)),
+    `${item.last_round}${item.is_paid ? " (paid from exports of ranges)" : ""}`,
+    item.payment_count,
+    item.total_amount,
+    item.carried_amount,
+    createDigest(item.root),
+  ]);
+  return [createSection(
+    "Settlements",
+    history.is_complete ? "" : createNote("A restore may have lost the latest settlements."),
+    createElement("dl", {}, ...createDefinitions({
+      "Owed, with an address": history.payable_amount,
+      "Owed, without one": history.carried_amount,
+      "Pending audits": history.pending_amount,
+      Forfeited: history.forfeited_amount,
+    })),
+    createTable(["Settlement", "Up to round", "Payments", "Total", "Carried forward", "Root"], rows.reverse())
+      || createPlaceholder("No settlement is recorded yet."),
+    createPageLinks({
+      Newest: before && "settlements",
+      Older: page[0]?.number > 1 && `settlements/${page[0].number}`,
+    }),
+  )];
+}
+
+export function describeStake(stake, status) {
+  if (stake.release_round != null) {
+    return `${stake.is_ejected ? "ejected" : "retired"}; free from round ${stake.release_round}`;
+  }
+  return stake.first_round > status.round_number + 1 ? `due in round ${stake.first_round}` : "staked";
+}
+
+export async function createValidatorsView(status) {
+  const rows = Object.entries(await fetchJson("stakes")).sort()
+    .map(([key, stake]) => [createKeyLink(key), stake.amount, describeStake(stake, status)]);
+  const table = createTable(["Key", "Stake", "Status"], rows);
+  return [createSection("Validators", table || createPlaceholder("No validator is registered."))];
+}
