@@ -15,7 +15,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.tokens import UNSCORED_FLAG
 from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
-from hearthline.worker.round import StepTimer, TrainingRound
+from hearthline.worker.round import TrainingRound
 from tests.support.pools import create_tiny_pool
 
 
@@ -123,8 +123,3 @@ def test_inputs_have_plain_token_ids_and_no_labels_for_prompts(training_round):
     assert np.array_equal(inputs["input_ids"], expected)
     expected[:, :5] = -100
     assert np.array_equal(inputs["labels"], expected)
-
-
-def test_timer_plans_with_the_longest_step():
-    timer = StepTimer(stop_time_s=12.5, clock=iter([0, 1, 5, 6, 7]).__next__)
-    assert [timer.finish_step() for _ in range(4)] == [True, True, True, False]

@@ -2,16 +2,18 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from hearthline.client.assets import AssetCache
@@ -34,9 +36,10 @@ from hearthline.worker.computation import UpdateBuilder
 from hearthline.worker.connection import PoolConnection, connect_pool
 from hearthline.worker.delivery import SubmissionSender
 from hearthline.worker.earnings import EarningsTracker
-from hearthline.worker.round import StepTimer, TrainingRound
+from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
 from hearthline.worker.submission import sign_submission
+from hearthline.worker.timing import StepTimer, TimeBudget, compute_commit_margin_s
 from hearthline.worker.uplink import UplinkMonitor
 
 if TYPE_CHECKING:
@@ -45,17 +48,8 @@ if TYPE_CHECKING:
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
-# The time for building an update's file, relative to its training time, unless more is measured.
-_MIN_FILE_TIME_RATIO = 0.9
-_FILE_TIME_SAFETY_FACTOR = 1.25
 
 _logger = logging.getLogger(__name__)
-
-
-def compute_commit_margin_s(commit_window_ms: int) -> float:
-    """Return the time reserved for the commit, which covers a coordinator failover."""
-    window_s = commit_window_ms / 1000
-    return min(window_s / 4, 2 + window_s / 50)
 
 
 class WorkerSpec(ModelSpec, frozen=True):
@@ -94,8 +88,7 @@ class Worker:
         self._builder = UpdateBuilder(Network(spec, base_directory, device=device))
         self._last_round_number = 0
         self._last_step = 0  # of the round of the last submission
-        self._training_start_s = 0.0
-        self._file_time_ratio = _MIN_FILE_TIME_RATIO
+        self._budget = TimeBudget()
 
     @property
     def earnings(self) -> Account:
@@ -133,7 +126,6 @@ class Worker:
                 result = f"it has no slot for this key ({error})"
             self._last_round_number = number
             if isinstance(result, TrainingRound):
-                self._training_start_s = time.monotonic()
                 return result
             _logger.warning("round %d: skipped, because %s", number, result)
             if statement := await self._connection.wait_for_statement(number, self.key):
@@ -149,10 +141,12 @@ class Worker:
         After each step, `should_stop` receives the count so far, on the training thread.
         """
         opening, tokens = training_round.opening, training_round.tokens
-        timer, cancellation = StepTimer(training_round.stop_time_s), threading.Event()
-        count = 0
+        cancellation, count = threading.Event(), 0
 
-        def finish_step() -> bool:
+        def start_steps() -> Callable[[], bool]:
+            return partial(finish_step, self._budget.start_steps(training_round.stop_time_s))
+
+        def finish_step(timer: StepTimer) -> bool:
             nonlocal count
             count = min(len(tokens), count + opening.procedure.training_batch_size)
             is_finished = should_stop(count) or not timer.finish_step()
@@ -161,7 +155,7 @@ class Worker:
         read_rows = self._assets.build_row_reader(opening.data)
         try:
             update = await asyncio.to_thread(
-                self._builder.train_update, training_round, tokens, read_rows, finish_step
+                self._builder.train_update, training_round, tokens, read_rows, start_steps
             )
         finally:
             cancellation.set()
@@ -180,6 +174,12 @@ class Worker:
             raise HearthlineError(
                 f"the submission of round {pending.round_number} is pending; call resume_submission"
             )
+        if proof < len(training_round.tokens):
+            _logger.warning(
+                "round %d: the shard was cut short at %d of %d sequences, which lowers the reward; "
+                "training it whole needs a faster machine or a longer commit_window_ms",
+                *(training_round.number, proof, len(training_round.tokens)),
+            )
         opening, signing_key = training_round.opening, self._directory.signing_key
         read_rows = self._assets.build_row_reader(opening.data)
         data = await asyncio.to_thread(
@@ -189,8 +189,7 @@ class Worker:
         messages = sign_submission(signing_key, self.pool_id, opening, data, proof, salt=salt)
         pending = PendingSubmission(self.pool_id, messages, data)
         self._directory.save_pending(pending)
-        ratio = (time.monotonic() - start_s) / max(1e-3, start_s - self._training_start_s)
-        self._file_time_ratio = max(_MIN_FILE_TIME_RATIO, _FILE_TIME_SAFETY_FACTOR * ratio)
+        self._budget.finish_file(start_s)
         return await self._deliver_submission(pending)
 
     async def resume_submission(self) -> RoundOutcome | None:
@@ -217,7 +216,7 @@ class Worker:
                 _logger.info("this machine reproduces the pool's training exactly")
             else:
                 _logger.warning("this machine rounds differently, so it trains each shard twice")
-                self._file_time_ratio = _MIN_FILE_TIME_RATIO + _FILE_TIME_SAFETY_FACTOR
+                self._budget.expect_second_training()
 
     def _check_update(
         self, training_round: TrainingRound, update: NDArray[np.int16], proof: int
@@ -274,10 +273,9 @@ class Worker:
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
         tokens = await self._assets.fetch_rows(opening.data, indexes)
         tokens.flags.writeable = False  # the check before a submission relies on them
-        training_time_s = await self._measure_time_left_s(opening) / (1 + self._file_time_ratio)
-        if training_time_s <= 0:
+        if (time_left_s := await self._measure_time_left_s(opening)) <= 0:
             return "its commit deadline is too close"
-        stop_time_s = time.monotonic() + training_time_s
+        stop_time_s = self._budget.start_round(time_left_s)
         return TrainingRound(self.spec, opening, self.key, adapter, tokens, stop_time_s)
 
     async def _measure_time_left_s(self, opening: RoundOpening) -> float:
@@ -311,7 +309,12 @@ async def join_pool(
             _logger.info("joined pool %s", pool.pool_id)
             status = await home.get_status()  # names the storage nodes that are down
             account = await coordinator.get_account(get_public_key(state.signing_key))
-            earnings = EarningsTracker(coordinator, account, status)
+            last_number = state.read_last_round_number() or math.inf
+            seen_losses = tuple(item for item in status.lost_rounds if item[1] < last_number)
+            earnings = EarningsTracker(
+                coordinator, account, replace(status, lost_rounds=seen_losses)
+            )
+            await earnings.follow_status(status)  # logs the restores since the last outcome
             parameters = await coordinator.get_parameters()
             learning_rate = parameters.training.learning_rate
             spec = WorkerSpec(**asdict(pool.genesis.model), learning_rate=learning_rate)

@@ -63,13 +63,16 @@ class UpdateBuilder:
         training_round: TrainingRound,
         tokens: Tokens,
         read_rows: RowReader,
-        should_stop: Callable[[], bool] | None = None,
+        start_steps: Callable[[], Callable[[], bool] | None] = lambda: None,
     ) -> TrainedUpdate:
-        """Run the round's procedure on `tokens`."""
+        """Run the round's procedure on `tokens`.
+
+        `start_steps` is called after the setup, and returns the test for stopping after a step.
+        """
         if training_round.opening.procedure.mode == "replayed":
             _check_precision(self._network.device)
         trainer = Trainer(self._network, training_round.opening, training_round.adapter, read_rows)
-        update = trainer.train_shard(tokens, should_stop)
+        update = trainer.train_shard(tokens, start_steps())
         self._last_result = _TrainingResult(training_round, trainer, update)
         return update._replace(values=update.values.copy())
 

@@ -11,14 +11,13 @@ from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt
-from hearthline.protocol.records import UpdateResult, WorkerStatement
+from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult, WorkerStatement
 from hearthline.protocol.scoring.credit import explain_zero
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
 from hearthline.worker.connection import PoolConnection
-from hearthline.worker.explanations import describe_limit, describe_uplink
+from hearthline.worker.explanations import describe_limit, describe_reward, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
-
-_RECEIPT_TIMEOUT_S = 2.0  # after the reveal deadline, and again after the round's end
+from hearthline.worker.timing import RECEIPT_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -34,6 +33,7 @@ class SubmissionSender:
         self._home = connection.home
         self._models = models
         self._upload: RevealUpload | None = None
+        self._opening = connection.home.opening
         self._pending = pending
         self._commit = pending.messages.commit
         self._round_number = pending.round_number
@@ -49,7 +49,8 @@ class SubmissionSender:
         result = statement.result if statement else None
         if result and result.commit.body.commitment != self._commit.body.commitment:
             result = None  # another process committed under this key
-        zero_reason, explanation = await self._explain_result(result, refusal)
+        header = statement.header if statement else None
+        zero_reason, explanation = await self._explain_result(header, result, refusal)
         outcome = RoundOutcome(
             round_number=self._round_number,
             sequence_count=self._commit.body.sequence_count,
@@ -59,7 +60,7 @@ class SubmissionSender:
             measurement=result.measurement if result else None,
             receipts=tuple(self._receipts),
             transfers=statement.transfers if statement else (),
-            header=statement.header if statement else None,
+            header=header,
             header_signature=statement.signature if statement else None,
         )
         return outcome, statement
@@ -83,9 +84,9 @@ class SubmissionSender:
             status = self._home.latest_status
             if status is not None and status.round_number == self._round_number:
                 end_s = self._home.convert_to_local_s(status.reveal_deadline_ms)
-                await asyncio.wait([upload], timeout=end_s + _RECEIPT_TIMEOUT_S - time.monotonic())
+                await asyncio.wait([upload], timeout=end_s + RECEIPT_TIMEOUT_S - time.monotonic())
             statement = await self._wait_for_statement()
-            await asyncio.wait([upload], timeout=_RECEIPT_TIMEOUT_S)
+            await asyncio.wait([upload], timeout=RECEIPT_TIMEOUT_S)
             return statement, upload.result() if upload.done() else None
         finally:
             cancel_task(upload)
@@ -111,14 +112,19 @@ class SubmissionSender:
         else:
             _logger.warning("round %d: the %s receipt is invalid", self._round_number, kind)
 
+    async def _get_opening(self) -> RoundOpening:
+        if self._opening is not None and self._opening.round_number == self._round_number:
+            return self._opening
+        return await self._coordinator.get_worker_opening(self._round_number)
+
     async def _explain_result(
-        self, result: UpdateResult | None, refusal: Refusal | None
+        self, header: RoundHeader | None, result: UpdateResult | None, refusal: Refusal | None
     ) -> tuple[str | None, str]:
         """Return the `zero_reason` and `explanation` of the outcome."""
-        if result and result.measurement and result.zero_reason is None:
+        if header and result and result.measurement and result.zero_reason is None:
             drop = f"Its gain on held-out text is {result.measurement.gain / LOSS_SCALE:.6f} nats"
             if result.reward:
-                return None, f"{drop}."
+                return None, f"{drop}. {describe_reward(await self._get_opening(), header, result)}"
             return "no_payout", f"{drop}, but the round paid no worker or the share rounds to 0."
         if refusal and refusal.code is not ErrorCode.REVEAL_LATE:
             return refusal.code, f"The pool refused the submission: {refusal.message}."
@@ -128,7 +134,7 @@ class SubmissionSender:
         if result.measurement is None and self._upload and self._upload.last_refusal:
             detail = f"The upload was refused: {self._upload.last_refusal.message}."
         elif result.measurement is None:
-            opening = await self._coordinator.get_worker_opening(self._round_number)
+            opening = await self._get_opening()
             detail = describe_uplink(len(self._pending.data), opening.parameters)
         else:
             rules = (await self._coordinator.get_challenge(self._round_number)).rules

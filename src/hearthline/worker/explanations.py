@@ -1,6 +1,7 @@
-"""The measured values and limits behind a zero reward."""
+"""The measured values and limits behind a reward."""
 
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.protocol.scoring.credit import compute_min_excess
 from hearthline.protocol.scoring.measurements import (
@@ -9,6 +10,7 @@ from hearthline.protocol.scoring.measurements import (
     ScoringRules,
     ZeroReason,
 )
+from hearthline.protocol.scoring.rewards import compute_reward_pools
 
 
 def compute_upload_time_s(parameters: Parameters) -> float:
@@ -24,6 +26,24 @@ def describe_uplink(update_size: int, parameters: Parameters) -> str:
         f"Uploading {update_size / 1e6:.3g} MB in {duration_s:g} s needs an uplink "
         f"above {update_size * 8 / 1e6 / duration_s:.3g} Mbit/s."
     )
+
+
+def describe_reward(opening: RoundOpening, header: RoundHeader, result: UpdateResult) -> str:
+    """Return the factors of a reward that change from round to round."""
+    parameters, shard_size = opening.parameters, opening.procedure.shard_sequence_count
+    full_reward, _ = compute_reward_pools(parameters, parameters.round_reward)
+    price = full_reward // (parameters.full_reward_worker_count or opening.capacity)
+    text = (
+        f"This round paid about {price:,} for its reference gain of "
+        f"{opening.reference.gain / LOSS_SCALE:.6f} nats, which follows earlier rounds, and in "
+        f"proportion up to {parameters.scoring.max_score_percent}% of that."
+    )
+    if (count := result.commit.body.sequence_count) < shard_size:
+        text += f" Training {count} of {shard_size} sequences lowered the reward."
+    budget, _ = compute_reward_pools(parameters, opening.reward_budget)
+    if header.worker_reward + header.accepted_count >= budget:  # each reward is rounded down
+        text += f" Rewards were scaled down: {header.accepted_count:,} updates shared {budget:,}."
+    return text
 
 
 def describe_limit(

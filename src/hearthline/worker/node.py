@@ -14,8 +14,7 @@ from hearthline.service import serve_application
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
 from hearthline.worker.earnings import describe_account
 from hearthline.worker.monitoring import WorkerMonitor
-
-_DISK_RETRY_DELAY_S = 1.0
+from hearthline.worker.timing import DISK_RETRY_DELAY_S
 
 _logger = logging.getLogger(__name__)
 
@@ -60,7 +59,7 @@ async def run_worker(
                 outcome = outcome or await _run_round(worker, monitor)
             except OSError as error:
                 _logger.warning("cannot use the disk; retrying: %s", error)
-                await asyncio.sleep(_DISK_RETRY_DELAY_S)
+                await asyncio.sleep(DISK_RETRY_DELAY_S)
                 continue
             monitor.record_outcome(outcome, worker.earnings)
             outcome_count += 1

@@ -1,7 +1,6 @@
 """One round's training inputs and time budget."""
 
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -25,29 +24,12 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT
 from hearthline.protocol.tokens import Tokens, split_tokens
 from hearthline.worker.adapters import read_adapter
+from hearthline.worker.timing import StepTimer
 
 if TYPE_CHECKING:
     from peft import PeftModel
 
-_STEP_SAFETY_FACTOR = 1.5
 _IGNORED_LABEL = -100  # in Hugging Face's losses
-
-
-class StepTimer:
-    """Decides from the longest step so far whether another one ends before `stop_time_s`."""
-
-    def __init__(self, stop_time_s: float, clock: Callable[[], float] = time.monotonic) -> None:
-        self._stop_time_s = stop_time_s
-        self._clock = clock
-        self._step_start_s = clock()
-        self._longest_step_s = 0.0
-
-    def finish_step(self) -> bool:
-        """Record the end of a step and return whether there is time for another."""
-        now_s = self._clock()
-        self._longest_step_s = max(self._longest_step_s, now_s - self._step_start_s)
-        self._step_start_s = now_s
-        return now_s + _STEP_SAFETY_FACTOR * self._longest_step_s < self._stop_time_s
 
 
 class ProofRecorder:

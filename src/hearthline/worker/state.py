@@ -1,6 +1,8 @@
 """A worker's directory: its key, the submission in flight and the outcome of each round."""
 
+import contextlib
 import logging
+from collections import deque
 from pathlib import Path
 from typing import Literal
 
@@ -48,6 +50,12 @@ class RoundOutcome(msgspec.Struct, frozen=True, kw_only=True):
     header_signature: Signature | None = None
 
 
+class _OutcomeRound(msgspec.Struct):
+    """The part of a `RoundOutcome` that every release writes."""
+
+    round_number: int
+
+
 class WorkerDirectory:
     """The files of one worker key. The key is created on first use."""
 
@@ -72,6 +80,13 @@ class WorkerDirectory:
             _logger.warning("ignoring the corrupt file %s: %s", self._pending_path, error)
             return None
         return pending if pending.pool_id == pool_id else None
+
+    def read_last_round_number(self) -> int | None:
+        """Return the round of the latest outcome, if there is one."""
+        with contextlib.suppress(OSError, IndexError, msgspec.DecodeError):
+            with self._outcomes_path.open("rb") as file:
+                return msgspec.json.decode(deque(file, 1)[0], type=_OutcomeRound).round_number
+        return None
 
     def record_outcome(self, outcome: RoundOutcome) -> None:
         """Append `outcome` to outcomes.jsonl and delete the pending submission."""

@@ -1,0 +1,67 @@
+"""How a worker divides the commit window between training, its update file and the commit."""
+
+import time
+from collections.abc import Callable
+
+RECEIPT_TIMEOUT_S = 2.0  # for an upload, after the reveal deadline and after the round's end
+DISK_RETRY_DELAY_S = 1.0
+
+# Building the update file takes about one more pass over the trained rows.
+_INITIAL_FILE_TIME_RATIO = 1.0
+_MIN_FILE_TIME_RATIO = 0.5  # a loop that idled in one round may compute throughout the next
+_FILE_TIME_SAFETY_FACTOR = 1.15
+
+
+def compute_commit_margin_s(commit_window_ms: int) -> float:
+    """Return the time reserved for the commit, which covers the loss of a coordinator or home."""
+    window_s = commit_window_ms / 1000
+    return min(window_s / 4, 2 + window_s / 50)
+
+
+class StepTimer:
+    """Decides from the longest step so far whether another one ends before `stop_time_s`."""
+
+    def __init__(self, stop_time_s: float, clock: Callable[[], float] = time.monotonic) -> None:
+        self._stop_time_s = stop_time_s
+        self._clock = clock
+        self._step_start_s = clock()
+        self._longest_step_s = 0.0
+
+    def finish_step(self) -> bool:
+        """Record the end of a step and return whether there is time for another."""
+        now_s = self._clock()
+        self._longest_step_s = max(self._longest_step_s, now_s - self._step_start_s)
+        self._step_start_s = now_s
+        return now_s + self._longest_step_s < self._stop_time_s
+
+
+class TimeBudget:
+    """Reserves time for the update file in proportion to the time of the training steps."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self._clock = clock
+        self._file_time_ratio = _INITIAL_FILE_TIME_RATIO
+        self._steps_start_s = clock()
+
+    def expect_second_training(self) -> None:
+        """Allow for a machine that repeats the training before it builds the file."""
+        self._file_time_ratio = _INITIAL_FILE_TIME_RATIO + 1
+
+    def start_round(self, time_left_s: float) -> float:
+        """Return when training must stop if the commit is due in `time_left_s`."""
+        self._steps_start_s = self._clock()
+        return self._steps_start_s + time_left_s * self._compute_training_share()
+
+    def start_steps(self, stop_time_s: float) -> StepTimer:
+        """Return the timer of the steps that start now. The setup until now needs no file time."""
+        previous_s, self._steps_start_s = self._steps_start_s, self._clock()
+        delay_s = (self._steps_start_s - previous_s) * (1 - self._compute_training_share())
+        return StepTimer(stop_time_s + delay_s, self._clock)
+
+    def finish_file(self, file_start_s: float) -> None:
+        """Plan the next round with the time of the file that was started at `file_start_s`."""
+        ratio = (self._clock() - file_start_s) / max(1e-3, file_start_s - self._steps_start_s)
+        self._file_time_ratio = max(_MIN_FILE_TIME_RATIO, ratio)
+
+    def _compute_training_share(self) -> float:
+        return 1 / (1 + _FILE_TIME_SAFETY_FACTOR * self._file_time_ratio)

@@ -1,0 +1,29 @@
+"""The division of the commit window, on a simulated clock."""
+
+import pytest
+
+from hearthline.worker.timing import StepTimer, TimeBudget, compute_commit_margin_s
+
+WINDOW_S = 120
+
+
+def test_timer_plans_with_the_longest_step():
+    timer = StepTimer(stop_time_s=10.5, clock=iter([0, 1, 5, 6, 7]).__next__)
+    assert [timer.finish_step() for _ in range(4)] == [True, True, True, False]
+
+
+@pytest.mark.parametrize("setup_s", [0, 30, 80])
+@pytest.mark.parametrize("file_time_ratio", [0.85, 1.1])
+def test_slow_worker_computes_for_most_of_the_window_and_commits_in_time(setup_s, file_time_ratio):
+    now_s, available_s = 0, WINDOW_S - compute_commit_margin_s(1000 * WINDOW_S)
+    budget = TimeBudget(lambda: now_s)
+    for _ in range(2):
+        start_s, stop_time_s = now_s, budget.start_round(available_s)
+        now_s += setup_s
+        timer = budget.start_steps(stop_time_s)
+        while timer.finish_step():
+            now_s += 1
+        file_start_s = now_s
+        now_s += file_time_ratio * (now_s - start_s - setup_s)
+        budget.finish_file(file_start_s)
+        assert 0.8 * WINDOW_S <= now_s - start_s <= available_s
