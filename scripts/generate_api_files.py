@@ -39,13 +39,14 @@ def build_update_vector() -> dict:
 
 def build_test_vectors() -> dict:
     update = build_update_vector()
-    reveal = messages.Reveal(7, update["digest"], len(update["file_hex"]) // 2, SALT)
+    gains_digest = compute_digest(np.array(update["row_gains"], "<i4").tobytes())
+    reveal = messages.Reveal(7, update["digest"], len(update["file_hex"]) // 2, SALT, gains_digest)
     commitment = messages.compute_commitment(POOL_ID, MODEL_DIGEST, PUBLIC_KEY, reveal)
     nonce = solve_ticket(PUBLIC_SEED, PUBLIC_KEY, 10)
     bodies = [
         messages.Reservation(7, nonce),
         messages.Slot(7, PUBLIC_KEY, SHARD_SEED),
-        messages.Commit(7, commitment, 2),
+        messages.Commit(7, commitment, 2, gains_digest),
         reveal,
         messages.Receipt("commit", 7, PUBLIC_KEY, commitment, 41),
         FeedRequest(7),

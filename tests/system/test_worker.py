@@ -5,9 +5,11 @@ import contextlib
 import dataclasses
 import math
 import os
+import shutil
 import sys
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -16,19 +18,21 @@ import numpy as np
 import pytest
 import torch
 
+from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import compute_blob_ref
 from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.arithmetic.tensors import encode_model
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
-from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.worker.api import RoundOutcome, join_pool
 from hearthline.worker.connection import connect_pool
-from tests.support.live_pool import derive_public_key, start_live_pool
+from tests.support.live_pool import derive_public_key, run_command, start_live_pool
 from tests.support.tcp_proxy import TcpProxy
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "custom_training_loop.py"
@@ -179,6 +183,17 @@ async def test_worker_with_a_slow_uplink_abandons_the_upload(live_pool, storage_
     assert outcome.zero_reason == "not_revealed"
 
 
+async def test_upload_that_a_proxy_refuses_is_not_blamed_on_the_uplink(live_pool, monkeypatch):
+    error = RefusedError(ErrorCode.UNAVAILABLE, "HTTP status 413")
+    monkeypatch.setattr(RevealUpload, "_put_data", AsyncMock(side_effect=error))
+    async with join_as(live_pool, "behind-proxy") as worker:
+        await live_pool.open_round()
+        training_round = await worker.wait_for_round()
+        update = await train_few_sequences(worker, training_round)
+        outcome = await worker.submit_update(training_round, *update)
+    assert "HTTP status 413" in outcome.explanation and "Mbit/s" not in outcome.explanation
+
+
 async def test_worker_trains_only_while_its_uplink_suffices(live_pool, storage_proxy):
     storage_proxy.throttles_downloads = False
     storage_proxy.bytes_per_s = 8000  # the 5 s window then holds half of an update
@@ -275,6 +290,9 @@ async def test_update_that_would_fail_an_audit_is_never_sent(live_pool):
         account = await worker.get_account()
     assert_paid(outcome)
     assert outcome.sequence_count == 16
+    assert "reference gain" in outcome.explanation and "16 of 64 sequences" in outcome.explanation
+    status = run_command("status", live_pool.urls[0], "--json").stdout
+    assert "1 of 1 sampled shards were cut short, typically at 16 of 64" in status
     assert (worker.earnings.pending, worker.earnings.vested) == (account.pending, account.vested)
 
 
@@ -302,6 +320,17 @@ async def test_corrupt_cache_and_pending_files_are_replaced(live_pool, tmp_path)
     async with join_as(live_pool, "corrupt", cache_directory=tmp_path) as worker:
         assert compute_blob_ref(worker.base_directory / "model.safetensors").digest == blob.digest
         assert await worker.resume_submission() is None
+
+
+async def test_deleted_cache_is_filled_again(live_pool, tmp_path):
+    genesis = live_pool.pool.genesis
+    async with connect_pool(live_pool.urls) as connection:
+        assets = AssetCache(connection.storage, genesis, tmp_path / "cache")
+        for _ in range(2):
+            assert (await assets.fetch_base_directory() / "config.json").is_file()
+            assert len(await assets.fetch_evaluation_tokens())
+            assert (await assets.fetch_training_set([genesis.data])).sequence_count
+            shutil.rmtree(tmp_path / "cache")
 
 
 async def test_second_worker_in_one_directory_is_refused(live_pool):

@@ -8,7 +8,7 @@ from tests.support.liveness import wait_until
 from tests.support.operations import invoke_json
 
 
-def test_running_worker_reports_the_restore_and_continues(tmp_path):
+def test_running_and_restarted_workers_report_the_restore_and_continue(tmp_path):
     with start_live_pool(tmp_path / "pool") as live_pool:
         pool, directory = live_pool.pool, live_pool.create_key_directory("worker")
         invoke_json("payout-address", live_pool.urls[0], "address", "--directory", directory)
@@ -24,6 +24,8 @@ def test_running_worker_reports_the_restore_and_continues(tmp_path):
         live_pool.start_servers()
         live_pool.wait_for_log("worker", "after the restore, this key has balance 0 ")
         live_pool.wait_for_log("worker", "the restore revoked this key's payout address")
-        invoke_json("pool", "resume", pool.path)
         log_path = live_pool.get_log_path("worker")
+        live_pool.restart_node("worker")
+        wait_until(lambda: log_path.read_text().count("restored a backup: rounds 1 to") == 2)
+        invoke_json("pool", "resume", pool.path)
         wait_until(lambda: log_path.read_text().count("commit acknowledged") >= 2)

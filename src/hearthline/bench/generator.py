@@ -34,6 +34,7 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.kernels import set_thread_count
+from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
 from hearthline.model.training import ProcedureTrainer, count_public_sequences
 from hearthline.model.updates import build_update_file
@@ -55,6 +56,7 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
     """Run one load generator through every round, then read its keys' balances."""
     genesis = context.pool.genesis
     set_thread_count(1)
+    keep_freed_memory()  # as the standard worker does; each key's model is a new buffer
     async with (
         # Hundreds of generators would add a load on the coordinators that real workers do not.
         watch_pool(context, uses_home=len(context.plan.machines) > 1) as watcher,

@@ -98,6 +98,28 @@ class _State(NamedTuple):
     health: dict[str, str]
     storage_health: dict[str, str]  # as seen from this machine, by node name
     total_budget: int
+    shard_warnings: list[str]
+
+
+async def _check_shards(client: "CoordinatorClient", header: "RoundHeader") -> list[str]:
+    """Return a warning if a sample of the workers of a final round has partial shards."""
+    from hearthline.protocol.records import UpdateResult
+
+    if header.protocol_version == 1:
+        return []
+    number = header.round_number
+    size = (await client.get_worker_opening(number)).procedure.shard_sequence_count
+    results = await client.send_request(
+        f"/v1/rounds/{number}/updates?limit=100", list[UpdateResult]
+    )
+    counts = sorted(count for item in results if (count := item.commit.body.sequence_count) < size)
+    if not counts:
+        return []
+    return [
+        f"in round {number}, {len(counts)} of {len(results)} sampled shards were cut short, "
+        f"typically at {counts[len(counts) // 2]:,} of {size:,} sequences; raise commit_window_ms "
+        "or lower training.shard_sequence_count"
+    ]
 
 
 async def _fetch_state(client: "CoordinatorClient") -> _State:
@@ -120,6 +142,7 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
         {url: health[url] for url in pool.coordinator_urls},
         {node.name: health[node.url] for node in pool.storage_nodes},
         (await client.get_parameters()).total_budget,
+        await _check_shards(client, headers[-1]) if headers else [],
     )
 
 
@@ -131,9 +154,9 @@ def show_status(
     from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     state = query_pool(url, timeout_s, _fetch_state)
-    pool, status, headers, opening, health, storage_health, total_budget = state
+    pool, status, headers, opening, health, storage_health, total_budget, warnings = state
     header = headers[-1] if headers else None
-    warnings = list_scoring_warnings(pool.genesis.model, opening) if opening else []
+    warnings += list_scoring_warnings(pool.genesis.model, opening) if opening else []
     if as_json:
         print_json(
             {

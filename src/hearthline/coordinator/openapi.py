@@ -12,17 +12,18 @@ from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.client.warmup import MAX_WARMUP_SIZE, WARMUP_PATH
-from hearthline.client.wire import MAX_WAIT_MS
+from hearthline.client.wire import MAX_WAIT_MS, CommitRequest
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import Refusal
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.service.relay import PUBLICATION_PATH
 
 Json = dict[str, Any]
 
+_SHARED_PATHS = (PUBLICATION_PATH, "/v1/reservations")  # of coordinators and storage nodes
 _DESCRIPTION = (
     "Send operations tagged `coordinator` to any coordinator, and operations tagged `storage` to "
     "any storage node. `GET /v1/pool` lists the URLs of both."
@@ -44,6 +45,32 @@ class _Operation(NamedTuple):
 
 # Roles do not import each other, so a test compares this list with a storage node's routes.
 _STORAGE_OPERATIONS = (
+    _Operation(
+        "GET",
+        "/v1/storage-nodes",
+        "list_storage_nodes",
+        "List the storage nodes of the status's `storage_version`.",
+        tuple[StorageNode, ...],
+        {},
+    ),
+    _Operation(
+        "POST",
+        "/v1/commits",
+        "submit_commit",
+        "Commit to an update. A coordinator redirects this to a storage node with status 307.",
+        Signed[Receipt],
+        {},
+        CommitRequest,
+    ),
+    _Operation(
+        "POST",
+        "/v1/training-files/{digest}/items",
+        "download_training_items",
+        "Download up to 256 KiB of a training file or row tree through any storage node.",
+        bytes,
+        {"digest": Digest},
+        ItemsRequest,
+    ),
     _Operation(
         "PUT",
         "/v1/reveals",
@@ -186,7 +213,7 @@ class _OperationBuilder:
         description = {
             "operationId": operation.name,
             "summary": operation.summary,
-            "tags": [operation.role] + ["storage"] * (operation.path == PUBLICATION_PATH),
+            "tags": [operation.role] + ["storage"] * (operation.path in _SHARED_PATHS),
             "parameters": self._describe_parameters(operation),
             "responses": {
                 "200": {

@@ -83,9 +83,11 @@ class WorkerDirectory:
 
     def read_last_round_number(self) -> int | None:
         """Return the round of the latest outcome, if there is one."""
-        with contextlib.suppress(OSError, IndexError, msgspec.DecodeError):
-            with self._outcomes_path.open("rb") as file:
-                return msgspec.json.decode(deque(file, 1)[0], type=_OutcomeRound).round_number
+        with (
+            contextlib.suppress(OSError, IndexError, msgspec.DecodeError),
+            self._outcomes_path.open("rb") as file,
+        ):
+            return msgspec.json.decode(deque(file, 1)[0], type=_OutcomeRound).round_number
         return None
 
     def record_outcome(self, outcome: RoundOutcome) -> None:
