@@ -77,7 +77,8 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
     messages = {
         "/v1/reservations": sign_message(key, pool.pool_id, Reservation(number, 0)),
         "/internal/v1/rounds/{round_number}/worker-results": ["0" * 64],
-        "/v1/commits": submissions[0].commit,
+        "/internal/v1/commit-checks": submissions[0].commit,
+        "/internal/v1/commits": entries.CommitEntry(submissions[0].commit, ()),
         "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, "0" * 64, bytes(4), 0))],
         "/v1/payout-addresses": sign_message(key, pool.pool_id, PayoutAddress("account", 1)),
         "/v1/leave-requests": sign_message(key, pool.pool_id, LeaveRequest(number)),
@@ -91,7 +92,9 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
             entries.RegisterValidator("1" * 64, 1, "deposit"),
         ],
     }
-    assert set(messages) == {endpoint.path for endpoint in ENDPOINTS if endpoint.method == "POST"}
+    assert {*messages, "/v1/commits"} == {
+        endpoint.path for endpoint in ENDPOINTS if endpoint.method == "POST"
+    }
     for path, message in messages.items():
         codes = [
             await send_bytes(
@@ -151,12 +154,17 @@ async def test_flood_from_one_key_logs_one_entry(cluster):
     pool_id, opening = cluster.pool.pool_id, await cluster.open_reserved_round(1)
     entry_count = await cluster.read_metric(ENTRY_COUNT)
     report = sign_message(derive_key("worker"), pool_id, Report(1, 0, "0" * 64, b"", 0))
+    commits = [build_submission(pool_id, opening, 0, f"update {i}").commit for i in range(4)]
     requests = [("/v1/reports", [report])] * 100 + [
-        ("/v1/commits", build_submission(pool_id, opening, 0, f"update {index % 4}").commit)
-        for index in range(400)
+        ("/internal/v1/commits", entries.CommitEntry(commits[index % 4])) for index in range(400)
     ]
     codes = await asyncio.gather(
-        *(send_bytes(cluster, "POST", path, msgspec.json.encode(body)) for path, body in requests)
+        *(
+            send_bytes(
+                cluster, "POST", path, msgspec.json.encode(body), cluster.pool.operator_token
+            )
+            for path, body in requests
+        )
     )
     assert Counter(codes) == {"ok": 100, "commit_conflict": 300, "not_assigned": 100}
     assert await cluster.read_metric(ENTRY_COUNT) == entry_count + 1

@@ -24,7 +24,7 @@ NAME = "coordinator-0"
 OPEN_FILE_LIMIT = 256
 CLIENT_COUNT = 800
 LONG_POLL = b"GET /v1/rounds/9?wait_ms=30000 HTTP/1.1\r\nHost: test\r\n\r\n"
-STALLED_COMMIT = b"POST /v1/commits HTTP/1.1\r\nHost: test\r\nContent-Length: 9\r\n\r\n"
+STALLED_POST = b"POST /v1/reservations HTTP/1.1\r\nHost: test\r\nContent-Length: 9\r\n\r\n"
 
 
 def lower_open_file_limit(cluster):
@@ -48,7 +48,7 @@ async def open_connections(cluster, stack, connection_count, data=b"", is_intern
 
 @pytest.mark.parametrize(
     "data",
-    [b"", b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n", STALLED_COMMIT, LONG_POLL],
+    [b"", b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n", STALLED_POST, LONG_POLL],
     ids=["silent", "keep-alive", "stalled-body", "long-poll"],
 )
 async def test_flood_evicts_its_own_connections_and_locks_nobody_out(cluster, data):

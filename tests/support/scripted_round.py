@@ -105,7 +105,7 @@ class ScriptedRound:
 
     async def send_commit(self, name, message=None, declarations=None):
         message = message or self.messages[name].commit
-        declarations = declarations or self.messages[name].declarations
+        declarations = declarations or getattr(self.messages.get(name), "declarations", b"")
         request = msgspec.to_builtins(message) | {"declarations": declarations}
         await self.send_request(name, self.connection.home.submit_commit(request))
 

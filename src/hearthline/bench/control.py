@@ -31,6 +31,7 @@ from hearthline.protocol.records import Phase
 Barrier = Literal["ready", "finished"]
 
 _TRAINING_TIME_FACTOR = 1.4
+_REPLAY_TIME_SHARE = 0.6  # of a key's training and update file
 _COMMIT_MARGIN_MS = 3000
 _POLL_INTERVAL_S = 0.5
 _NOTICE_INTERVAL_S = 15.0
@@ -100,7 +101,13 @@ class RunControl:
             parameters = self._fit_in_round_audits(parameters, training_ms)
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
             margin_ms = _COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
-            window_ms = round(training_ms * _TRAINING_TIME_FACTOR) + margin_ms
+            # From round 2 on, validators replay shards on the same cores during the commit window.
+            replays_per_key = min(
+                parameters.first_audit_size,
+                scenario.validators * parameters.replays_per_validator / scenario.workers,
+            )
+            factor = _TRAINING_TIME_FACTOR + _REPLAY_TIME_SHARE * replays_per_key
+            window_ms = round(training_ms * factor) + margin_ms
             window_ms = window_ms * 100 // (100 - parameters.draw_percent)
             parameters = msgspec.structs.replace(parameters, commit_window_ms=window_ms)
         self._report_message(
