@@ -2,6 +2,7 @@ import bz2
 import gzip
 import json
 import lzma
+import zipfile
 from pathlib import Path
 
 import pyarrow.csv
@@ -10,6 +11,8 @@ import pyarrow.parquet
 import pytest
 
 from hearthline.model.corpus.documents import MAX_RECORD_LENGTH
+from hearthline.model.corpus.readers import read_records
+from hearthline.model.corpus.sources import Source
 from hearthline.protocol.errors import HearthlineError
 from tests.support.corpus import load_documents, write_json_lines
 
@@ -154,26 +157,66 @@ def test_data_set_directory_yields_only_training_records(tmp_path):
         load_documents(tmp_path / "missing")
 
 
-def test_hub_name_and_saved_data_set_yield_the_training_split(tmp_path, monkeypatch):
+@pytest.fixture
+def hub_repository(tmp_path, monkeypatch):
+    """Return the directory that stands for the hub data set owner/name."""
     import datasets
 
-    repository = tmp_path / "hub/owner/name"
-    write_json_lines(repository / "train.jsonl", [{"text": "training", "editor": "private"}])
-    write_json_lines(repository / "test.jsonl", [{"text": "testing", "editor": "private"}])
-    load_dataset = datasets.load_dataset
+    load_builder = datasets.load_dataset_builder
 
-    def load_local_repository(path, *arguments, **options):
-        return load_dataset(
-            str(tmp_path / "hub" / path), *arguments, cache_dir=tmp_path / "cache", **options
-        )
+    def load_local_builder(path, *arguments):
+        return load_builder(str(tmp_path / "hub" / path), *arguments, cache_dir=tmp_path / "cache")
 
     monkeypatch.setattr(datasets.config, "HF_HUB_OFFLINE", True)
-    monkeypatch.setattr(datasets, "load_dataset", load_local_repository)
+    monkeypatch.setattr(datasets.config, "EXTRACTED_DATASETS_PATH", tmp_path / "extracted")
+    monkeypatch.setattr(datasets, "load_dataset_builder", load_local_builder)
+    (tmp_path / "hub/owner/name").mkdir(parents=True)
+    return tmp_path / "hub/owner/name"
+
+
+def write_card(repository, **metadata):
+    (repository / "README.md").write_text(f"---\n{json.dumps(metadata)}\n---\n")
+
+
+@pytest.mark.parametrize("layout", ["lines", "array", "gzip", "zip", "field"])
+def test_hub_json_keeps_the_type_and_text_of_every_value(hub_repository, layout):
+    records = [
+        {"text": "2024-05-01", "answer": 2**53 + 1, "arguments": {"limit": 1, "unit": None}},
+        {"text": "2024-05-02T10:00:00+02:00", "answer": 2.5, "arguments": {"limit": 0.5}},
+    ]
+    lines = "".join(json.dumps(record) + "\n" for record in records)
+    if layout == "gzip":
+        (hub_repository / "train.jsonl.gz").write_bytes(gzip.compress(lines.encode()))
+    elif layout == "zip":
+        with zipfile.ZipFile(hub_repository / "train.zip", "w") as archive:
+            archive.writestr("train.jsonl", lines)
+    elif layout == "field":
+        (hub_repository / "train.json").write_text(json.dumps({"rows": records}, indent=2))
+        write_card(hub_repository, configs=[{"config_name": "default", "field": "rows"}])
+    else:
+        content = lines if layout == "lines" else json.dumps(records)
+        (hub_repository / "train.json").write_text(content)
+    rows = read_records(Source(Path("owner/name"), "hub"), lambda column: True)
+    assert repr([record for _, record in rows]) == repr(records)
+
+
+def test_hub_csv_keeps_its_text_despite_the_types_in_its_card(hub_repository):
+    (hub_repository / "train.csv").write_text("text\n007\n1.50\n")
+    write_card(hub_repository, dataset_info={"features": [{"name": "text", "dtype": "float64"}]})
+    assert read_texts(Path("owner/name")) == ["007", "1.50"]
+
+
+def test_hub_name_and_saved_data_set_yield_the_training_split(tmp_path, hub_repository):
+    import datasets
+
+    records = [{"text": "training", "editor": "private"}]
+    write_json_lines(hub_repository / "train.jsonl", records)
+    write_json_lines(hub_repository / "test.jsonl", [{"text": "testing", "editor": "private"}])
     assert read_texts(Path("owner/name")) == ["training"]
     assert read_texts(Path("owner/name::test")) == ["testing"]
-    with pytest.raises(HearthlineError, match=r"^[^\n]*hub data set failed: Bad split[^\n]*$"):
+    with pytest.raises(HearthlineError, match="has no split 'other', only train, test"):
         read_texts(Path("owner/name::other"))
-    load_local_repository("owner/name").save_to_disk(tmp_path / "saved")
+    datasets.Dataset.from_list(records).save_to_disk(tmp_path / "saved")
     assert read_texts(tmp_path / "saved") == ["training"]
     (tmp_path / "parent").mkdir()
     (tmp_path / "saved").rename(tmp_path / "parent/dev-set")

@@ -1,5 +1,6 @@
 """Reads records. No reader infers types from text, and a bad record does not end its file."""
 
+import codecs
 import csv
 import json
 from collections.abc import Callable, Iterable, Iterator
@@ -173,21 +174,47 @@ def _read_arrow(path: Path, is_column_needed: ColumnFilter) -> Rows:
 
 
 def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
-    """Stream the data set `name`, which is OWNER/NAME[:CONFIGURATION[:SPLIT]]."""
+    """Read the data set `name`, which is OWNER/NAME[:CONFIGURATION[:SPLIT]]."""
     repository, configuration, split = [*name.split(":"), "", ""][:3]
+    split = split or "train"
     with access_hub(f"data path {name} does not exist, and reading it as a hub data set failed"):
         import datasets  # takes 2 s
 
-        options: dict[str, Any] = {
-            "name": configuration or None,
-            "split": split or "train",
-            "streaming": True,
-        }
-        data_set = datasets.load_dataset(repository, **options)
-        if data_set.info.builder_name == "csv":  # pandas would read "007" as 7 and "None" as null
-            options["converters"] = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)
-            data_set = datasets.load_dataset(repository, keep_default_na=False, **options)
+        builder = datasets.load_dataset_builder(repository, configuration or None)
+        if split not in (split_names := list(map(str, builder.config.data_files))):
+            raise HearthlineError(f"{name} has no split {split!r}, only {', '.join(split_names)}")
+        if builder.name == "json":
+            yield from _read_hub_json(name, builder.config, split)
+            return
+        if builder.name == "csv":  # pandas would read "007" as 7 and "None" as null
+            builder.config.converters = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)
+            builder.config.keep_default_na = False
+            builder.config.features = builder.info.features = None  # a card's are often inferred
+        data_set = builder.as_streaming_dataset(split)
         yield from _list_rows(data_set.with_format("arrow").iter(_ROWS_PER_BATCH), is_column_needed)
+
+
+def _read_hub_json(name: str, config: Any, split: str) -> Rows:
+    """Download the files of `split`, and read them like local ones.
+
+    `datasets` infers one type per field, so "2024-05-01" would gain a time, and 1 become 1.0.
+    """
+    import datasets
+
+    if not codecs.lookup(config.encoding).name.startswith("utf"):
+        raise HearthlineError(f"{name} has the encoding {config.encoding}; save it as UTF-8")
+    manager = datasets.DownloadManager()
+    for url in config.data_files[split]:
+        download = manager.download(url)
+        is_archive = get_suffix(Path(url)) == ".zip"
+        for path in manager.iter_files(manager.extract(download)) if is_archive else [download]:
+            for _, record in _read_json(Path(path)):
+                if config.field is None:
+                    yield record
+                elif isinstance(record, dict) and isinstance(record.get(config.field), list):
+                    yield from record[config.field]
+                else:
+                    yield InvalidRecordError(f"the card's field {config.field!r} is not a list")
 
 
 def _list_rows(tables: Iterable[Any], is_column_needed: ColumnFilter) -> Rows:
