@@ -35,3 +35,10 @@ def pytest_collection_modifyitems(items):
 def has_module_fixture(item):
     definitions = item._fixtureinfo.name2fixturedefs.values()
     return any(overrides[-1].scope == "module" for overrides in definitions)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_data_directory(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path_factory.mktemp("data")))
+        yield

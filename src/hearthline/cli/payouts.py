@@ -15,11 +15,17 @@ from hearthline.cli.options import (
     PoolIdOption,
     TimeoutOption,
     UrlArgument,
+    get_default_directory,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
+    from hearthline.operations.connection import Connection
+    from hearthline.operations.settlement import SettleResult
+    from hearthline.pool.directory import PoolDirectory
     from hearthline.protocol.ledger.settlements import Settlement, SettlementHistory
+
+_EXPORTS_DIRECTORY = "exported-ranges"
 
 
 def show_balances(
@@ -54,20 +60,27 @@ def settle_rewards(
         int | None,
         typer.Option(min=0, help="After a restore: the number of the last settlement, or 0."),
     ] = None,
+    allow_overlap: Annotated[
+        bool,
+        typer.Option("--allow-overlap", help="Include rounds that you exported but did not pay."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Record and export what has vested since the last settlement.
 
     No reward is in two settlements. That of a key without a payout address is carried forward.
     """
+    from hearthline.operations.range_exports import ExportedRanges
     from hearthline.operations.settlement import settle_vested_rewards
 
-    settlement, path, is_new, history, unaddressed_amount = run_as_operator(
-        pool_path,
-        lambda connection, pool: settle_vested_rewards(
-            connection, pool, paid_through_round, last_settlement
-        ),
-    )
+    async def settle_pool(connection: "Connection", pool: "PoolDirectory") -> "SettleResult":
+        is_checked = paid_through_round is not None and not allow_overlap
+        if is_checked and not (await connection.coordinator.get_settlement_history()).settlements:
+            ranges = ExportedRanges(get_default_directory(_EXPORTS_DIRECTORY), pool.pool_id)
+            ranges.check_paid_through_round(paid_through_round or 0)
+        return await settle_vested_rewards(connection, pool, paid_through_round, last_settlement)
+
+    settlement, path, is_new, history, unaddressed_amount = run_as_operator(pool_path, settle_pool)
     if unaddressed_amount:
         typer.echo(
             f"After a restore, the ledger cannot tell whether you paid {unaddressed_amount:,} to "
@@ -134,14 +147,22 @@ def export_settlement(
             help="Repeat an export from before a restore. Do not pay to its addresses.",
         ),
     ] = False,
+    allow_overlap: Annotated[
+        bool,
+        typer.Option("--allow-overlap", help="Export any range, for a report. Do not pay it."),
+    ] = False,
     pool_id: PoolIdOption = None,
     timeout_s: TimeoutOption = BULK_TIMEOUT_S,
     as_json: Annotated[bool, typer.Option("--json", help="Write JSON instead of CSV.")] = False,
 ) -> None:
     """List the recorded settlements, or export payments with Merkle proofs.
 
-    The same --number, or range of rounds, always gives the same bytes. This records nothing.
+    The same --number, or range of rounds, always gives the same bytes. A range is refused if it
+    overlaps another one that this user has exported on this machine.
     """
+    import asyncio
+
+    from hearthline.operations.range_exports import ExportedRanges
     from hearthline.operations.settlement import (
         fetch_recorded_settlement,
         fetch_settlement,
@@ -174,10 +195,13 @@ def export_settlement(
         data = msgspec.json.encode(settlement) + b"\n"
     else:
         data = format_settlement_csv(settlement).encode()
+    if output and output.exists() and output.read_bytes() != data:
+        raise typer.BadParameter(f"{output} exists with other content", param_hint="--output")
+    if not (number or allow_overlap or allow_revoked_addresses):
+        ranges = ExportedRanges(get_default_directory(_EXPORTS_DIRECTORY), settlement.pool_id)
+        asyncio.run(ranges.add_range(settlement.first_round, settlement.last_round))
     if output is None:
         typer.echo(data, nl=False)
-    elif output.exists() and output.read_bytes() != data:
-        raise typer.BadParameter(f"{output} exists with other content", param_hint="--output")
     else:
         write_atomically(output, data)
     typer.echo(_describe_payments(settlement), err=True)
