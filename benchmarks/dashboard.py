@@ -25,6 +25,13 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
 from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 
+REFRESH_SCRIPT = """async () => {
+    const { renderRoute } = await import("./static/routes.js");
+    const startMs = performance.now();
+    await renderRoute();
+    return performance.now() - startMs;
+}"""
+
 
 def simulate_last_round(options):
     pool = SimulatedPool(options.validators, Parameters(min_ticket_bits=0))
@@ -46,13 +53,15 @@ def write_history(path, record, history_key_count):
                 "REPLACE INTO rounds VALUES (?, ?, '{}')", (earlier, header.decode())
             )
             connection.execute(
-                "REPLACE INTO ledger_entries SELECT ?1, key, 9, 0, 0, 9, 0, ?1 - 1 FROM accounts "
+                "REPLACE INTO ledger_entries SELECT ?1, key, 9, 0, 0, 0, 0, ?1 - 1 FROM accounts "
                 "ORDER BY key LIMIT ?2",
                 (earlier, history_key_count),
             )
         connection.execute(
             "UPDATE ledger_entries SET previous_round = ?1 - 1 WHERE round_number = ?1", (number,)
         )
+        # The worst case for a key's page: every reward up to the oldest has to be attributed.
+        connection.execute("UPDATE accounts SET awarded = awarded + 9 * ?", (number - 1,))
         (data,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
         checkpoint = msgspec.msgpack.decode(data, type=Checkpoint)
         state = decode_state(checkpoint.machine_state)
@@ -71,9 +80,10 @@ async def time_pages(url, record, screenshot_directory):
     fragments = {
         "overview": "",
         "round": f"round/{number}",
-        "round, last workers": f"round/{number}/{keys[-50]}",
+        "round, last workers": f"round/{number}/workers/{keys[-50]}",
         "old rounds": f"rounds/{number // 2}",
         "balances": f"balances/{keys[len(keys) // 2]}",
+        "settlements": "settlements",
         "account": keys[0],
         "account, old entries": f"{keys[0]}/{number // 2}",
     }
@@ -83,12 +93,13 @@ async def time_pages(url, record, screenshot_directory):
             page = await browser.new_page()
             start_s = time.monotonic()
             await page.goto(f"{url}/#{fragment}")
-            await page.wait_for_selector("#detail tbody tr" if fragment else "#loss svg")
-            print(f"{name}: {time.monotonic() - start_s:.2f} s")
-            if screenshot_directory:
-                await page.screenshot(
-                    path=screenshot_directory / f"{name}.png", full_page=not fragment
-                )
+            await page.wait_for_selector("#detail :is(td, dd)" if fragment else "#loss svg")
+            load_s = time.monotonic() - start_s
+            refresh_ms = await page.evaluate(REFRESH_SCRIPT)
+            print(f"{name}: {load_s:.2f} s, then {refresh_ms:.0f} ms per refresh")
+            for width in (1280, 390) if screenshot_directory else ():
+                await page.set_viewport_size({"width": width, "height": 1400})
+                await page.screenshot(path=screenshot_directory / f"{name}, {width}.png")
             await page.close()
 
 
