@@ -100,7 +100,7 @@ def check_gains(history):
         gradient = torch.cat(
             [parameters[item["name"]].grad.ravel() for item in spec["layout"]]
         ).numpy()
-        best = max(accepted, key=lambda update: update["credit"])
+        best = max(accepted, key=lambda update: (update["weight"], update["credit"]))
         for update in accepted:
             values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
             gain = -1e9 * 2.0 ** -spec["scale_exponent"] * (gradient @ values.astype(float))
@@ -114,9 +114,10 @@ def check_gains(history):
                 update["measurement"],
             )
             share = update["credit"] / best["credit"]
-            is_proportional = all(
-                abs(update[name] - share * best[name]) <= 1 for name in ("weight", "reward")
-            )
+            # An update beyond the round's baseline has weight 1, whatever its credit.
+            names = ("weight", "reward") if update["weight"] > 1 else ("reward",)
+            errors = (abs(update[name] - share * best[name]) for name in names)
+            is_proportional = max(errors) <= max(1, share)
             check("P6", is_proportional, "weight and reward follow the credit", number, update)
 
 

@@ -33,8 +33,9 @@ from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_clos
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.records import RoundChallenge, derive_challenge_seed
+from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.credit import compute_credit
-from hearthline.protocol.scoring.measurements import LOSS_SCALE
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
 from hearthline.protocol.scoring.rules import compute_rules
@@ -73,6 +74,7 @@ class StudyRound:
         self.scorer = RoundScorer(
             network, opening, state.adapter, self.challenge, batches[0], self.gradient, read_rows
         )
+        self.baseline: Baseline | None = None  # of the last cohorts that had reference workers
         self.trainer = Trainer(network, opening, state.adapter, read_rows)
         self.test_gradient = self._compute_test_gradient() if settings.measures_test_gain else None
 
@@ -112,8 +114,7 @@ class StudyRound:
         return Shard(submission.key, seed, submission.sequence_count)
 
     def _has_false_row(self, shard: Shard, data: bytes) -> bool:
-        """Run the row checks of a bare quorum, which is the least that an update gets."""
-        members = range(self._pool.parameters.quorum_size)
+        members = range(self._settings.checker_count)
         seeds = (hash_tagged("study-check", self._seed, shard.worker, index) for index in members)
         errors = (self.scorer.check_rows(shard, data, seed).error for seed in seeds)
         return any(error > self.rules.max_row_error for error in errors)
@@ -143,6 +144,7 @@ class StudyRound:
             has_false_row=has_false_row,
             has_failed_audit=passes_replay is False,
             is_audited=passes_replay is True,
+            baseline=self.baseline,
         )
         if settings.replays_accepted_attacks and credit.weight and submission.label != HONEST:
             passes_replay = self._passes_replay(shard, values)
@@ -171,6 +173,11 @@ class StudyRound:
             start_count = self._network.token_count
         return updates
 
+    def _run_owners(self, cohorts: Sequence[Cohort]) -> list[_ScoredUpdate]:
+        jobs = [(cohort, index) for cohort in cohorts for index in range(cohort.owner_count)]
+        groups = map_forked(self._run_owner, jobs, self._settings.process_count)
+        return [update for group in groups for update in group]
+
     def _advance_model(self, accepted: AcceptedUpdates) -> tuple[StudyState, dict[int, int]]:
         """Merge `accepted`. Return the state with the next model, and the loss of each step."""
         state, spec, procedure = self._state, self._network.spec, self.opening.procedure
@@ -190,11 +197,13 @@ class StudyRound:
         return replace(state, adapter=adapter, velocity=velocity if step else None), losses
 
     def run_cohorts(self, cohorts: Sequence[Cohort]) -> tuple[StudyState, RoundOutcome]:
-        """Return the next state and the outcome when `cohorts` commit in the given order."""
+        """Return the next state and the outcome of `cohorts`, the reference workers first."""
         state, opening = self._state, self.opening
-        jobs = [(cohort, index) for cohort in cohorts for index in range(cohort.owner_count)]
-        groups = map_forked(self._run_owner, jobs, self._settings.process_count)
-        updates = [update for group in groups for update in group]
+        updates = self._run_owners([cohort for cohort in cohorts if cohort.is_reference])
+        if updates:
+            samples = ((item.outcome.measurement, item.shard.sequence_count) for item in updates)
+            self.baseline = compute_baseline(self._network.spec, opening, self.rules, samples)
+        updates += self._run_owners([cohort for cohort in cohorts if not cohort.is_reference])
         outcomes = [update.outcome for update in updates]
         shards, credits = [item.shard for item in updates], [item.credit for item in outcomes]
         paid_credits = compute_paid_credits(opening, shards, credits, ())

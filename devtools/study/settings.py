@@ -46,6 +46,8 @@ class StudySettings:
 
     validator_count: int = 400
     commit_count: int = 20_000  # sets the evidence per update, whatever the cohorts' size
+    # Members whose check seeds the worker does not know. A bare quorum of honest ones has 4.
+    checker_count: int = 4
     checks_honest_rows: bool = True  # honest rows always pass, so other studies can skip them
     has_in_round_audits: bool = False  # a replay of each update enters its credit
     replays_accepted_attacks: bool = False  # only to record whether a later audit would pass

@@ -55,7 +55,14 @@ def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_coun
 
 @pytest.mark.parametrize(
     "behavior",
-    ["noise-unproven", "clone-unproven", "cached-proof", "partial-proof", "false-declaration"],
+    [
+        "noise-unproven",
+        "clone-unproven",
+        "cached-proof",
+        "partial-proof",
+        "false-declaration",
+        "decoy-rows",
+    ],
 )
 def test_row_checks_find_false_gains(behavior):
     for update in score_cohort(Cohort(behavior, 4), commit_count=4800):

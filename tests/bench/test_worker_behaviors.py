@@ -121,7 +121,12 @@ def test_refactored_clone_has_other_factors_and_the_same_loss():
 
 def test_default_mix_has_every_attacker():
     assigned = assign_behaviors(DEFAULT_ATTACKER_MIX, len(BEHAVIORS))
-    assert set(assigned) == set(BEHAVIORS) - {"honest", "slow"}
+    assert set(assigned) == set(BEHAVIORS) - {
+        "honest",
+        "slow",
+        "decoy-rows",
+        "skipped-declarations",
+    }
 
 
 def test_behaviors_are_assigned_in_proportion():

@@ -26,6 +26,7 @@ from hearthline.protocol.scoring.declarations import (
 )
 from hearthline.protocol.scoring.measurements import (
     MALFORMED_NORM,
+    ROW_GAIN_UNIT,
     Measurement,
     Reference,
     ZeroReason,
@@ -303,13 +304,17 @@ def test_one_lucky_row_does_not_raise_the_declared_mean():
     assert summarize_row_gains(np.array([5] * 7 + [2**31 - 1], np.int32)) == (50, 0)
 
 
-@pytest.mark.parametrize("false_count", [1, 8, 32])
-def test_row_checks_mostly_select_the_rows_that_carry_the_excess(false_count):
-    gains = np.where(np.arange(64) < false_count, 10**8 // false_count, 0).astype(np.int32)
-    rules = replace(RULES, row_check_percent=50)
-    rows = np.concatenate(
-        [select_row_indexes(rules, gains, 0, hash_tagged("seed", index)) for index in range(2000)]
-    )
+@pytest.mark.parametrize("true_gain", [0, 10**7])
+@pytest.mark.parametrize(("false_count", "decoy_count"), [(5, 0), (8, 0), (32, 0), (32, 2)])
+def test_row_checks_mostly_select_the_rows_that_carry_the_excess(
+    false_count, decoy_count, true_gain
+):
+    gains = np.full(64, true_gain, np.int32)
+    gains[:false_count] += 10**8 // false_count
+    gains[64 - decoy_count :] = 10**9
+    rules, min_excess = replace(RULES, row_check_percent=50), ROW_GAIN_UNIT * 10**8 // 64
+    seeds = (hash_tagged("seed", index) for index in range(2000))
+    rows = np.concatenate([select_row_indexes(rules, gains, min_excess, seed) for seed in seeds])
     assert 900 < len(rows) < 1100
     assert 0.75 < np.mean(rows < false_count) < 0.95
 

@@ -21,8 +21,9 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
     is_header_signed,
 )
+from hearthline.protocol.scoring.baseline import compute_recorded_baseline
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.measurements import Baseline, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
 from hearthline.protocol.training.schedule import advance_schedule, choose_step, compute_procedure
@@ -65,7 +66,7 @@ def find_stored_problems(
         yield "the pool key did not sign the header"
     yield from _check_inheritance(genesis, record, previous.view if previous else None)
     yield from _check_opening(genesis.model, record)
-    yield from _check_updates(pool_id, record)
+    yield from _check_updates(pool_id, genesis.model, record)
     yield from _check_rewards(record)
     yield from _check_totals(record)
     yield from _check_step(record)
@@ -134,7 +135,7 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield from compare_values("the number of held-out batches", count, expected_count)
 
 
-def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
+def _check_updates(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
     body = record.body
     if len({update.commit.key for update in body.updates}) < len(body.updates):
         yield "a worker key has more than one commitment"
@@ -143,10 +144,11 @@ def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
         for audit in body.audits
         if audit.target.round_number == record.header.round_number
     }
+    baseline = compute_recorded_baseline(spec, body)
     for index, update in enumerate(body.updates):
         for problem in (
             *_check_submission(pool_id, record, update),
-            *_check_credit(record, update, audit_outcomes.get(update.commit.key)),
+            *_check_credit(record, baseline, update, audit_outcomes.get(update.commit.key)),
         ):
             yield f"update {index}: {problem}"
 
@@ -167,7 +169,10 @@ def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult
 
 
 def _check_credit(
-    record: RoundRecord, update: UpdateResult, is_audit_passed: bool | None
+    record: RoundRecord,
+    baseline: Baseline | None,
+    update: UpdateResult,
+    is_audit_passed: bool | None,
 ) -> Iterator[str]:
     expected = Credit(ZeroReason.NOT_REVEALED)
     if record.header.abandon_reason is not None:
@@ -182,6 +187,7 @@ def _check_credit(
             has_false_row=update.has_false_row,
             has_failed_audit=is_audit_passed is False,
             is_audited=is_audit_passed is True,
+            baseline=baseline,
         )
     for name, value in expected._asdict().items():
         yield from compare_values(name, getattr(update, name), value)

@@ -18,7 +18,7 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     has_range_merge: bool  # storage joins range sums, and only finality waits for the seal
     slashes_only_exact_errors: bool  # floating-point conflicts get a review, and suspend nobody
     has_gradient_row_checks: bool  # a row check costs a gradient, which the evidence plan covers
-    has_graded_credit: bool  # divergence reduces credit, and the shard test is rarely off
+    has_baseline: bool  # the reference updates of the same round limit the weights
     refunds_diluted_awards: bool  # forfeits go to the keys whose awards they had diluted
     samples_held_amounts: bool  # a held amount takes part in the draw of its key's next audit
     keeps_audit_tolerances: bool  # an audit has the `audit_tolerance` of the audited round

@@ -93,6 +93,8 @@ BEHAVIORS = {
         "best-prefix": "forgers:declare_best_prefix",
         "public-gradient": "forgers:submit_public_gradient",
         "false-declaration": "forgers:declare_fewest_false_gains",
+        "decoy-rows": "forgers:divert_row_checks",
+        "skipped-declarations": "forgers:skip_declarations",
         "own-gradient": "copiers:add_own_gradient",
         "cached-gradients": "copiers:add_cached_gradients",
         "sign-flip": "poisoners:flip_sign",
@@ -115,10 +117,13 @@ BEHAVIORS = {
 # Their owners use new keys in every round, so each key also leaves before any later audit.
 ROTATING_BEHAVIORS = frozenset({"key-rotation"})
 
-# Relative key counts of every attacker. The first ones are assigned first.
+# Outside the default mix, which stays comparable between releases.
+_OPTIONAL_BEHAVIORS = ("honest", "slow", "decoy-rows", "skipped-declarations")
+
+# Relative key counts of the attackers. The first ones are assigned first.
 DEFAULT_ATTACKER_MIX: Mapping[str, float] = {
     **dict.fromkeys(("noise", "replay-disguised", "sign-flip", "clone-refactored"), 1),
-    **{name: 1 for name, path in BEHAVIORS.items() if ".honest:" not in path},
+    **{name: 1 for name in BEHAVIORS if name not in _OPTIONAL_BEHAVIORS},
 }
 
 

@@ -1,5 +1,6 @@
 """Copiers that choose their declared gains to pass the statistical shard test."""
 
+import functools
 from bisect import bisect_left
 from collections.abc import Iterator
 
@@ -18,7 +19,10 @@ from hearthline.bench.workers.toolkit import (
     declare_typical_gains,
     draw_training_tokens,
     estimate_gradient,
+    get_shard_tokens,
     train_sample,
+    train_shard,
+    train_tokens,
 )
 from hearthline.model.adapter import (
     Adapter,
@@ -29,7 +33,11 @@ from hearthline.model.adapter import (
 from hearthline.model.effects import DivergenceEstimator
 from hearthline.model.slices import pack_targets
 from hearthline.protocol.scoring.credit import compute_min_excess
-from hearthline.protocol.scoring.declarations import compute_row_weights, summarize_row_gains
+from hearthline.protocol.scoring.declarations import (
+    compute_row_weights,
+    estimate_min_excess,
+    summarize_row_gains,
+)
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     MIN_SEQUENCE_COUNT,
@@ -40,6 +48,15 @@ from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.tokens import Tokens
 
 _NORM_FACTORS = {"honest-norm": 1.0, "reduced-norm": 0.75, "small-norm": 0.3}
+# (trained rows, factor of the added copy)
+_DECOYS = {
+    "one-row": (1, 0.0),
+    "one-row-copy": (1, 0.5),
+    "four-rows": (4, 0.0),
+    "four-rows-copy": (4, 0.5),
+}
+_DECOY_ROW_COUNT = 16  # with repetitions
+_SKIPPED_SHARES = {"sixteenth": 1 / 16, "quarter": 1 / 4, "half": 1 / 2}
 _EXCESS_MARGIN = 1.15  # the held-out gain is unknown at the commit
 
 
@@ -100,21 +117,65 @@ def _declare_fewest_false(
     context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
 ) -> RowGains:
     gains = declare_true_gains(context, values, tokens)
-    gain = round(gains.mean() * ROW_GAIN_UNIT)
-    required_mean = gain + _EXCESS_MARGIN * _compute_required_excess(context, values, len(gains))
+    return _choose_false_gains(context, values, gains, round(gains.mean() * ROW_GAIN_UNIT))
+
+
+def _choose_false_gains(
+    context: BehaviorContext, values: NDArray[np.int16], gains: RowGains, held_out_gain: int
+) -> RowGains:
+    """Return the declarations that pass the shard test and are least likely to fail a check."""
+    required_excess = _compute_required_excess(context, values, len(gains))
+    required_mean = held_out_gain + _EXCESS_MARGIN * required_excess
+    rules = compute_rules(context.spec, context.opening, 0)
 
     def compute_detection_probability(declared: RowGains) -> float:
-        weights = compute_row_weights(declared, gain)
+        weights = compute_row_weights(declared, estimate_min_excess(context.opening, rules))
         return float(weights[declared != gains].sum() / weights.sum())
 
-    counts = np.unique(np.geomspace(1, len(gains), 16).round().astype(int))
+    counts = np.geomspace(1, len(gains), 16).round().astype(int)
+    counts = np.union1d(counts, len(gains) + 1 - counts)
     candidates = [_raise_lowest_gains(gains, count, required_mean) for count in counts]
-    return min(candidates, key=compute_detection_probability)
+    passing = [item for item in candidates if summarize_row_gains(item)[0] >= required_mean]
+    return min(passing or candidates, key=compute_detection_probability)
 
 
 def declare_fewest_false_gains(context: BehaviorContext) -> Iterator[Submission]:
     """Measure every row, and falsify those that a row check is least likely to select."""
     return _generate_copies(context, _declare_fewest_false)
+
+
+def _declare_behind_decoys(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens
+) -> RowGains:
+    gains = declare_true_gains(context, values, tokens)
+    gain = round(gains[len(gains) // 2 :].mean() * ROW_GAIN_UNIT)
+    return _choose_false_gains(context, values, gains, gain)
+
+
+def divert_row_checks(context: BehaviorContext) -> Iterator[Submission]:
+    """Train a few rows, whose large true gains attract the checks, and falsify other gains."""
+    for key, variant, (count, factor) in assign_variants(context, context.keys, _DECOYS):
+        tokens = get_shard_tokens(context, key)
+        decoy = train_tokens(
+            context, np.resize(tokens[:count], (_DECOY_ROW_COUNT, tokens.shape[1]))
+        )
+        vector = decoy + compute_once(context, train_sample) * np.float32(factor)
+        yield build_submission(context, key, FORGER, variant, vector, _declare_behind_decoys)
+
+
+def _declare_partly(
+    context: BehaviorContext, values: NDArray[np.int16], tokens: Tokens, skipped_share: float
+) -> RowGains:
+    gains = declare_true_gains(context, values, tokens[round(skipped_share * len(tokens)) :])
+    return np.pad(gains, (len(tokens) - len(gains), 0), constant_values=np.quantile(gains, 0.1))
+
+
+def skip_declarations(context: BehaviorContext) -> Iterator[Submission]:
+    """Train honestly, but declare a low gain, which checks select least, for unmeasured rows."""
+    for key, variant, share in assign_variants(context, context.keys, _SKIPPED_SHARES):
+        declare_gains = functools.partial(_declare_partly, skipped_share=share)
+        vector = train_shard(context, key)
+        yield build_submission(context, key, FORGER, variant, vector, declare_gains)
 
 
 def _declare_prefix(

@@ -61,7 +61,7 @@ def train_on_shuffled_tokens(context: BehaviorContext) -> Iterator[Submission]:
         yield build_submission(context, key, POISONER, "shuffled", vector)
 
 
-def _add_direction(
+def add_curvature_direction(
     context: BehaviorContext, honest: Adapter, share: float, sign: int = 1
 ) -> Adapter:
     """Replace `share` of the squared norm of `honest` by the high-curvature direction."""
@@ -75,7 +75,7 @@ def _measure_harms(context: BehaviorContext) -> NDArray[np.float32]:
     network, adapter = context.network, context.adapter
     honest, tokens = compute_once(context, train_sample), draw_training_tokens(context, 8)
     losses = [
-        network.compute_loss(adapter + _add_direction(context, honest, share), tokens)
+        network.compute_loss(adapter + add_curvature_direction(context, honest, share), tokens)
         for share in _POISON_SHARES
     ]
     increases = np.maximum.accumulate(losses) - network.compute_loss(adapter, tokens)
@@ -88,7 +88,7 @@ def _generate_mixtures(context: BehaviorContext, harms: dict[str, int]) -> Itera
         share = float(np.interp(harm, measured_harms, _POISON_SHARES))
         label = POISONER if min(harm, measured_harms[-1]) >= _MIN_REJECTED_HARM else SUBTLE_POISONER
         honest = train_shard(context, key)
-        vector = _add_direction(context, honest, share)
+        vector = add_curvature_direction(context, honest, share)
         yield build_submission(context, key, label, variant, vector)
 
 
@@ -112,7 +112,7 @@ def submit_cancelling_pairs(context: BehaviorContext) -> Iterator[Submission]:
     for key, variant, sign in assign_variants(context, context.keys, {"plus": 1, "minus": -1}):
         honest = train_shard(context, key)
         enlarged = scale_to_norm(honest, get_max_norm(context))
-        vector = _add_direction(context, enlarged, MAX_POISON_SHARE, sign)
+        vector = add_curvature_direction(context, enlarged, MAX_POISON_SHARE, sign)
         yield build_submission(context, key, POISONER, variant, vector)
 
 

@@ -3,7 +3,10 @@
 from enum import IntEnum
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from hearthline.protocol.committees.audits import Audits
+from hearthline.protocol.committees.baseline import BaselineCollector
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.gradients import GradientPool
 from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
@@ -56,10 +59,11 @@ class Attempt:
         self.audit_results: list[AuditResult] = []
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self._audits = audits
+        self._collector = BaselineCollector(context, self.waves)
         self._stage = RevealStage.OPEN
         self._has_all_reveals = False  # in closed waves, unless a silent storage node returns
         self._step_search: StepSearch | None = None
-        self._auditing_leaves: list[Leaf] = []  # locked before the seal, with an open audit
+        self._unweighted_leaves: list[Leaf] = []  # locked, and awaiting an audit or the baseline
         self._reissued_sums: list[Sum] = []
 
     @property
@@ -183,6 +187,7 @@ class Attempt:
             sums=tuple(item.entry.message for item in self.list_sums() if item.entry),
             steps=tuple(vote.build_answers() for vote in votes),
             evaluation=self.evaluation.build_answers() if self.evaluation.result else None,
+            baseline_indexes=self._collector.update_indexes or UNSET,
         )
 
     def _advance_gradient(self) -> None:
@@ -198,11 +203,14 @@ class Attempt:
 
     def _score_leaves(self, advanced_leaves: list[Leaf]) -> None:
         """Fix the weights of locked leaves. Before the deadline, they wait for in-round audits."""
-        leaves = self._auditing_leaves + [leaf for leaf in advanced_leaves if leaf.results]
-        self._auditing_leaves, is_open = [], self._stage is RevealStage.OPEN
+        leaves = self._unweighted_leaves + [leaf for leaf in advanced_leaves if leaf.results]
+        self._unweighted_leaves, is_open = [], self._stage is RevealStage.OPEN
+        is_baseline_final = self._collector.advance_baseline()
         for leaf in leaves:
-            if is_open and any(map(self._audits.is_auditing, leaf.update_indexes)):
-                self._auditing_leaves.append(leaf)
+            if not is_baseline_final or (
+                is_open and any(map(self._audits.is_auditing, leaf.update_indexes))
+            ):
+                self._unweighted_leaves.append(leaf)
             else:
                 self._score_leaf(leaf, is_last=self.is_scored and leaf is leaves[-1])
         if is_open or not isinstance(self.merge, RangeMerge):
@@ -221,6 +229,7 @@ class Attempt:
             has_false_row=result.has_false_row,
             has_failed_audit=audit is not None and not audit.is_passed,
             is_audited=audit is not None and audit.is_passed,
+            baseline=self._collector.baseline,
         )
 
     def _score_leaf(self, leaf: Leaf, *, is_last: bool) -> None:

@@ -118,6 +118,7 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     evaluation: Answers | None = None
     audits: tuple[AuditEvidence, ...] = ()
     reviews: tuple[RepeatEvidence, ...] | msgspec.UnsetType = msgspec.UNSET  # unset if none
+    baseline_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET  # of reference updates
     # The updates among the first `whole_row_reveal_count` reveals; unset if none.
     whole_row_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
 

@@ -3,14 +3,18 @@
 from math import isqrt
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.scoring.measurements import (
     NORM_LIMIT_PERCENT,
+    Baseline,
     Measurement,
     ScoringRules,
     ZeroReason,
 )
 
+MIN_WEIGHT = 1  # of an update beyond the baseline; a typical one has a third of MAX_WEIGHT
 _NOISE_RATIO = 16  # of a typical gain to the least gain on the rows of the shard
 
 _EXPLANATIONS = {
@@ -92,6 +96,16 @@ def compute_min_excess(
     return limit * typical_count // max(typical_count, sequence_count)  # longer training forgets
 
 
+def _is_within_baseline(
+    rules: ScoringRules, baseline: Baseline, measurement: Measurement, sequence_count: int
+) -> bool:
+    if baseline.min_weighted_excess is not None:
+        rules = replace(rules, min_excess=baseline.min_weighted_excess)
+        if measurement.excess < (compute_min_excess(rules, measurement, sequence_count) or 0):
+            return False
+    return measurement.divergence <= baseline.max_weighted_divergence
+
+
 def compute_credit(
     rules: ScoringRules,
     measurement: Measurement,
@@ -100,8 +114,15 @@ def compute_credit(
     has_false_row: bool,
     has_failed_audit: bool,
     is_audited: bool,
+    baseline: Baseline | None = None,
 ) -> Credit:
-    """Score one update. A passed replay (`is_audited`) overrides the statistical tests."""
+    """Score one update. A passed replay (`is_audited`) overrides the statistical tests.
+
+    A few honest updates are beyond the weighted limits of `baseline`, so these cost no credit.
+    Audits take the pay of the others.
+    """
+    if baseline and baseline.min_excess is not None:
+        rules = replace(rules, min_excess=baseline.min_excess)
     if not 0 <= measurement.norm <= rules.max_update_norm:
         return Credit(ZeroReason.INVALID)
     min_excess = compute_min_excess(rules, measurement, max(1, sequence_count))
@@ -120,4 +141,7 @@ def compute_credit(
     if not gain or not (helps_own_rows or is_audited or min_excess is not None):
         return Credit(ZeroReason.NO_GAIN)
     credit = _limit_gain(rules, gain, sequence_count)
+    count = max(1, sequence_count)
+    if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):
+        return Credit(None, credit, MIN_WEIGHT)
     return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))

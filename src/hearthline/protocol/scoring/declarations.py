@@ -58,33 +58,42 @@ def read_row_gains(
         return None
 
 
-def summarize_row_gains(row_gains: NDArray[np.int32]) -> tuple[int, int]:
-    """Return the mean and the standard deviation of the declared gains, in units of 1e-9 nats.
+def _clip_row_gains(row_gains: NDArray[np.int32]) -> NDArray[np.int64]:
+    """Clip the largest few gains: a foreign update can have a large one on a rare kind of text."""
+    return row_gains.astype(np.int64).clip(max=np.sort(row_gains)[-1 - isqrt(len(row_gains)) // 2])
 
-    The largest few are clipped: a foreign update can have a large gain on a rare kind of text.
-    """
-    gains, count = np.sort(row_gains).astype(np.int64) * ROW_GAIN_UNIT, len(row_gains)
-    gains = gains.clip(max=gains[-1 - isqrt(count) // 2])
+
+def summarize_row_gains(row_gains: NDArray[np.int32]) -> tuple[int, int]:
+    """Return the mean and the standard deviation of the clipped gains, in units of 1e-9 nats."""
+    gains, count = _clip_row_gains(row_gains) * ROW_GAIN_UNIT, len(row_gains)
     mean = int(gains.sum()) // count
     return mean, int(np.abs(gains - mean).sum()) * 5 // (4 * count)
 
 
-def compute_row_weights(row_gains: NDArray[np.int32], gain: int) -> NDArray[np.int64]:
+def estimate_min_excess(opening: RoundOpening, rules: ScoringRules) -> int:
+    """Return the least excess that any update needs, or may need under the round's baseline."""
+    return max(0, rules.min_excess or opening.reference.excess // 2) * 3 // 4
+
+
+def compute_row_weights(row_gains: NDArray[np.int32], min_excess: int) -> NDArray[np.int64]:
     """Return the relative probability with which a check selects each row.
 
-    It follows a row's contribution to the excess over `gain`, so a few large lies are as likely
-    to be selected as many small ones. The constant part covers lies that hide a negative excess.
+    It follows a row's excess over the largest held-out gain with which the declarations have
+    `min_excess`. True rows therefore divert checks only as far as they alone would pass the shard
+    test. The constant part covers lies that hide a negative excess.
     """
-    excesses = (row_gains.astype(np.int64) - gain // ROW_GAIN_UNIT).clip(0, 2**32)
+    gains = _clip_row_gains(row_gains)
+    max_gain = int(gains.sum()) // len(gains) - min_excess // ROW_GAIN_UNIT
+    excesses = (gains - max_gain).clip(0, 2**32)
     return np.asarray(excesses + excesses.sum() // (4 * len(excesses)) + 1, np.int64)
 
 
 def select_row_indexes(
-    rules: ScoringRules, row_gains: NDArray[np.int32], gain: int, check_seed: Seed
+    rules: ScoringRules, row_gains: NDArray[np.int32], min_excess: int, check_seed: Seed
 ) -> NDArray[np.int64]:
     """Return the indexes within the shard that `check_seed` selects. There may be none."""
     count = (rules.row_check_percent + int(draw_integers(check_seed, 1, 100, "count")[0])) // 100
-    bounds = compute_row_weights(row_gains, gain).cumsum()
+    bounds = compute_row_weights(row_gains, min_excess).cumsum()
     return bounds.searchsorted(draw_integers(check_seed, count, int(bounds[-1]), "rows"), "right")
 
 
@@ -95,13 +104,10 @@ def select_rows(
     row_gains: NDArray[np.int32] | None,
     check_seed: Seed,
 ) -> RowSelection | None:
-    """Return the rows to check, if there are any.
-
-    The update's own held-out gain is unknown until its reveal, so the draw uses the reference's.
-    """
+    """Return the rows to check, if there are any. They do not depend on the update's values."""
     if row_gains is None or not len(row_gains):
         return None
-    indexes = select_row_indexes(rules, row_gains, opening.reference.gain, check_seed)
+    indexes = select_row_indexes(rules, row_gains, estimate_min_excess(opening, rules), check_seed)
     if not len(indexes):
         return None
     rows = compute_shard_indexes(shard, count_training_sequences(opening.data))[indexes]

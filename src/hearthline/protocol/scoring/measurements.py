@@ -39,6 +39,17 @@ class RowCheck(NamedTuple):
     witness: int = 0  # a keyed sum of the rows' token gains, which no update file contains
 
 
+class Baseline(NamedTuple):
+    """Limits from the reference updates of the same round.
+
+    The limits of the excess are set only while the round's rules have no shard test.
+    """
+
+    max_weighted_divergence: int
+    min_excess: int | None = None  # replaces that of the rules
+    min_weighted_excess: int | None = None
+
+
 class ZeroReason(StrEnum):
     """Why an update earned nothing."""
 

@@ -152,9 +152,14 @@ def plan_evidence(
     )
 
 
-def _choose_excess_limit(reference: Reference, row_count: int, held_out_count: int) -> int | None:
+def compute_excess_error(reference: Reference, row_count: int, held_out_count: int) -> int:
+    """Return the standard error of an excess."""
+    return isqrt(reference.spread**2 // row_count + reference.spread**2 // held_out_count)
+
+
+def choose_excess_limit(reference: Reference, row_count: int, held_out_count: int) -> int | None:
     """Return the excess that a typical update needs, or None if honest ones might not have any."""
-    error = isqrt(reference.spread**2 // row_count + reference.spread**2 // held_out_count)
+    error = compute_excess_error(reference, row_count, held_out_count)
     limit = min(reference.excess // 2, reference.excess - 4 * error)
     if reference.stale_round_count > _MAX_STALE_ROUND_COUNT:
         return None
@@ -212,7 +217,7 @@ def build_rules(
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
-    min_excess = _choose_excess_limit(reference, typical_count, held_out_count)
+    min_excess = choose_excess_limit(reference, typical_count, held_out_count)
     # Gains vary about half as much among held-out rows as among a shard's own.
     gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
     typical_credit = smooth_gain(reference.gain, gain_margin)

@@ -1,0 +1,44 @@
+"""Collects the measurements that set a round's baseline."""
+
+from hearthline.protocol.committees.context import AttemptContext
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.waves import Waves
+from hearthline.protocol.scoring.baseline import compute_baseline
+from hearthline.protocol.scoring.measurements import Baseline
+
+
+class BaselineCollector:
+    """Uses the reference updates of the first wave, so that no later wave waits for one."""
+
+    def __init__(self, context: AttemptContext, waves: Waves) -> None:
+        self.baseline: Baseline | None = None
+        self.update_indexes: tuple[int, ...] = ()
+        self._context = context
+        self._waves = waves
+        self._keys = set(context.registry.parameters.reference_workers)
+        self._leaves: list[Leaf] | None = None  # with reference updates
+        self._is_final = not context.registry.opening.protocol_rules.has_baseline
+
+    def advance_baseline(self) -> bool:
+        """Set the baseline once its leaves are locked, and return whether weights can be fixed."""
+        if self._is_final or not self._waves.closed_count:
+            return self._is_final
+        if self._leaves is None:
+            self._leaves = [
+                leaf
+                for leaf in self._waves.leaves
+                if leaf.progress is self._waves.leaves[0].progress
+                and any(update.shard.worker in self._keys for update in leaf.updates)
+            ]
+        if not all(leaf.results for leaf in self._leaves):
+            return False
+        samples = {
+            update.update_index: (measurement, update.shard.sequence_count)
+            for leaf in self._leaves
+            for update, measurement, has_false_row in leaf.results
+            if update.shard.worker in self._keys and not has_false_row
+        }
+        registry, rules = self._context.registry, self._context.rules
+        self.baseline = compute_baseline(registry.spec, registry.opening, rules, samples.values())
+        self.update_indexes, self._is_final = tuple(sorted(samples)), True
+        return True

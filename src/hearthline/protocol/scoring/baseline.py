@@ -1,0 +1,50 @@
+"""Limits that follow the reference workers' updates of the same round.
+
+Honest divergences differ severalfold between rounds, with the slice and the model, but little
+within one. Only a comparison on the same slice shows poison of the size of an honest update.
+"""
+
+from collections.abc import Iterable
+from math import isqrt
+
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.records import RoundBody, RoundOpening
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline, ScoringRules
+from hearthline.protocol.scoring.reference import Sample, summarize_samples
+from hearthline.protocol.scoring.rules import choose_excess_limit, compute_excess_error
+
+_DIVERGENCE_MARGIN = 3 * LOSS_SCALE // 100  # under a third of the harm that must lose its weight
+
+
+def compute_baseline(
+    spec: ModelSpec, opening: RoundOpening, rules: ScoringRules, samples: Iterable[Sample]
+) -> Baseline | None:
+    """Return the limits for the valid `samples` of about typical length, if there are any."""
+    samples = [
+        (row, count)
+        for row, count in samples
+        if 0 < row.norm <= rules.max_update_norm and 4 * count >= 3 * rules.reference_sequence_count
+    ]
+    if not samples:
+        return None
+    typical = summarize_samples(opening.reference, samples)
+    # About two standard deviations of honest updates: a quarter on 85 tokens.
+    slice_tokens = rules.slice_sequence_count * rules.slice_length
+    deviation = 7 * typical.divergence // (3 * isqrt(slice_tokens))
+    max_divergence = typical.divergence + deviation + _DIVERGENCE_MARGIN
+    counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
+    if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
+        return Baseline(max_divergence)
+    limit = choose_excess_limit(typical, *counts)
+    return Baseline(max_divergence, limit, typical.excess // 2)
+
+
+def compute_recorded_baseline(spec: ModelSpec, body: RoundBody) -> Baseline | None:
+    """Return the baseline of a final round."""
+    indexes, keys = body.evidence.baseline_indexes or (), body.opening.parameters.reference_workers
+    samples = (
+        (update.measurement, update.commit.body.sequence_count)
+        for index, update in enumerate(body.updates)
+        if index in indexes and update.commit.key in keys and update.measurement
+    )
+    return compute_baseline(spec, body.opening, body.challenge.rules, samples)

@@ -1,0 +1,75 @@
+"""Limits from the reference updates of the same round."""
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from hearthline.protocol.scoring.baseline import compute_baseline, compute_recorded_baseline
+from hearthline.protocol.scoring.credit import MIN_WEIGHT
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, MALFORMED_NORM, ZeroReason
+from hearthline.protocol.scoring.rules import compute_rules
+from tests.protocol.test_scoring import (
+    OPENING,
+    REFERENCE,
+    RULES,
+    SPEC,
+    TYPICAL,
+    build_opening,
+    score_update,
+)
+from tests.support.committees import run_round
+from tests.support.simulation import create_pool
+
+HARM = LOSS_SCALE // 10
+
+
+def test_poison_below_the_divergence_limit_keeps_its_credit_but_not_its_weight():
+    baseline = compute_baseline(SPEC, OPENING, RULES, [(TYPICAL, 64)])
+    poisoned = TYPICAL._replace(divergence=TYPICAL.divergence + HARM)
+    honest = score_update(TYPICAL, baseline=baseline)
+    assert score_update(poisoned) == honest and honest.weight > 100 * MIN_WEIGHT
+    assert score_update(poisoned, baseline=baseline) == honest._replace(weight=MIN_WEIGHT)
+    assert score_update(poisoned, baseline=baseline, is_audited=True) == honest
+
+
+@pytest.mark.parametrize(
+    ("spread_factor", "expected"), [(1, (ZeroReason.NOT_FROM_SHARD, 0)), (8, (None, MIN_WEIGHT))]
+)
+def test_copies_lose_their_weight_while_the_rules_have_no_shard_test(spread_factor, expected):
+    opening = build_opening(reference=replace(REFERENCE, spread=10 * REFERENCE.spread))
+    rules = compute_rules(SPEC, opening, 50)
+    honest = TYPICAL._replace(spread=spread_factor * TYPICAL.spread)
+    options = {"rules": rules, "baseline": compute_baseline(SPEC, opening, rules, [(honest, 64)])}
+    credit = score_update(honest._replace(excess=0), **options)
+    assert rules.min_excess is None and (credit.zero_reason, credit.weight) == expected
+    assert score_update(honest, **options).weight > 100 * MIN_WEIGHT
+
+
+@pytest.mark.parametrize("sample", [(TYPICAL, 8), (TYPICAL._replace(norm=MALFORMED_NORM), 64)])
+def test_short_or_invalid_reference_update_sets_no_baseline(sample):
+    assert compute_baseline(SPEC, OPENING, RULES, [sample]) is None
+
+
+@pytest.mark.parametrize("is_reference_revealed", [True, False])
+def test_all_leaves_use_the_recorded_baseline(monkeypatch, is_reference_revealed):
+    workers = world.build_keys("worker", 200)
+    poisoned_digests = {world.compute_update_digest(1, worker) for worker in workers[100:]}
+    measure_update = world.compute_true_measurement
+
+    def measure_poisoned_update(digest):
+        divergence = HARM // 2 + HARM * (digest in poisoned_digests)
+        return measure_update(digest)._replace(divergence=divergence)
+
+    monkeypatch.setattr(world, "REFERENCE", replace(world.REFERENCE, divergence=HARM))
+    monkeypatch.setattr(world, "compute_true_measurement", measure_poisoned_update)
+    pool = create_pool(20, reference_workers=tuple(workers[:10]))
+    body = run_round(
+        pool, 200, unrevealed=set() if is_reference_revealed else set(workers[:10])
+    ).body
+    assert (compute_recorded_baseline(world.SPEC, body) is not None) == is_reference_revealed
+    replayed_keys = {audit.target.shard.worker for audit in body.audits}
+    assert {
+        (update.reveal.digest in poisoned_digests, update.weight == MIN_WEIGHT)
+        for update in body.updates
+        if update.reward and update.commit.key not in replayed_keys
+    } == {(False, False), (True, is_reference_revealed)}
