@@ -145,7 +145,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int,
         describe_setting("Rounds before new stake is drawn, and before leaving stake is free.", 0),
     ] = 2
-    slash_percent: Annotated[int, describe_setting("Stake lost for a gross error.", 0, 100)] = 50
+    slash_percent: Annotated[int, describe_setting("Stake lost for an exact error.", 0, 100)] = 50
     payout_address_pattern: Annotated[
         str, Meta(description="Regular expression that a whole payout address must match.")
     ] = r"[A-Za-z0-9][!-~]*"

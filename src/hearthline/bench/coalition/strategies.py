@@ -65,8 +65,17 @@ def stay_inside_tolerance(assignment: Assignment) -> Action:
 
 
 def avoid_slashing(assignment: Assignment) -> Action:
-    """Force disputes with errors too small to be slashed."""
+    """Force a review of one update per leaf, with an error that is not slashed."""
     return Action(2.0, is_single_item=True) if assignment.kind == "leaf" else HONEST
+
+
+def force_reviews(assignment: Assignment) -> Action:
+    """Falsify every divergence, which suspends nobody, for the largest number of reviews."""
+    return (
+        Action(2.0 + assignment.member_index % 30)
+        if assignment.kind in ("leaf", "repeat")
+        else HONEST
+    )
 
 
 def corrupt_model(assignment: Assignment) -> Action:
@@ -203,4 +212,8 @@ def mix_strategies(assignment: Assignment) -> Action:
     return strategies[assignment.member_index % len(strategies)](assignment)
 
 
-STRATEGIES: dict[str, Strategy] = {**_SINGLE_STRATEGIES, "mixed": mix_strategies}
+STRATEGIES: dict[str, Strategy] = {
+    **_SINGLE_STRATEGIES,
+    "force_reviews": force_reviews,
+    "mixed": mix_strategies,
+}

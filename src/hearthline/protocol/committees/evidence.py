@@ -262,8 +262,6 @@ class _EvidenceChecker:
         overrides = self._list_overrides(confirmation, checker)
         for row_index, index in enumerate(indexes):
             rows = np.array([report[row_index] for report in reports.values()])
-            if reviewed := self._reviewed_rows.get((checker, index)):
-                rows = np.array([reviewed])
             is_compared = reports and row_index not in overrides
             self._confirmed_rows[checker, index] = rows if is_compared else None
 
@@ -271,7 +269,11 @@ class _EvidenceChecker:
         if (checker, update_index) not in self._confirmed_rows:
             return False
         rows = self._confirmed_rows[checker, update_index]
-        return rows is None or bool((np.abs(rows - row) <= self._rules.row_tolerance).all())
+        reviewed = self._reviewed_rows.get((checker, update_index))
+        return rows is None or any(
+            (np.abs(row - expected) <= self._rules.row_tolerance).all()
+            for expected in (rows, np.array(reviewed) if reviewed else rows)
+        )
 
     def _check_leaf(self, leaf: LeafEvidence) -> None:
         indexes, updates = leaf.update_indexes, self._list_updates(leaf.update_indexes)
