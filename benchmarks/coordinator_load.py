@@ -150,7 +150,7 @@ class Machine:
         client, round_count = self.client, self.options.rounds
         for config in self.coordinators:
             arguments = {"pool": self.pool, "name": config.name}
-            target = "hearthline.coordinator.node:run_coordinator"
+            target = "hearthline.local.coordinator:run_coordinator_process"
             self.processes.start_node(config.name, target, arguments)
         info = await client.get_pool()
         await client.get_status()
