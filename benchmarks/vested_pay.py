@@ -78,17 +78,14 @@ def main():
         workers = (
             list(draw_workers(arguments, number, waits, rng)) if number <= arguments.rounds else []
         )
-        for key, name, content in workers:
-            strategies[key] = name
-            totals[name]["trained"] += content == "update"
+        strategies |= {key: name for key, name, _ in workers}
+        contents = {key: content for key, _, content in workers}
         active = pool.machine.pool.get_active_validators()
         colluders = frozenset(rng.sample(active, round(0.15 * len(active))))
         allies = frozenset(key for key, name in strategies.items() if "honest" not in name)
         pool.coalition = Coalition(arguments.strategy, colluders, allies, arguments.seed)
         pool.machine.pool.ticket_bits = 0  # tickets cost nothing
-        pool.start_round(
-            [key for key, *_ in workers], {key: content for key, _, content in workers}
-        )
+        pool.start_round(list(contents), contents)
         # Ejected colluders are replaced, so that the pool keeps its size and its 15%.
         for key in world.build_keys(
             f"validator-{number}", max(0, arguments.validators - len(active) + ejected_count)
@@ -98,7 +95,8 @@ def main():
         ejected_count = sum(result.is_slashable for result in record.body.validators)
         pool.log.clear()
         for update in record.body.updates:
-            totals[strategies[update.commit.key]]["awarded"] += update.reward
+            total = totals[strategies[update.commit.key]]
+            total.update(awarded=update.reward, trained=contents[update.commit.key] == "update")
             first_rounds.setdefault(update.commit.key, number)
         for transfer in record.body.transfers:
             totals[strategies[transfer.key]].update(

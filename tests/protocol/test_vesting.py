@@ -111,6 +111,28 @@ def test_false_updates_lower_the_expected_pay_of_the_honest_ones(tranches):
     assert vested_amount / trial_count < 0.93 * honest_amount
 
 
+def test_false_update_in_a_diluted_round_expects_no_refund():
+    """Its award is too small to be sampled beside an honest one, but its refund would be large."""
+    ledger, vested_amount, refunded_amount = VestingLedger(), 0, 0
+    keys = [hash_tagged("key", index) for index in range(1000)]
+    for number, amount in [(1, 1000), (2, 10)]:
+        targets = [AuditTarget(number, Shard(key, SEED, 1), b"") for key in keys]
+        awards = [Award(target, amount, 1000 - amount) for target in targets]
+        awards += [Award(build_target(2), 10**6, 10**8)] * (number == 2)
+        ledger.settle_round(number, SEED, awards, [], [])
+    while ledger.pending_amount:
+        number += 1
+        queue, seed = ledger.list_audit_queue(number), hash_tagged("test", number)
+        requests = ledger.build_requests(queue, Parameters(), get_rules(PROTOCOL_VERSION), seed)
+        audits = [AuditResult(item.target, item.target.round_number == 1) for item in requests]
+        ledger.start_audits(queue)
+        transfers = ledger.settle_round(number, seed, [], audits, [])
+        vested_amount += sum(item.vested for item in transfers)
+        refunded_amount += sum(item.refunded for item in ledger.issue_refunds(number, seed, 10**9))
+    assert refunded_amount > 900 * len(keys)
+    assert vested_amount < 1010 * len(keys)
+
+
 def test_waiver_of_a_held_sample_does_not_vest_later_awards():
     ledger = VestingLedger()
     add_awards(ledger, {1: 10**9, 2: 10**9})
