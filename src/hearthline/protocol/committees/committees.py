@@ -232,6 +232,7 @@ class Committees:
             return 0
         count = sum(len(vote.rows) for vote in attempt.gradients.votes) + len(attempt.step_losses)
         count += sum(len(leaf.reports) + bool(leaf.results) for leaf in attempt.waves.leaves)
+        count += self.mean is not None
         return count + sum(item.entry is not None for item in attempt.list_sums())
 
     def estimate_work_ms(self, parameters: Parameters) -> int:
