@@ -18,7 +18,8 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
-_HIGH, _NORMAL, _LOW, _IDLE = range(4)
+_HIGH, _NORMAL, _BASELINE, _LOW, _IDLE = range(5)
+_BASELINE_CHUNK_SIZE = 512  # tokens after which the loss at step 0 yields the model thread
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
 
 
@@ -192,7 +193,9 @@ class TimedValidator:
                 context.replayed_token_counts[self._key, task.shard] += passes[-1]
                 self.thread.submit_job(_IDLE + task.task_id, passes.pop(), is_needed, continue_task)
             elif passes:
-                self.thread.submit_job(_HIGH, passes.pop(), is_needed, continue_task)
+                is_baseline = isinstance(task, tasks.StepTask) and not task.step
+                priority = _BASELINE if is_baseline else _HIGH
+                self.thread.submit_job(priority, passes.pop(), is_needed, continue_task)
             elif action.is_guess or self._has_inputs(task):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
                 events.schedule_call(delay_ms, functools.partial(self._send_answer, task, action))
@@ -227,7 +230,9 @@ class TimedValidator:
             case tasks.EvaluationTask():
                 return [spec.batch_token_count]
             case tasks.StepTask():
-                return [spec.batch_token_count // task.part_count]
+                token_count = spec.batch_token_count // task.part_count
+                size = token_count if task.step else _BASELINE_CHUNK_SIZE
+                return [size] * (token_count // size)
             case tasks.MeasureTask() if challenge:
                 return [challenge.rules.tokens_per_update]
             case tasks.RowTask() if challenge:

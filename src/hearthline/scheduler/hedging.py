@@ -52,7 +52,7 @@ def count_voters(vote: Vote) -> int:
             timeout_ms, parameters.hedge_delay_ms + 2 * statistics.median_high(latencies_ms)
         )
     absent = {item for item in vote.awaited if _compute_idle_ms(vote, item) > timeout_ms}
-    if not (count := vote.count_missing(absent)):
+    if not (count := vote.count_missing(absent | (vote.awaited & vote.registry.unresponsive))):
         return 0
     return count + count // 2 if is_gradient else max(count, vote.draw_count // 2)
 
@@ -73,9 +73,11 @@ def count_sum_assignees(task: Sum) -> int:
     latencies_ms, draw_times_ms = task.cohort.latencies_ms, set(task.assigned_ms.values())
     if len(draw_times_ms) == 1 and not any(map(assigner.is_reliable, task.awaited)):
         timeout_ms = parameters.hedge_delay_ms
-    elif len(draw_times_ms) <= 2 and len(latencies_ms) >= task.cohort.open_count:
-        peer_ms = latencies_ms[len(latencies_ms) * 3 // 4]
+    elif len(draw_times_ms) <= 2 and len(latencies_ms) >= 3 * task.cohort.open_count:
+        peer_ms = latencies_ms[len(latencies_ms) * 9 // 10]
         timeout_ms = parameters.hedge_delay_ms + peer_ms * 5 // 4
+        if len(draw_times_ms) == 2:  # unlike its peers, a replacement has prefetched nothing
+            timeout_ms += estimate_sum_ms(task)
     else:
         timeout_ms = parameters.task_timeout_ms // 3 + estimate_sum_ms(task)
         timeout_ms *= len(draw_times_ms) * task.cohort.open_count.bit_length()
@@ -106,7 +108,7 @@ class BackupPlanner:
             budget *= 1 + overdue_ms // max(1, parameters.hedge_delay_ms, progress.active_ms)
             absent = {item for item in awaited if _is_absent(task, item)}
             spare_count = SPARE_BACKUP_COUNT
-        if not (count := task.count_missing(absent)):
+        if not (absent and (count := task.count_missing(absent))):
             return 0
         counts = self._counts[progress]
         count = min(count + spare_count, parameters.committee_size)

@@ -38,12 +38,14 @@ from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
 from hearthline.validator.row_checks import RowChecks
 from hearthline.validator.sums import SumComputer, SumValues
+from hearthline.validator.threads import Priority
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
 
 # Training files below this share of a round's updates cost less whole than row by row.
 WHOLE_TRAINING_SET_DIVISOR = 4
+BASELINE_JOB_SIZE = 4  # sequences; scoring waits for at most one such job of the loss at step 0
 
 _logger = logging.getLogger(__name__)
 
@@ -231,8 +233,13 @@ class ValidatorRound:
                     apply_step, self.spec, adapter, direction, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
-        parts = np.array_split(tokens, min(len(tokens), len(threads.executors)))
-        jobs = [threads.run_job(compute_merged_loss, adapter, part) for part in parts]
+        count, priority = len(threads.executors), Priority.VOTE
+        if isinstance(task, tasks.StepTask) and not task.step:
+            count, priority = max(count, len(tokens) // BASELINE_JOB_SIZE), Priority.BASELINE
+        parts = np.array_split(tokens, min(len(tokens), count))
+        jobs = [
+            threads.run_job(compute_merged_loss, adapter, part, priority=priority) for part in parts
+        ]
         total = np.dot(await asyncio.gather(*jobs), [count_targets(part) for part in parts])
         return quantize_loss(float(total) / count_targets(tokens))
 

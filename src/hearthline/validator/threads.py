@@ -26,7 +26,8 @@ class Priority(enum.IntEnum):
     VOTE = 0
     SLICE = 1
     ARRIVAL = 2  # the row gradients of a revealed update
-    PRECOMPUTATION = 3
+    BASELINE = 3  # the loss at step 0, which is not needed until the mean exists
+    PRECOMPUTATION = 4
 
 
 class _ReplayCancelledError(Exception):
@@ -115,10 +116,13 @@ class ModelThreads:
                     self._assign_executors()
 
     async def run_job(
-        self, function: Callable[[Network, *ArgumentTs], ResultT], *arguments: *ArgumentTs
+        self,
+        function: Callable[[Network, *ArgumentTs], ResultT],
+        *arguments: *ArgumentTs,
+        priority: Priority = Priority.VOTE,
     ) -> ResultT:
-        """Call the picklable `function` with a network, ahead of the backlog."""
-        async with self.reserve_executor(Priority.VOTE) as executor:
+        """Call the picklable `function` with a network, by default ahead of the backlog."""
+        async with self.reserve_executor(priority) as executor:
             return await executor.call_with_network(function, *arguments)
 
     async def run_replay(self, function: Callable[[Network], ResultT]) -> ResultT:

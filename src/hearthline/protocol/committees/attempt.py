@@ -86,9 +86,9 @@ class Attempt:
     def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into the open wave. A mean and a step without it are void."""
         self._has_all_reveals, self.step_losses = False, ()
-        self.waves.add_update(update)
+        leaf = self.waves.add_update(update)
         if isinstance(self.merge, RangeMerge):
-            self.merge.add_update(update, self.context.draws.committee_indexes[update.update_index])
+            self.merge.add_update(update, leaf)
 
     def close_wave(self) -> None:
         """Close the open wave, unless it is the last one that the seal needs."""
@@ -128,7 +128,8 @@ class Attempt:
         else:
             self.merge.is_sealed = self._has_all_reveals
             self.merge.advance_merges(self.waves.unlocked_count)
-        if step_batch is not None and self.is_scored and self.merge.total_weight:
+        may_vote = self.is_scored or isinstance(self.merge, RangeMerge)
+        if step_batch is not None and may_vote and self.merge.total_weight:
             self._step_search = self._step_search or StepSearch(self.context, step_batch)
         if self._step_search is not None:
             self.step_losses = self._step_search.advance_votes(self.merge.mean)

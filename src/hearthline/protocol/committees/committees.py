@@ -269,7 +269,7 @@ class Committees:
         return TreeView(
             round_number=self.registry.opening.round_number,
             leaves=attempt.waves.build_views() if attempt else [],
-            sums=[[item.entry is not None for item in level] for level in levels if level],
+            sums=[[item.entry is not None for item in level] for level in levels],
             juries=attempt.waves.disputes.build_records(has_parties=False) if attempt else [],
             token_counts=sorted(item.token_count for item in self.registry.statistics),
         )

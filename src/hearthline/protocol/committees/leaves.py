@@ -70,17 +70,26 @@ class Confirmation(Agreement):
         return self._subject
 
     def publish_assignment(self, validator: int) -> None:
-        """Allow for the work, and for as long again as the checker's own report took."""
-        if validator == self.checker:
-            return
+        """Publish the task to everyone but the checker."""
+        if validator != self.checker:
+            self.due_ms[validator] = self.compute_due_ms(validator)
+            self.registry.publish_event([validator], self._task)
+
+    def compute_due_ms(self, validator: int) -> int:
+        """Allow for the work, and for as long again as the checker's own report took.
+
+        A validator that has reported on the leaf has its updates, and no backlog ahead of them.
+        """
         context, leaf, clock_ms = self._context, self._leaf, self.registry.clock_ms
         work_ms = context.measure_ms + (0 if validator in leaf.due_ms else context.read_ms)
         assert self.checker is not None and self.progress.start_ms is not None
         latency_ms = leaf.answered_ms[self.checker] - self.progress.start_ms
         latency_ms = min(latency_ms, self.registry.parameters.task_timeout_ms)
-        start_ms = max(clock_ms + latency_ms, leaf.due_ms.get(validator, 0))
-        self.due_ms[validator] = start_ms + len(self.updates) * work_ms
-        self.registry.publish_event([validator], self._task)
+        is_ready = (
+            validator in leaf.reports and self.registry.opening.protocol_rules.locks_on_prefix
+        )
+        start_ms = max(clock_ms + latency_ms, 0 if is_ready else leaf.due_ms.get(validator, 0))
+        return start_ms + len(self.updates) * work_ms
 
 
 class Leaf(Agreement):
@@ -218,6 +227,9 @@ class Leaf(Agreement):
     def add_rows(self, validator: int, rows: Rows) -> None:
         """Also note the failed row checks, and compare those that share a seed."""
         super().add_rows(validator, rows)
+        for task in (item for item in self.confirmations if validator in item.due_ms):
+            if self.registry.opening.protocol_rules.locks_on_prefix:
+                task.due_ms[validator] = min(task.due_ms[validator], task.compute_due_ms(validator))
         self._count_progress(validator)
         is_failed = rows[:, ROW_ERROR_COLUMN] > self._context.rules.max_row_error
         self._failed_rows[validator] = set(np.flatnonzero(is_failed).tolist())

@@ -5,12 +5,15 @@ range of coordinates, and their assignees download each input as soon as it is l
 add the range sums of all waves and divide by the total weight.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.arithmetic.sketch import CHECKSUM_MODULUS
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
+from hearthline.protocol.committees.grace import Backlog
+from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.messages import PART_ALIGNMENT
 from hearthline.protocol.committees.subjects import compute_mean_digest
 from hearthline.protocol.committees.sums import (
@@ -22,7 +25,7 @@ from hearthline.protocol.committees.sums import (
     SumTerm,
     build_update_term,
 )
-from hearthline.protocol.committees.tasks import MeanInputs
+from hearthline.protocol.committees.tasks import MeanInputs, SumInput
 from hearthline.protocol.genesis import BlobRef
 
 MAX_RANGE_COUNT = 20  # every bundle sum logs a digest and a checksum per range
@@ -30,8 +33,10 @@ MAX_JOINED_VALUE_COUNT = 2**22  # that storage adds per wave, unless it has only
 MIN_GROUP_SIZE = 64  # bundles per set of range sums, below which a further set saves no time
 # Assignees of (a bundle sum, a range sum), before and after the deadline. With 15% that never
 # answer, one of 51 range sums has only such assignees in 2.5% of rounds.
-EARLY_ASSIGNEE_COUNTS = (1, 2)
-LATE_ASSIGNEE_COUNTS = (2, 4)
+ASSIGNEE_COUNTS = ((1, 2), (2, 4))
+# With previews, validators' links are the bottleneck, and redundancy costs more than replacement.
+PREVIEW_ASSIGNEE_COUNTS = ((1, 1), (1, 2))
+DOWNLOADER_CANDIDATE_COUNT = 16  # per update; the one with the least loaded link downloads it
 MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
 
 
@@ -66,14 +71,13 @@ class RangeMerge:
         self.total_weight = 0
         self.inputs = MeanInputs()
         self.unfinished_bundle_count = 0
+        self.outputs: list[Sum] = []  # what storage adds
         self._assigner = assigner
         self._registry = registry = assigner.registry
         self._value_count = count = registry.spec.value_count
         self._has_previews = has_previews(registry.parameters, count)
-        # Validators' links are the bottleneck for such updates, so redundancy costs more time than
-        # a replacement.
-        self._late_counts = EARLY_ASSIGNEE_COUNTS if self._has_previews else LATE_ASSIGNEE_COUNTS
-        task_count = max(1, len(registry.keys) * 3 // 4 // self._late_counts[1])
+        self._assignee_counts = PREVIEW_ASSIGNEE_COUNTS if self._has_previews else ASSIGNEE_COUNTS
+        task_count = max(1, len(registry.keys) * 3 // 4 // self._assignee_counts[1][1])
         block_count = -(-count // (min(task_count, MAX_RANGE_COUNT) * PART_ALIGNMENT))
         self._part_length = length = block_count * PART_ALIGNMENT
         self._ranges = [
@@ -87,37 +91,37 @@ class RangeMerge:
         self._update_bundles: dict[int, _Bundle] = {}  # by update index
         self._sum_bundles: dict[Sum, _Bundle] = {}
         self._range_sums: list[Sum] = []
-        self._outputs: list[Sum] = []  # what storage adds
+        self._missing_checksum = 0  # of the weighted updates, less that of `inputs.sums`
+        self._open_outputs: list[Sum] = []
+        self._downloaders: dict[_Bundle, int] = {}  # of unfinished bundles, with previews
+        self._links = Backlog(len(registry.keys))  # with previews
+        self._checked_ms = 0  # when `_downloaders` were last checked
 
     @property
     def levels(self) -> list[list[Sum]]:
         """The sums of the bundles, and those of the ranges."""
         return [list(self._sum_bundles), self._range_sums]
 
-    @property
-    def outputs(self) -> Sequence[Sum]:
-        """The sums that storage adds."""
-        return self._outputs
-
-    def add_update(self, update: RevealedUpdate, committee_index: int) -> None:
+    def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
         """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
-        key = self._assigner.choose_downloader() if self._has_previews else committee_index
+        key = leaf.leaf_index
+        if self._has_previews:
+            self._add_link_load(leaf.assigned_ms, (update.preview or update.blob).size)
+            candidates = self._assigner.list_reliable(DOWNLOADER_CANDIDATE_COUNT)
+            key = min(candidates, key=self._links.end_ms.__getitem__)
         if (bundle := self._open_bundles.get(key)) is None:
             bundle = self._open_bundles[key] = _Bundle(self._cohort)
             self.unfinished_bundle_count += 1
             if self._has_previews:
                 self._open_bundle_sum(bundle, [key]).is_splittable = True
-        bundle.updates.append(update)
-        self._update_bundles[update.update_index] = bundle
-        for task in bundle.sums:
-            task.announce_input(build_update_term(update, self._value_count, 1).source)
-        if self.inputs.total_weight:
-            self._publish_inputs(0)
+                self._downloaders[bundle] = key
+        self._append_update(bundle, update)
+        self._publish_inputs(self.inputs.sums, 0)
 
     def close_wave(self, *, is_after_deadline: bool) -> None:
         """Assign the range sums of the open wave."""
         bundles, self._open_bundles, self._cohort = list(self._open_bundles.values()), {}, Cohort()
-        bundle_count, count = self._late_counts if is_after_deadline else EARLY_ASSIGNEE_COUNTS
+        bundle_count, count = self._assignee_counts[is_after_deadline]
         ranges = self._ranges if len(bundles) > self._joined_vector_count else []
         group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
         cohort = Cohort()
@@ -145,11 +149,13 @@ class RangeMerge:
             if not is_final:
                 return  # a replaced sum would waste too many bytes
             reporters = awaited = ()
+            self._replace_downloaders()
         bundles = [self._update_bundles[update.update_index] for update, _ in weights]
         for bundle, (update, weight) in zip(bundles, weights, strict=True):
             bundle.weights[update.update_index] = weight
             bundle.final_count += is_final
             self.total_weight += weight * is_final
+            self._missing_checksum += update.checksum * weight * is_final
         for bundle in dict.fromkeys(bundles):
             if len(bundle.weights) == len(bundle.updates):
                 self._start_bundle_sum(bundle, reporters, awaited)
@@ -157,30 +163,36 @@ class RangeMerge:
 
     def split_sum(self, task: Sum) -> None:
         """Divide the open sum `task` among several validators, since none has its inputs."""
-        bundle = self._sum_bundles[task]
-        self._close_bundle_sums(bundle)
-        count = min(MAX_SPLIT_COUNT, -(-len(task.terms) // 2))
-        for index in range(count):
-            self._open_bundle_sum(bundle, ()).set_terms(task.terms[index::count])
+        if not self._move_updates(bundle := self._sum_bundles[task]):
+            self._close_bundle_sums(bundle)
+            count = min(MAX_SPLIT_COUNT, -(-len(task.terms) // 2))
+            for index in range(count):
+                self._open_bundle_sum(bundle, ()).set_terms(task.terms[index::count])
 
     def advance_sums(self, finished: Sequence[Sum], *, is_scored: bool) -> None:
         """Pass the newly `finished` sums on to the range sums and to storage."""
         for task in finished:
             if (bundle := self._sum_bundles.get(task)) is not None:
+                self._downloaders.pop(bundle, None)
                 for index, consumer in enumerate(task.consumers):
-                    consumer.announce_input(SumTerm(task, index).build_input())
+                    consumer.announce_input(item := SumTerm(task, index).build_input())
+                    self._add_link_load(consumer.assigned_ms, (item.part or item.blob).size)
                 self._check_bundle(bundle)
-        if self.inputs.total_weight:
-            return
-        done_count = sum(task.entry is not None for task in self._outputs)
-        is_summed = not self.unfinished_bundle_count and done_count == len(self._outputs)
-        total_weight = self.total_weight if is_scored and is_summed else 0
-        if total_weight or done_count > len(self.inputs.sums):
-            self._publish_inputs(total_weight)
+        sums = self.inputs.sums
+        for task in self._open_outputs:
+            if task.entry:
+                sums += (SumTerm(task).build_input(),)
+                self._missing_checksum -= task.entry.checksum
+        self._open_outputs = [task for task in self._open_outputs if not task.entry]
+        is_summed = is_scored and not (self.unfinished_bundle_count or self._open_outputs)
+        is_exact = self._missing_checksum % CHECKSUM_MODULUS == 0  # every update counts once
+        self._publish_inputs(sums, self.total_weight if is_summed and is_exact else 0)
 
     def refresh_inputs(self) -> None:
         """Name the new holders of recomputed sums."""
-        self._publish_inputs(self.inputs.total_weight)
+        tasks = (task for task in self.outputs if task not in self._open_outputs)
+        sums = tuple(SumTerm(task).build_input() for task in tasks)
+        self._publish_inputs(sums, self.inputs.total_weight)
 
     def process_mean(self, entry: MeanEntry, silent_nodes: set[str]) -> None:
         """Keep the first mean of the complete inputs, until its holder is in `silent_nodes`."""
@@ -189,11 +201,53 @@ class RangeMerge:
         if is_needed and is_complete and entry.input_digest == compute_mean_digest(self.inputs):
             self.mean = entry.mean
 
-    def _publish_inputs(self, total_weight: int) -> None:
-        sums = tuple(SumTerm(task).build_input() for task in self._outputs if task.entry)
-        self.inputs = MeanInputs(self.inputs.version + 1, sums, total_weight)
+    def _publish_inputs(self, sums: tuple[SumInput, ...], total_weight: int) -> None:
+        if (sums, total_weight) != (self.inputs.sums, self.inputs.total_weight):
+            self.inputs = MeanInputs(self.inputs.version + 1, sums, total_weight)
         if not total_weight:
             self.mean = None
+
+    def _add_link_load(self, validators: Iterable[int], size: int) -> None:
+        registry = self._registry
+        for validator in validators if self._has_previews else ():
+            transfer_ms = registry.costs.estimate_transfer_ms(size)
+            self._links.add_work(validator, registry.clock_ms, transfer_ms, 0)
+
+    def _append_update(self, bundle: _Bundle, update: RevealedUpdate) -> None:
+        bundle.updates.append(update)
+        self._update_bundles[update.update_index] = bundle
+        for task in bundle.sums:
+            task.announce_input(build_update_term(update, self._value_count, 1).source)
+            self._add_link_load(task.holders, update.blob.size)
+
+    def _replace_downloaders(self) -> None:
+        """Move the updates of unreliable validators, while other bundles can still take them."""
+        if self._checked_ms < self._registry.clock_ms:
+            self._checked_ms = self._registry.clock_ms
+            for bundle, validator in list(self._downloaders.items()):
+                if not (self._assigner.is_reliable(validator) or bundle.sums[0].entry):
+                    self._move_updates(bundle)
+
+    def _move_updates(self, bundle: _Bundle) -> bool:
+        """Move the updates of `bundle` to those without weights, if there are enough of them."""
+        owners = {
+            item: validator
+            for item, validator in self._downloaders.items()
+            if item.terms is None and item is not bundle and self._assigner.is_reliable(validator)
+        }
+        if bundle.group is None or len(owners) < MAX_SPLIT_COUNT:
+            return False
+        for update in bundle.updates:
+            if (weight := bundle.weights.get(update.update_index)) != 0:
+                target = min(owners, key=lambda item: self._links.end_ms[owners[item]])
+                self._append_update(target, update)
+                if weight is not None:
+                    target.weights[update.update_index] = weight
+                    target.final_count += 1
+        self._close_bundle_sums(bundle)
+        bundle.updates, bundle.final_count = [], 0
+        self._check_bundle(bundle)
+        return True
 
     def _open_bundle_sum(
         self, bundle: _Bundle, holders: Sequence[int], spare_holders: Sequence[int] = ()
@@ -212,6 +266,7 @@ class RangeMerge:
             task.layout = task.layout._replace(part_length=self._part_length)
 
     def _close_bundle_sums(self, bundle: _Bundle) -> None:
+        self._downloaders.pop(bundle, None)
         while bundle.sums:
             task = bundle.sums.pop()
             task.close_task()
@@ -252,4 +307,6 @@ class RangeMerge:
                 task.set_terms([SumTerm(item, index) for item in sums])
             else:
                 task.close_task()
-        self._outputs += group.range_sums if sums and group.range_sums else sums
+        outputs = group.range_sums if sums and group.range_sums else sums
+        self.outputs += outputs
+        self._open_outputs += outputs

@@ -60,7 +60,7 @@ def compute_step_losses(steps: list[int], part_losses: list[int]) -> tuple[tuple
 
 
 class StepSearch:
-    """Measures step 0 while the updates are summed, and then every candidate step in parallel.
+    """Measures step 0 while the last wave is scored, and then every candidate step in parallel.
 
     Each part of the step batch has its own vote for each step.
     """

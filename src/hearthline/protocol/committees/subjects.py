@@ -30,7 +30,7 @@ def compute_sum_subject(task: tasks.SumTask) -> Digest:
 
 def compute_mean_digest(inputs: tasks.MeanInputs) -> Digest:
     """Return `MeanEntry.input_digest`, which does not depend on the holders of `inputs`."""
-    sums = [(item.blob.digest, item.start) for item in inputs.sums]
+    sums = sorted((item.blob.digest, item.start) for item in inputs.sums)
     return hash_tagged("mean-inputs", sums, inputs.total_weight)
 
 

@@ -119,13 +119,15 @@ class SumAssigner:
                     self._cursor = index + 1
                     yield validator
 
-    def choose_downloader(self) -> int:
-        """Return the next reliable validator in a rotation, if there is one."""
-        for _ in range(len(self.registry.keys) + 1):
-            self._download_cursor = (self._download_cursor + 1) % len(self.registry.keys)
-            if self.is_reliable(self._order[self._download_cursor]):
+    def list_reliable(self, count: int) -> list[int]:
+        """Return at most `count` reliable validators of a rotation, or else one other."""
+        validators: list[int] = []
+        for _ in range(len(self._order)):
+            self._download_cursor = (self._download_cursor + 1) % len(self._order)
+            validators += filter(self.is_reliable, [self._order[self._download_cursor]])
+            if len(validators) == count:
                 break
-        return self._order[self._download_cursor]
+        return validators or [self._order[0]]
 
     def record_result(self, task: "Sum", author: int, holders: Sequence[str]) -> None:
         """Note that `author` finished `task`, which its earlier assignees have therefore missed."""

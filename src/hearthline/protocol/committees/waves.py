@@ -41,8 +41,8 @@ class Waves:
         """The number of unlocked leaves in closed waves."""
         return sum(map(len, self._unlocked_leaves.values()))
 
-    def add_update(self, update: RevealedUpdate) -> None:
-        """Add `update` to its committee's leaf in the open wave."""
+    def add_update(self, update: RevealedUpdate) -> Leaf:
+        """Add `update` to its committee's leaf in the open wave, and return that leaf."""
         index = self._context.draws.committee_indexes[update.update_index]
         if index not in self._filling_leaves:
             leaf = Leaf(self._context, self.disputes, self._progress, len(self.leaves), index)
@@ -50,6 +50,7 @@ class Waves:
             self.leaves.append(leaf)
         self._filling_leaves[index].add_update(update)
         self.open_update_count += 1
+        return self._filling_leaves[index]
 
     def close_wave(self, *, is_after_deadline: bool = False) -> None:
         """Request the reports on the open wave, if it has updates, and open the next."""

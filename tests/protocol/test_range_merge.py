@@ -1,0 +1,178 @@
+"""The sums after the reveal deadline. `finish_round` checks each model against its updates."""
+
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool, start_hostile_round
+from devtools.simulation.timing import Timing
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.entries import AddAssignees, CloseWave, ReissueTask, SumEntry
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.entries import StorageStopped
+from hearthline.protocol.records import Phase
+from hearthline.scheduler.hedging import BackupPlanner
+from tests.support.committees import (
+    finish_round,
+    list_events,
+    predict_draws,
+    run_until,
+)
+from tests.support.simulation import apply_entry, build_parameters, create_pool
+
+WORKERS = world.build_keys("worker", 200)
+
+
+def create_preview_pool(seed=0, timing=None):
+    parameters = build_parameters(min_preview_update_size=1, reveal_window_ms=30_000)
+    training = replace(parameters.training, shard_sequence_count=16)
+    return SimulatedPool(20, replace(parameters, training=training), seed, timing)
+
+
+def start_round_with_silent_node(pool):
+    """Return the reveal that storage-0 has received, but not logged, when it stops responding."""
+    machine = pool.machine
+    pool.start_round(WORKERS[:60], unrevealed=WORKERS[:10])
+    pool.is_entry_lost = lambda entry: isinstance(entry, StorageStopped)
+    run_until(pool, lambda: machine.time_ms >= machine.get_status().reveal_deadline_ms - 1500)
+    pool.down_storage_nodes.add("storage-0")
+    opening = machine.get_opening()
+    reveals = [world.build_submission(machine.pool_id, opening, key)[1] for key in WORKERS[:10]]
+    return max(reveals, key=lambda item: item.message.body.digest)  # it has the largest gain
+
+
+def test_only_finality_waits_for_a_silent_storage_node():
+    pool = create_pool(20)
+    start_round_with_silent_node(pool)
+    run_until(pool, lambda: pool.machine.get_status().recipe)
+    assert pool.run_until_final(3000) is None
+    assert pool.machine.get_status().phase is Phase.REVEAL
+    timeline_ms = finish_round(pool).diagnostics.timeline_ms
+    assert timeline_ms["final"] == timeline_ms["sealed"]
+
+
+@pytest.mark.parametrize("milestone", ["is_scored", "mean", "step_losses"])
+def test_timely_straggler_gets_a_leaf_and_voids_the_earlier_mean(milestone):
+    pool = create_pool(20)
+    reveal = start_round_with_silent_node(pool)
+    machine, committees = pool.machine, pool.machine.committees
+    run_until(pool, lambda: getattr(committees, milestone))
+    run_until(pool, lambda: machine.get_mean_inputs(1).sums)
+    stale_mean = world.build_mean(1, machine.get_mean_inputs(1))
+    apply_entry(machine, reveal)
+    pool.down_storage_nodes.clear()
+    assert (machine.get_status().mean, machine.get_status().recipe) == (None, None)
+    run_until(pool, lambda: machine.get_mean_inputs(1).total_weight)
+    apply_entry(machine, stale_mean)
+    assert committees.mean is None
+    updates = {item.commit.key: item for item in finish_round(pool).body.updates}
+    assert updates[reveal.message.key].weight
+
+
+def test_provisional_sum_is_replaced_if_a_weight_changes_and_nobody_is_penalized():
+    """The only members whose row check fails report after the sum of the quorum's weights."""
+
+    for seed in range(100):
+        pool = create_pool(7, seed, grace_ms=5000, replays_per_validator=1)
+        draws = predict_draws(pool, 2)
+        checkers = [item for item in range(7) if int(draws.derive_check_seed(0, item)[:4], 16) % 2]
+        if len(checkers) == 2:
+            break
+    pool.start_round(WORKERS[:2], {WORKERS[0]: "false-row"})
+    run_until(pool, lambda: pool.machine.committees.gradient)
+    pool.offline = {pool.validator_keys[item] for item in checkers}
+    merge = pool.machine.committees.merge
+    run_until(pool, lambda: any(item.entry for item in merge.levels[0]))
+    (provisional,) = merge.levels[0]
+    assert not pool.machine.committees.is_scored and not merge.inputs.sums
+    pool.offline = set()
+    body = finish_round(pool).body
+    assert body.updates[0].has_false_row
+    assert body.updates[0].reveal.digest in {item.blob.digest for item in provisional.task.inputs}
+    assert provisional.entry.message not in body.evidence.sums
+    assert all(result.reward and not result.slashed for result in body.validators)
+
+
+def test_unchanged_provisional_sums_are_not_repeated():
+    pool = create_pool(20, grace_ms=2000)
+    pool.start_round(WORKERS[:30])
+    run_until(pool, lambda: pool.machine.committees.gradient)
+    pool.offline = set(pool.validator_keys[:1])
+    timeline_ms = finish_round(pool).diagnostics.timeline_ms
+    assert timeline_ms["leaves_summed"] == timeline_ms["scored"] > timeline_ms["sealed"] + 2000
+
+
+def test_each_update_with_a_preview_is_announced_to_one_validator_when_it_arrives():
+    pool = create_preview_pool()
+    pool.start_round(WORKERS)
+    run_until(pool, lambda: pool.machine.get_status().reveal_count == len(WORKERS))
+    events = [item for item in list_events(pool, tasks.SumInputAnnounced) if not item[1].input.part]
+    assert list(Counter(item.input.blob for _, item in events).values()) == [1] * len(WORKERS)
+    assert max(Counter(key for key, _ in events).values()) <= 2 * len(WORKERS) // 20
+    finish_round(pool)
+
+
+@pytest.mark.parametrize("lead_ms", [5000, 0, None])
+def test_updates_of_a_stopped_downloader_are_divided_among_several_validators(lead_ms):
+    pool = create_preview_pool()
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
+    pool.start_round(WORKERS)
+    machine, key = pool.machine, pool.validator_keys[3]
+    if lead_ms is None:  # it answers every other task
+        run_until(pool, lambda: machine.committees.gradient)
+        pool.is_entry_lost = lambda entry: (
+            isinstance(entry, CloseWave)
+            or (isinstance(entry, SumEntry) and entry.message.key == key)
+        )
+    else:
+        run_until(pool, lambda: machine.time_ms >= machine.get_status().send_by_ms - lead_ms)
+        pool.offline = {key}
+    run_until(pool, lambda: machine.committees.mean)
+    events = list_events(pool, tasks.SumInputAnnounced)
+    blobs = {item.input.blob for owner, item in events if owner == key and not item.input.part}
+    sums = machine.committees.merge.levels[0]
+    counts = [sum(item.blob in blobs for item in task.task.inputs) for task in sums]
+    assert sum(counts) >= 6 and 2 * max(counts) <= sum(counts)
+    finish_round(pool)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_model_is_exact_under_random_scheduler_entries_and_faults(seed):
+    rng, timing = random.Random(seed), Timing(hop_ms=150, bytes_per_ms=10_000)
+    pool = SimulatedPool(20, build_parameters(), seed, timing)
+    pool = create_preview_pool(seed, timing) if seed % 2 else pool
+    strategy = rng.choice(["mixed", "corrupt_model", "stall_selectively", "accuse_workers"])
+    start_hostile_round(pool, strategy, worker_count=80, colluding_share=0.15, paused_share=0)
+    committees = pool.machine.committees
+    end_ms = pool.machine.get_status().reveal_deadline_ms + 8000
+    run_until(pool, lambda: committees.gradient)
+    while pool.machine.time_ms < end_ms and not committees.mean:
+        task_id = rng.choice(committees.attempt.list_sums()).task_id
+        entries = [ReissueTask(1, task_id), AddAssignees(1, task_id, rng.randrange(8))]
+        pool.propose_entry(rng.choice([*entries, CloseWave(1, rng.randrange(8))]))
+        if rng.random() < 0.05:
+            pool.offline = {rng.choice(pool.validator_keys)}
+        if rng.random() < 0.01:
+            pool.down_storage_nodes.add("storage-1")
+        assert pool.run_batch() is None
+    pool.offline = set()
+    record = finish_round(pool)
+    assert record.header.step
+
+
+def test_idle_batches_and_plans_do_not_examine_every_open_leaf(monkeypatch):
+    pool = create_pool(40, grace_ms=60_000)
+    pool.start_round(WORKERS)
+    run_until(pool, lambda: pool.machine.committees.gradient)
+    pool.offline = set(pool.validator_keys[:4])
+    run_until(pool, lambda: pool.machine.time_ms > 20_000)
+    counts = Counter()
+    for owner, name in ((Leaf, "advance_leaf"), (BackupPlanner, "count_backups")):
+        monkeypatch.setattr(owner, name, lambda *_, name=name: counts.update([name]))
+    assert pool.run_until_final(1000) is None
+    unlocked_count = pool.machine.committees.attempt.waves.unlocked_count
+    assert unlocked_count >= 20 and counts["advance_leaf"] == 0
+    assert counts["count_backups"] <= 3 * unlocked_count  # in 20 plans
