@@ -142,7 +142,7 @@ async def test_reveal_with_other_gains_than_the_committed_ones_is_refused(
 @pytest.mark.parametrize("fault", ["pause_node", "kill_node"])
 async def test_worker_leaves_a_failed_home(cluster, fault):
     home = await cluster.create_home("storage-0")
-    await open_round(cluster, home)
+    await open_round(cluster, home, commit_window_ms=100_000)
     getattr(cluster.processes, fault)("storage-0")
     messages, _ = await reserve_submission(cluster, home)
     assert (await home.submit_commit(messages.commit_request)).body.kind == "commit"

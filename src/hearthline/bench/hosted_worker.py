@@ -224,8 +224,7 @@ class HostedWorker:
         lateness_s = _MAX_LATENESS_S * rng.random() ** 3
         while True:
             await watcher.wait_for_anchor(round_number, "reveal_deadline", lateness_s)
-            await watcher.refresh_status()
-            status = watcher.status
+            status = await watcher.coordinator.get_status()
             if status.round_number > round_number or status.now_ms > status.reveal_deadline_ms:
                 return
             await asyncio.sleep(_STATUS_INTERVAL_S)

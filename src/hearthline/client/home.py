@@ -2,13 +2,13 @@
 
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import aiohttp
 from msgspec.json import Decoder
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.home_transport import HomeTransport
+from hearthline.client.home_transport import HomeTransport, ResultT
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_reveals import RevealUpload
@@ -31,6 +31,7 @@ MAX_FORWARDED_ITEMS_SIZE = 2**18
 
 # How long a poll lasts beyond the next deadline. A silent home costs this and a response timeout.
 _OVERTIME_WAIT_MS = 1000
+_QUEUE_DELAY_SHARE = 0.02  # a second home can then still meet the draw, at 5% of the window
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 _PUBLICATION_DECODER = Decoder(_PublicationResponse)
@@ -78,11 +79,11 @@ class HomeClient(HomeTransport):
 
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
-        return await self.send_request("/v1/reservations", _SLOT_DECODER.decode, message)
+        return await self._post_message("/v1/reservations", _SLOT_DECODER.decode, message)
 
     async def submit_commit(self, message: CommitRequest) -> Signed[Receipt]:
         """Store the declarations and log the commit. A retry returns the same receipt."""
-        return await self.send_request("/v1/commits", _RECEIPT_DECODER.decode, message)
+        return await self._post_message("/v1/commits", _RECEIPT_DECODER.decode, message)
 
     def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:
         """Return the upload of an update, after `wait_for_commit_close`."""
@@ -130,7 +131,7 @@ class HomeClient(HomeTransport):
         for start in range(0, len(indexes), page_length):
             page = list(map(int, indexes[start : start + page_length]))
             pages.append(
-                await self.send_request(path, bytes, ItemsRequest(offset, item_size, page))
+                await self._post_message(path, bytes, ItemsRequest(offset, item_size, page))
             )
         return b"".join(pages)
 
@@ -140,6 +141,14 @@ class HomeClient(HomeTransport):
         with contextlib.suppress(RefusedError):
             return await home.fetch_blob(BlobRef(blob.digest, blob.size), is_popular=True)
         return await self.storage.fetch_blob(blob, is_popular=True)
+
+    async def _post_message(
+        self, path: str, decode: Callable[[bytes], ResultT], message: object
+    ) -> ResultT:
+        """Wait for a busy home in proportion to the time until the commit deadline."""
+        deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
+        delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
+        return await self.send_request(path, decode, message, queue_delay_s=delay_s)
 
     def _choose_wait_ms(self) -> int:
         if (status := self.latest_status) is None:

@@ -83,14 +83,20 @@ class HomeTransport:
         decode: Callable[[bytes], ResultT],
         message: object = None,
         wait_ms: int = 0,
+        queue_delay_s: float = 0.0,
     ) -> ResultT:
-        """GET `path`, or POST `message` to it, until a node answers or refuses for good."""
+        """GET `path`, or POST `message` to it, until a node answers or refuses for good.
+
+        `queue_delay_s` extends the timeout of a request that all workers send at the same time.
+        """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + _WARNING_INTERVAL_S
         timeout_count = failure_count = 0
         while True:
             node = self.list_nodes()[0]
-            timeout_s = RESPONSE_TIMEOUT_S * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
+            timeout_s = queue_delay_s + RESPONSE_TIMEOUT_S * 2 ** min(
+                timeout_count, _MAX_DOUBLING_COUNT
+            )
             try:
                 return decode(await self._fetch_body(node, path, body, wait_ms / 1000, timeout_s))
             except REQUEST_ERRORS as error:
