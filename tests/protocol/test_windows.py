@@ -87,10 +87,17 @@ def test_storage_outage_extends_the_window_only_before_the_send_by_time(lead_ms,
     assert record.header.extension_ms == expected_ms
 
 
+def test_storage_outage_extends_the_commit_window_because_commits_need_storage():
+    heartbeats = silence_nodes(dict.fromkeys(NAMES[2:], 2000), duration_ms=20_000)
+    extensions = run_until_final(open_round(), heartbeats).header.extensions
+    assert extensions == (Extension(Phase.COMMIT, ExtensionCause.NO_WRITE_QUORUM, 20_000),)
+
+
 def test_commit_is_late_after_a_log_gap_that_began_after_the_send_by_time():
     machine = open_round()
     while machine.time_ms < COMMIT_DEADLINE_MS - TICK_MS:
-        machine.apply_batch(Batch(machine.time_ms + TICK_MS, []))
+        heartbeats = [HeartbeatEntry(name, machine.time_ms) for name in NAMES]
+        machine.apply_batch(Batch(machine.time_ms + TICK_MS, heartbeats))
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
     (outcome,) = machine.apply_batch(Batch(machine.time_ms + 10_000, [commit])).outcomes
     assert outcome.code is ErrorCode.COMMIT_LATE

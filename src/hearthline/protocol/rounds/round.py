@@ -218,9 +218,8 @@ class Round:
 
     def describe_delay(self) -> str | None:
         """Return what the round is waiting for, other than a deadline."""
-        if self.phase is Phase.COMMIT:
-            return None
-        if missing_quorum := self.windows.describe_missing_quorum():
+        missing_quorum = self.windows.describe_missing_quorum()
+        if missing_quorum or self.phase is Phase.COMMIT:
             return missing_quorum
         if self.submissions.is_sealed:
             return self.committees.describe_delay() or "storage nodes to store the model"

@@ -104,16 +104,22 @@ class Windows:
         return False
 
     def _process_storage_health(self, start_ms: int, end_ms: int) -> None:
-        """Stop the countdown of the reveal window while no reveal can be stored."""
-        commit_ms = self.deadlines.commit_deadline_ms
+        """Stop the countdown of a window while no declarations or reveal can be stored."""
+        parameters, commit_ms = self._parameters, self.deadlines.commit_deadline_ms
+        phase, opened_ms, send_by_ms = Phase.REVEAL, commit_ms, self.deadlines.send_by_ms
         if end_ms <= commit_ms:
-            return
+            if not self._rules.commits_declarations:
+                return
+            phase, opened_ms = Phase.COMMIT, commit_ms - parameters.commit_window_ms
+            send_by_ms = commit_ms - compute_retry_margin_ms(
+                parameters, parameters.commit_window_ms
+            )
         has_write_quorum = not self._count_missing_nodes()
         if not has_write_quorum:
             if self._had_write_quorum:  # the outage began with the last heartbeat
-                start_ms = max(commit_ms, start_ms - self._parameters.storage_timeout_ms)
-            if start_ms <= self.deadlines.send_by_ms:
-                self._stop_countdown(Phase.REVEAL, ExtensionCause.NO_WRITE_QUORUM, start_ms, end_ms)
+                start_ms = max(opened_ms, start_ms - parameters.storage_timeout_ms)
+            if start_ms <= send_by_ms:
+                self._stop_countdown(phase, ExtensionCause.NO_WRITE_QUORUM, start_ms, end_ms)
         self._had_write_quorum = has_write_quorum
 
     def _stop_countdown(
