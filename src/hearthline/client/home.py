@@ -30,8 +30,10 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 MAX_FORWARDED_ITEMS_SIZE = 2**18
 
 # How long a poll lasts beyond the next deadline. A silent home costs this and a response timeout.
-_OVERTIME_WAIT_MS = 1000
-_QUEUE_DELAY_SHARE = 0.02  # a second home can then still meet the draw, at 5% of the window
+_OVERTIME_WAIT_MS = 2000
+# All workers reserve at once. Leaving a home that is only busy would add to every node's load.
+_QUEUE_DELAY_SHARE = 0.25
+_MAX_QUEUE_DELAY_S = 15.0
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 _PUBLICATION_DECODER = Decoder(_PublicationResponse)
@@ -100,21 +102,24 @@ class HomeClient(HomeTransport):
         return receipt
 
     async def wait_for_mean(self, round_number: int) -> bytes:
-        """Return the round's mean, not verified; `not_found` if the round ends without it."""
+        """Return the round's mean, not verified. Refused if there is none, or no node answers."""
         while True:
             wait_ms = self._choose_wait_ms()
             path = f"/v1/means/{round_number}?wait_ms={wait_ms}"
-            if data := await self.send_request(path, bytes, wait_ms=wait_ms):
+            if data := await self.send_request(path, bytes, wait_ms=wait_ms, has_fallback=True):
                 return data
 
     async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:
         """Wait until the round is final; `not_found` if a restore skipped it."""
         query = f"round_number={round_number}&key={key}"
-        while True:
-            response = await self._fetch_publication(query, self._choose_wait_ms())
-            if response.publication is not None:
-                break
-        if (worker := response.worker) is None:  # an earlier or a skipped round
+        response: _PublicationResponse = PublicationResponse(0, None, None)
+        with contextlib.suppress(RefusedError):  # every node has failed
+            while response.publication is None:
+                response = await self._fetch_publication(
+                    query, self._choose_wait_ms(), has_fallback=True
+                )
+        # A home has no result of an earlier or a skipped round.
+        if response.publication is None or (worker := response.worker) is None:
             return await self._coordinator.wait_for_statement(round_number, key)
         publication = response.publication.body
         header = (publication.header, publication.header_signature)
@@ -148,7 +153,9 @@ class HomeClient(HomeTransport):
         """Wait for a busy home in proportion to the time until the commit deadline."""
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
         delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
-        return await self.send_request(path, decode, message, queue_delay_s=delay_s)
+        return await self.send_request(
+            path, decode, message, queue_delay_s=min(delay_s, _MAX_QUEUE_DELAY_S)
+        )
 
     def _choose_wait_ms(self) -> int:
         if (status := self.latest_status) is None:
@@ -157,9 +164,13 @@ class HomeClient(HomeTransport):
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
         return min(max(0, deadline_ms - self.get_pool_time_ms()) + _OVERTIME_WAIT_MS, MAX_WAIT_MS)
 
-    async def _fetch_publication(self, query: str, wait_ms: int) -> _PublicationResponse:
+    async def _fetch_publication(
+        self, query: str, wait_ms: int, has_fallback: bool = False
+    ) -> _PublicationResponse:
         path, send_ms = f"/v1/publication?{query}&wait_ms={wait_ms}", get_monotonic_ms()
-        response = await self.send_request(path, self._decode_publication, wait_ms=wait_ms)
+        response = await self.send_request(
+            path, self._decode_publication, wait_ms=wait_ms, has_fallback=has_fallback
+        )
         if response.publication is None:
             return response
         status = response.publication.body.status

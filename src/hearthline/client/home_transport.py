@@ -84,10 +84,12 @@ class HomeTransport:
         message: object = None,
         wait_ms: int = 0,
         queue_delay_s: float = 0.0,
+        has_fallback: bool = False,
     ) -> ResultT:
         """GET `path`, or POST `message` to it, until a node answers or refuses for good.
 
         `queue_delay_s` extends the timeout of a request that all workers send at the same time.
+        With `has_fallback`, this raises `unavailable` once every node has failed.
         """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + _WARNING_INTERVAL_S
@@ -110,8 +112,10 @@ class HomeTransport:
             if not has_timed_out:
                 await asyncio.sleep(compute_backoff_s(failure_count))
             timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
-            if failure_count % len(self._nodes) == 0:  # the operator may have replaced all nodes
-                with contextlib.suppress(TimeoutError):
+            if failure_count % len(self._nodes) == 0:
+                if has_fallback:
+                    raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
+                with contextlib.suppress(TimeoutError):  # the operator may have replaced them all
                     async with asyncio.timeout(RESPONSE_TIMEOUT_S):
                         self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
 
