@@ -13,11 +13,12 @@ from hearthline.protocol.arithmetic.merge import (
     compute_mean,
 )
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, CHECKSUM_MODULUS, compute_checksum
-from hearthline.protocol.committees.tasks import SumTask
+from hearthline.protocol.committees.tasks import MeanInputs, SumInput, SumTask
 from hearthline.protocol.crypto import compute_digest, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.disk import Disk
+from hearthline.storage.joins import iterate_mean_blocks
 from hearthline.storage.sums import MAX_UNCHECKED_UPLOADS, SumWriter
 from tests.support.storage_cluster import run_cluster, wait_until
 
@@ -91,6 +92,23 @@ async def test_parts_of_a_sum_have_checksums_that_add_up_and_are_read_singly(clu
         assert checksum == compute_checksum(seed, expected, start + offset)
     with pytest.raises(RefusedError, match="corrupt"):
         await cluster.create_client(timeout_s=0).fetch_part(entry.blob, replace(part, offset=1))
+
+
+def test_range_sums_of_any_width_are_joined_exactly_unless_a_file_is_corrupt(tmp_path):
+    rng, count, weight = np.random.default_rng(0), 3 * BLOCK_LENGTH + 5, 2**20 + 1
+    waves = [rng.integers(-limit, limit, count) for limit in (2**10, 2**30, 2**33)]
+    sums, paths = [], []
+    for values in waves:
+        for start, end in ((2 * BLOCK_LENGTH, count), (0, 2 * BLOCK_LENGTH)):
+            blob = write_to_store(tensors.encode_sum(values[start:end]), tmp_path)
+            sums.append(SumInput(blob, start, end - start))
+            paths.append(tmp_path / blob.digest)
+    inputs = MeanInputs(1, tuple(sums), weight)
+    expected = compute_mean(sum(waves), weight).tobytes()
+    assert b"".join(iterate_mean_blocks(inputs, paths, count)) == expected
+    paths[3].write_bytes(paths[3].read_bytes()[:-4] + bytes(4))
+    with pytest.raises(RefusedError, match="corrupt"):
+        list(iterate_mean_blocks(inputs, paths, count))
 
 
 async def test_model_is_built_while_a_builder_is_paused(cluster):

@@ -39,7 +39,7 @@ class StubbedThreads:
     def reserve_executor(self, priority):
         return contextlib.nullcontext(self)
 
-    async def run_job(self, function, adapter, tokens):
+    async def run_job(self, function, adapter, tokens, priority):
         return tokens.sum() / LOSS_SCALE
 
     async def call_with_scorer(self, score_updates, function, requests=None):

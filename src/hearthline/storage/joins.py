@@ -5,6 +5,7 @@ import itertools
 import logging
 from collections.abc import AsyncIterator, Iterator
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -125,23 +126,8 @@ class MeanJoiner:
 
     async def _build_mean(self, round_number: int, inputs: MeanInputs) -> BlobRef:
         context, store, spec = self._context, self._context.store, self._context.genesis.model
-        readers = {}
-        for index, item in enumerate(inputs.sums):
-            path, count = store.get_whole_file(item.blob.digest), item.value_count
-            dtype = find_sum_dtype(count, item.blob.size)
-            readers[index, range(item.start, item.start + count)] = iterate_blocks(
-                path, item.blob, dtype, count, PART_ALIGNMENT
-            )
-
-        def iterate_means() -> Iterator[bytes]:
-            for start in range(0, spec.value_count, PART_ALIGNMENT):
-                total = np.zeros(min(PART_ALIGNMENT, spec.value_count - start), np.int64)
-                for (_, coordinates), blocks in readers.items():
-                    if start in coordinates:
-                        total += next(blocks)
-                yield compute_mean(total, inputs.total_weight).tobytes()
-
-        means = iterate_means()
+        paths = [store.get_whole_file(item.blob.digest) for item in inputs.sums]
+        means = iterate_mean_blocks(inputs, paths, spec.value_count)
         with store.disk.create_partial_file(0) as file:
             chunk = build_mean_header(spec)[0]
             while chunk:
@@ -151,3 +137,18 @@ class MeanJoiner:
                 chunk = await store.disk.run_computation(step)
             mean = await store.add_file(file, Location(BlobKind.RELAYED, round_number))
         return replace(mean, holders=(context.name,))
+
+
+def iterate_mean_blocks(inputs: MeanInputs, paths: list[Path], value_count: int) -> Iterator[bytes]:
+    """Yield the values of the mean of `inputs`, whose sums are at `paths`. Each step blocks."""
+    readers = []
+    for item, path in zip(inputs.sums, paths, strict=True):
+        dtype = find_sum_dtype(item.value_count, item.blob.size)
+        blocks = iterate_blocks(path, item.blob, dtype, item.value_count, PART_ALIGNMENT)
+        readers.append((range(item.start, item.start + item.value_count), blocks))
+    for start in range(0, value_count, PART_ALIGNMENT):
+        total = np.zeros(min(PART_ALIGNMENT, value_count - start), np.int64)
+        for coordinates, blocks in readers:
+            if start in coordinates:
+                total += next(blocks)
+        yield compute_mean(total, inputs.total_weight).tobytes()

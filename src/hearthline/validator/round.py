@@ -64,11 +64,9 @@ class ValidatorRound:
         self._auditor = auditor
         self._initial_token_count = context.threads.token_count
         self._group = asyncio.TaskGroup()
+        self._has_previews = has_previews(opening.parameters, self.spec.value_count)
         self._sums = SumComputer(
-            self.spec,
-            self.downloads,
-            self._group,
-            has_previews=has_previews(opening.parameters, self.spec.value_count),
+            self.spec, self.downloads, self._group, has_previews=self._has_previews
         )
         self._measurer = self._create_measurer()
         self._scorer_task: asyncio.Task[None] | None = None
@@ -235,7 +233,9 @@ class ValidatorRound:
             tokens = np.split(await batch, task.part_count)[task.part_index]
         count, priority = len(threads.executors), Priority.VOTE
         if isinstance(task, tasks.StepTask) and not task.step:
-            count, priority = max(count, len(tokens) // BASELINE_JOB_SIZE), Priority.BASELINE
+            priority = Priority.BASELINE
+            if not self._has_previews:  # each job merges the adapter, which is slow for a large one
+                count = max(count, len(tokens) // BASELINE_JOB_SIZE)
         parts = np.array_split(tokens, min(len(tokens), count))
         jobs = [
             threads.run_job(compute_merged_loss, adapter, part, priority=priority) for part in parts
@@ -251,7 +251,7 @@ class ValidatorRound:
             opening.parameters, len(opening.validators), commit_count
         )
         _, size = build_update_header(self.spec, opening.procedure.shard_sequence_count)
-        if has_previews(opening.parameters, self.spec.value_count):
+        if self._has_previews:
             size = compute_preview_size(self.spec, opening.procedure.shard_sequence_count)
         gradients_size = compute_row_gradients_size(self.spec, (await self.fetch_challenge()).rules)
         await self._buffers.reserve_memory(count * size + len(commits) * gradients_size)
