@@ -60,7 +60,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     min_preview_update_size: Annotated[
         int, describe_setting("Update size, in bytes, from which committees read 4-bit previews.")
     ] = 16_000_000
-    merge_fan_in: Annotated[int, describe_setting("Inputs per inner sum task.", 2, 1000)] = 8
+    merge_fan_in: Annotated[
+        int, describe_setting("Whole sums per wave that storage adds, at most.", 2, 1000)
+    ] = 8
     step_candidates: Annotated[
         tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],
         Meta(

@@ -188,7 +188,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     waiting_for: str | None
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     is_overdue: bool = False  # the operator may abandon the round
-    mean: BlobRef | None = None  # of the open round once it is summed; a new attempt may change it
+    mean: BlobRef | None = None  # of the open round once it is summed; it may change until finality
     gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
 
     @property
