@@ -151,7 +151,8 @@ def test_stored_version_2_pool_verifies_and_vests_its_pending_pay(tmp_path):
         with pytest.raises(HearthlineError, match="pool upgrade"):
             invoke_json("pool", "resume", pool.path)
         changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
-        assert [change["name"] for change in changes] == ["parameters.max_rounds"]
+        names = {change["name"].rpartition(".")[2] for change in changes}
+        assert names == {"max_rounds", "evaluation_budget", "audit_tolerance"}
         assert invoke_json("pool", "apply", pool.path) == []
         upgraded_status, last_round = invoke_json("status", url)["status"], status["round_number"]
         assert (status["protocol_version"], upgraded_status["protocol_version"]) == (2, 3)

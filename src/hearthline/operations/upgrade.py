@@ -1,5 +1,6 @@
 """Moves a paused pool of an earlier release to the current protocol version."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 
@@ -19,10 +20,16 @@ from hearthline.operations.init import (
     fit_gradient_batch_count,
     fit_quorum_size,
 )
+from hearthline.operations.pay_defaults import fit_replay_count
 from hearthline.operations.progress import ProgressReporter
-from hearthline.pool.config_editing import locate_parameter, override_parameters, upgrade_config
+from hearthline.pool.config_editing import (
+    locate_parameter,
+    override_parameters,
+    upgrade_config,
+    write_parameters,
+)
 from hearthline.pool.directory import PoolDirectory
-from hearthline.protocol.entries import SetProtocolVersion, UpgradeProtocol
+from hearthline.protocol.entries import SetParameters, SetProtocolVersion, UpgradeProtocol
 from hearthline.protocol.genesis import Configuration, count_training_sequences
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
@@ -32,6 +39,8 @@ _SAMPLE_TOKEN_COUNT = 2**21
 _RECENT_ROUND_COUNT = 100
 _TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate")
 _GENERATED_VALIDATOR_COUNT = 3  # by `init` of release 0.1.0
+_VERSION_2_AUDIT_TOLERANCE = 0.003  # the default
+_EVALUATION_BUDGET_FACTOR = 32 / 25  # of the defaults: a row check costs 3 passes instead of 2
 
 
 class UpgradeResult(msgspec.Struct, frozen=True):
@@ -62,12 +71,31 @@ async def upgrade_pool(
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
         override_parameters(previous, assignments)  # refuses a bad one before anything is logged
-        await connection.append_entry(SetProtocolVersion(PROTOCOL_VERSION))
-        # Only version 3 keeps the parameters under which pending pay was earned.
+        await _upgrade_version_2(connection, pool, previous)
         await apply_assignments(connection, pool, assignments)
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
     tables = msgspec.to_builtins([previous, await coordinator.get_parameters()])
     return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
+
+
+async def _upgrade_version_2(
+    connection: Connection, pool: PoolDirectory, previous: Parameters
+) -> None:
+    """Log the upgrade, with the parameters that keep the pool's capacity and leave time free."""
+    budget = math.ceil(previous.scoring.evaluation_budget * _EVALUATION_BUDGET_FACTOR)
+    assignments = [f"scoring.evaluation_budget={budget}"]
+    if previous.audit_tolerance == _VERSION_2_AUDIT_TOLERANCE:
+        assignments.append(f"audit_tolerance={Parameters().audit_tolerance}")
+    batch_sequence_count = pool.genesis.model.batch_sequence_count
+    fitted = fit_replay_count(previous, batch_sequence_count, previous.evaluation_time_ms)
+    if fitted != previous and previous.replays_per_validator == Parameters().replays_per_validator:
+        assignments.append(f"replays_per_validator={fitted.replays_per_validator}")
+    parameters = override_parameters(previous, assignments)
+    write_parameters(pool.config_path, assignments)
+    # In this order, because only version 3 keeps the parameters under which pending pay was earned.
+    upgrade = (SetProtocolVersion(PROTOCOL_VERSION), SetParameters(parameters))
+    for outcome in await connection.coordinator.append_entries(upgrade):
+        outcome.raise_refusal()
 
 
 async def _upgrade_version_1(
