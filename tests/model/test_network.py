@@ -1,5 +1,6 @@
 """The model boundary against PEFT, on several architectures; conversions; bad options."""
 
+import dataclasses
 import json
 import math
 
@@ -13,16 +14,20 @@ from msgspec.structs import replace
 from hearthline.model.adapter import (
     build_lora_config,
     compute_update_norm,
+    dequantize_update,
     flatten_adapter,
     quantize_update,
     set_peft_adapter,
     unflatten_adapter,
 )
+from hearthline.model.effects import DivergenceEstimator
 from hearthline.model.network import MAX_LOSS, Network, load_base_model
 from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
+from hearthline.model.scorer import compute_gain_gradient
+from hearthline.model.updates import measure_row_gains
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring.measurements import LOSS_SCALE
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_UNIT
 from tests.support.scoring import calibrate_round, get_tiny_round
 
 SIZES = {"vocab_size": 256, "hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 2}
@@ -46,7 +51,31 @@ def save_model(directory, architecture, **fields):
     transformers.AutoModelForCausalLM.from_config(config).save_pretrained(directory)
 
 
+def check_shared_passes(scoring_round):
+    """Compare the row gains and divergences of shared passes with those of separate ones."""
+    network, adapter, tokens = scoring_round.network, scoring_round.adapter, scoring_round.batch[:3]
+    updates = list(np.random.default_rng(0).integers(-900, 900, (5, len(adapter)), np.int16))
+    gradients = np.stack([compute_gain_gradient(network, adapter, row[None]) for row in tokens])
+    gains = measure_row_gains(network, adapter, updates[0], tokens) * (ROW_GAIN_UNIT / LOSS_SCALE)
+    expected = -gradients @ dequantize_update(network.spec, updates[0])
+    assert gains == pytest.approx(expected, rel=1e-3, abs=1e-6)
+    estimator = DivergenceEstimator(network, adapter, tokens[:2])
+    expected = [estimator.measure_divergence(values) for values in updates]
+    assert estimator.measure_divergences(updates) == pytest.approx(expected, rel=1e-3)
+    return estimator.batch_size
+
+
+def test_layer_that_gets_reordered_tokens_shares_no_pass():
+    scoring_round = dataclasses.replace(get_tiny_round())
+    assert check_shared_passes(scoring_round) == 4
+    layer = scoring_round.network.layers[0][0]
+    layer.register_forward_pre_hook(lambda _layer, inputs: inputs[0].transpose(0, 1))
+    layer.register_forward_hook(lambda _layer, _inputs, outputs: outputs.transpose(0, 1))
+    assert check_shared_passes(scoring_round) == 1
+
+
 def check_loss_and_gradient(scoring_round):
+    check_shared_passes(scoring_round)
     spec, tokens = scoring_round.spec, scoring_round.batch[:5]
     adapter = 0.02 * np.random.default_rng(0).standard_normal(spec.value_count, np.float32)
     base = load_base_model(scoring_round.base_directory)

@@ -84,8 +84,11 @@ class RowChecks:
             try:
                 if commit.check_seed not in self._revealed_seeds:
                     await self._precompute_commit(commit)
-            except (RefusedError, OSError) as error:  # including a timeout and a full disk
+            except (RefusedError, TimeoutError) as error:
                 _logger.warning("checking %s only on arrival: %r", commit.shard.worker, error)
+            except OSError as error:
+                _logger.warning("cannot keep row gradients, so checks start on arrival: %s", error)
+                return
 
     async def _precompute_commit(self, commit: AssignedCommit) -> None:
         (adapter, rules), seed = await self._fetch_inputs(), commit.check_seed
