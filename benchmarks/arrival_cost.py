@@ -71,6 +71,7 @@ async def measure_round(live_pool, arguments):
             round_.files[f"worker-{index}"] = encode_update(round_.spec, values, row_gains)
         await round_.open_round()
         await asyncio.gather(*map(round_.send_commit, round_.files))
+        assert not any(round_.refusals.values()), set(round_.refusals.values())
         samples = [get_cpu_s(process)]
         status = await connection.coordinator.get_status()
         while status.phase == "commit":

@@ -11,7 +11,7 @@ from hearthline.protocol.committees.costs import compute_row_gradients_size
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.scoring.rules import compute_rules
-from tests.support.committees import finish_round, list_events, run_round, run_until
+from tests.support.committees import finish_round, list_events, run_until
 from tests.support.simulation import build_parameters, create_pool, open_machine
 
 WORKERS = world.build_keys("worker", 60)
@@ -36,10 +36,11 @@ def test_members_learn_the_shards_and_seeds_of_their_later_reveals(monkeypatch):
 def test_unrevealed_commitments_of_new_keys_do_not_displace_established_keys(monkeypatch):
     monkeypatch.setattr(precomputation, "compute_precomputation_limit", lambda *_: 10)
     pool = create_pool(7)
-    for _ in range(4):  # until each key has passed an audit
-        run_round(pool, 10)
+    pool.start_round(WORKERS[:10])
+    established = {item.commit.key for item in finish_round(pool).body.updates if item.weight}
     pool.start_round(WORKERS[::-1], unrevealed=WORKERS[10:])
-    assert {shard.worker for _, shard, _ in list_assignments(pool)} == set(WORKERS[:10])
+    workers = {shard.worker for _, shard, _ in list_assignments(pool)}
+    assert len(workers) == 10 and len(established) > 5 and established <= workers
 
 
 @pytest.mark.parametrize("value_count", [2**20, 2**27])

@@ -20,6 +20,7 @@ from hearthline.protocol.parameters import Parameters
 
 MAX_ROW_MARGIN_PERCENT = 13  # about a quarter of the excess that the shard test requires
 
+_MARGIN_FACTOR = 2400  # eight standard errors, in percent
 _GROUP_LENGTH = 64  # values that share a scale
 _GROUP_COUNT = 4096  # per chunk
 CHUNK_LENGTH = _GROUP_COUNT * _GROUP_LENGTH
@@ -43,7 +44,12 @@ def compute_row_margin_percent(parameters: Parameters, value_count: int) -> int:
 
     The measured RMS error is 1 to 3 times sqrt(shard_sequence_count / value_count) spreads.
     """
-    return 1 + isqrt(2400**2 * parameters.training.shard_sequence_count // value_count)
+    return 1 + isqrt(_MARGIN_FACTOR**2 * parameters.training.shard_sequence_count // value_count)
+
+
+def compute_max_previewed_shard(value_count: int) -> int:
+    """Return the largest `shard_sequence_count` whose margin is within MAX_ROW_MARGIN_PERCENT."""
+    return (MAX_ROW_MARGIN_PERCENT**2 * value_count - 1) // _MARGIN_FACTOR**2
 
 
 def has_previews(parameters: Parameters, value_count: int) -> bool:

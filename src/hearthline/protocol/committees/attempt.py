@@ -8,6 +8,7 @@ from msgspec import UNSET
 from hearthline.protocol.committees.audits import Audits
 from hearthline.protocol.committees.baseline import BaselineCollector
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
+from hearthline.protocol.committees.costs import count_gradient_tokens
 from hearthline.protocol.committees.gradients import GradientPool
 from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
 from hearthline.protocol.committees.merge_tree import MergeTree
@@ -199,7 +200,10 @@ class Attempt:
         context.gradient = gradient
         event = ScoringStarted(gradient, context.score_batches[0])
         registry.publish_event(range(len(registry.keys)), event)
-        preparation_ms = registry.costs.estimate_compute_ms(context.rules.shared_token_count)
+        token_count = context.rules.shared_token_count
+        if registry.opening.protocol_rules.has_gradient_row_checks:
+            token_count += count_gradient_tokens(registry.spec)  # a started job is not interrupted
+        preparation_ms = registry.costs.estimate_compute_ms(token_count)
         context.backlog.delay_passes(registry.clock_ms + context.download_ms + preparation_ms)
 
     def _score_leaves(self, advanced_leaves: list[Leaf]) -> None:

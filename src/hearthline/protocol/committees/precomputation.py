@@ -83,14 +83,23 @@ class Precomputation:
             seed_count += len(commits)
 
     def is_precomputed(self, validator: int, update_index: int, backlog: Backlog) -> bool:
-        """Return whether even the slowest supported validator has the update's gradients by now.
+        """Return whether even the slowest supported validator has the update's gradients by now."""
+        position = self._positions.get(validator, {}).get(update_index)
+        return position is not None and self._has_computed(validator, position + 1, backlog)
 
-        It starts after the pooled gradient and the evaluation vote, and serves arrivals first.
-        """
-        registry, position = self._registry, self._positions.get(validator, {}).get(update_index)
-        if position is None or backlog.start_ms is None:
+    def may_be_running(self, validator: int, backlog: Backlog) -> bool:
+        """Return whether an arrival may still have to wait for one commitment's gradients."""
+        count = len(self._positions.get(validator, ()))
+        return count > 0 and not self._has_computed(validator, count, backlog)
+
+    def _has_computed(self, validator: int, commit_count: int, backlog: Backlog) -> bool:
+        """The work starts after the pooled gradient and the evaluation, and yields to arrivals."""
+        if backlog.start_ms is None:
             return False
-        token_count = _SLOWDOWN_FACTOR * (position + 1) * self._row_token_count
+        registry, token_count = (
+            self._registry,
+            _SLOWDOWN_FACTOR * commit_count * self._row_token_count,
+        )
         work_ms = registry.costs.estimate_compute_ms(registry.spec.batch_token_count + token_count)
         start_ms = max(backlog.start_ms, self._published_ms)
         return registry.clock_ms >= start_ms + work_ms + backlog.total_compute_ms[validator]
