@@ -17,7 +17,9 @@ const COUNTDOWN_INTERVAL_MS = 200;
 const CHART_ROUND_COUNT = 1000;
 const TABLE_ROUND_COUNT = 10;
 
-const INITIAL_STATE = { pool: null, status: null, totals: null, receivedAt: 0, opening: null, headers: [] };
+const INITIAL_STATE = {
+  pool: null, status: null, totals: null, tree: null, receivedAt: 0, opening: null, headers: [],
+};
 const state = { ...INITIAL_STATE, historyId: null };
 
 async function refreshDashboard() {
@@ -37,11 +39,18 @@ async function refreshDashboard() {
   if (openingNumber !== (state.opening?.round_number ?? 0)) {
     state.opening = await fetchJson(`rounds/${openingNumber}/opening`);
   }
-  Object.assign(state, { status, totals, receivedAt });
+  Object.assign(state, { status, totals, tree, receivedAt });
   renderStatus(state);
-  renderHeaders(state.headers);
-  renderTreePanels(tree, state.opening, state.pool.genesis.model, state.headers.at(-1)?.round_number);
+  renderOverview(state);
   await renderRoute({ ...state });
+}
+
+function renderOverview({ pool, headers, tree, opening }) {
+  const overview = document.getElementById("overview");
+  overview.hidden = location.hash !== "";
+  if (overview.hidden) return; // a hidden chart has no width
+  renderHeaders(headers);
+  renderTreePanels(tree, opening, pool.genesis.model, headers.at(-1)?.round_number);
 }
 
 // A coordinator without a quorum still answers this, so it has its own loop.
@@ -143,7 +152,10 @@ document.getElementById("lookup").addEventListener("submit", (event) => {
 document.querySelector("header nav").addEventListener("click", ({ target }) => {
   if (target.href === location.href) navigateTo(location.hash);
 });
-addEventListener("hashchange", () => navigateTo(location.hash));
+addEventListener("hashchange", () => {
+  if (state.status !== null) renderOverview(state);
+  navigateTo(location.hash);
+});
 setInterval(renderCountdown, COUNTDOWN_INTERVAL_MS);
 pollCoordinator(refreshOrShowError);
 pollCoordinator(refreshAlerts);

@@ -80,7 +80,6 @@ export async function renderRoute(dashboardState = state) {
     [viewId, sections] = [null, [createSection("Not shown", createPlaceholder(error.message))]];
   }
   if (sections === null || hash !== location.hash || renderNumber < shown.renderNumber) return;
-  document.getElementById("overview").hidden = hash !== "";
   setContent("detail", ...sections);
   if (hash !== shown.hash) revealView();
   shown = { hash, viewId, renderNumber };
