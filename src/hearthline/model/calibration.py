@@ -1,5 +1,6 @@
 """Derives a pool's model specification, initial adapter and configuration from trial runs."""
 
+import contextlib
 import math
 import statistics
 import time
@@ -29,7 +30,7 @@ from hearthline.model.self_test import build_self_test
 from hearthline.model.slices import pack_targets
 from hearthline.model.targets import choose_targets, find_target_layers
 from hearthline.model.training import ProcedureTrainer, count_public_sequences
-from hearthline.model.tuning import choose_scale_exponent, tune_training
+from hearthline.model.tuning import choose_scale_exponent, fit_update_rms, tune_training
 from hearthline.model.updates import build_update_file
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import hash_tagged
@@ -47,7 +48,7 @@ from hearthline.protocol.scoring.reference import compute_path_length, summarize
 from hearthline.protocol.scoring.rules import build_rules
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
-from hearthline.protocol.training.procedure import ScheduleState, TrainingProcedure
+from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig, TrainingProcedure
 from hearthline.protocol.training.schedule import compute_procedure
 
 ProgressCallback = Callable[[float, float], None]  # the completed share, and the seconds spent
@@ -59,7 +60,13 @@ _MAX_TRIAL_BATCH_COUNT = 4  # held-out batches that are as long as a trial's sha
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
 _MAX_TRIAL_DIVERGENCE = 2 * LOSS_SCALE  # beyond this, training has diverged
+_BACKOFF_FACTOR = 1 / 3  # of a tuned rate that diverged; the divergence is about quadratic in it
+_MAX_BACKOFF_COUNT = 4
 _TYPICAL_MAX_GRADIENT = 4096  # in int16 units; the rest of the range is for later rounds
+
+
+class _DivergedError(HearthlineError):
+    """A trial update is too large, or not finite."""
 
 
 class Calibration(NamedTuple):
@@ -184,7 +191,7 @@ def _measure_reference(
     ]
     reference = summarize_samples(unlimited, samples)
     if reference.divergence >= _MAX_TRIAL_DIVERGENCE or reference.max_update_norm <= 1:
-        raise HearthlineError(
+        raise _DivergedError(
             f"trial training at learning_rate {procedure.learning_rate} changes the predictions "
             f"by {reference.divergence / LOSS_SCALE:.3g} nats, expected more than 0 and less than "
             f"{_MAX_TRIAL_DIVERGENCE / LOSS_SCALE:g}; set another learning_rate"
@@ -252,6 +259,22 @@ def _build_configuration(
         )
 
 
+def _retry_at_lower_rates(
+    configure: Callable[[TrainingConfig], Configuration],
+    network: Network,
+    training: TrainingConfig,
+    options: ModelOptions | None,
+) -> Configuration:
+    """Return `configure(training)`, at a lower rate if a tuned one diverges over a whole shard."""
+    is_tuned = options is None or not (options.learning_rate or options.update_rms)
+    for _ in range(_MAX_BACKOFF_COUNT if is_tuned else 0):
+        with contextlib.suppress(_DivergedError):
+            return configure(training)
+        rate = float(f"{training.learning_rate * _BACKOFF_FACTOR:.2g}")
+        training = fit_update_rms(network, replace(training, learning_rate=rate))
+    return configure(training)
+
+
 def calibrate_pool(
     network: Network,
     parameters: Parameters,
@@ -271,9 +294,12 @@ def calibrate_pool(
     training = tune_training(
         network, adapter, training_tokens, parameters, training_sequence_count, options
     )
-    parameters = replace(parameters, training=training)
-    inputs = ((adapter, initial_adapter), training_tokens, evaluation_tokens)
-    return _build_configuration(network, parameters, *inputs, report_progress)
+    inputs = ((adapter, initial_adapter), training_tokens, evaluation_tokens, report_progress)
+
+    def configure_pool(training: TrainingConfig) -> Configuration:
+        return _build_configuration(network, replace(parameters, training=training), *inputs)
+
+    return _retry_at_lower_rates(configure_pool, network, training, options)
 
 
 def calibrate_model(
@@ -300,14 +326,17 @@ def calibrate_model(
     training = tune_training(
         network, adapter, training_tokens, parameters, training_sequence_count, options
     )
-    network.spec = spec = replace(spec, scale_exponent=choose_scale_exponent(training))
-    parameters = replace(parameters, training=training)
-    inputs = ((adapter, adapter), training_tokens, evaluation_tokens)
-    configuration = _build_configuration(network, parameters, *inputs, report_progress)
+    inputs = ((adapter, adapter), training_tokens, evaluation_tokens, report_progress)
+
+    def configure_pool(training: TrainingConfig) -> Configuration:
+        network.spec = replace(spec, scale_exponent=choose_scale_exponent(training))
+        return _build_configuration(network, replace(parameters, training=training), *inputs)
+
+    configuration = _retry_at_lower_rates(configure_pool, network, training, options)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     pass_count = 2 * GRADIENT_PASS_COST * training.shard_sequence_count  # train and declare
     return Calibration(
-        spec,
+        network.spec,
         adapter,
         configuration,
         evaluation_time_ms=math.ceil(sequence_time_ms * spec.batch_sequence_count),

@@ -127,5 +127,10 @@ def tune_training(
     )
     if options.update_rms:
         return replace(config, update_rms=options.update_rms)
+    return fit_update_rms(network, config)
+
+
+def fit_update_rms(network: Network, config: TrainingConfig) -> TrainingConfig:
+    """Return `config` with the `update_rms` that its rate gives, as far as int16 holds that."""
     max_rms = UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
     return replace(config, update_rms=float(f"{min(estimate_update_rms(config), max_rms):.3g}"))
