@@ -13,6 +13,7 @@ from yarl import URL
 
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.committees.records import LeafView, TreeView
 from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.ledger.accounts import LedgerEntry
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
@@ -211,6 +212,46 @@ async def test_account_follows_new_rounds_and_the_fragment_and_has_all_history(c
     await page.get_by_role("link", name="Older").click()
     await expect(detail).to_contain_text("audit failed")
     await expect(find_cells(first_row, "Status")).to_have_text("forfeited")
+
+
+async def test_refund_is_shown_for_its_round_and_adds_up_in_its_key(cluster, page, monkeypatch):
+    build_submission = synthetic_pool.build_submission
+
+    def build_mixed_submission(pool_id, opening, index, content):
+        return build_submission(pool_id, opening, index, "copy" if index >= 10 else content)
+
+    monkeypatch.setattr(synthetic_pool, "build_submission", build_mixed_submission)
+    scoring = ScoringConfig(gradient_batch_count=1)
+    await cluster.change_parameters(scoring=scoring, full_reward_worker_count=1)
+    header = await cluster.run_round(20)
+    while not header.refunded_amount:
+        assert header.round_number < 30
+        header = await cluster.run_round(1)
+    transfers = (await cluster.client.get_record(header.round_number)).body.transfers
+    refunds = sorted((item.key, f"{item.refunded:,}") for item in transfers if item.refunded)
+    total = f"{header.refunded_amount:,}"
+    await expect(find_cells(page.locator("#rounds"), "Refunded").first).to_have_text(total)
+    await open_fragment(page, f"round/{header.round_number}")
+    cells = find_section(page, "Refunds").locator("td")
+    await expect(cells).to_have_text([cell for row in refunds for cell in row])
+    (key, amount), *later_refunds = refunds
+    await open_fragment(page, f"round/{header.round_number}/refunds/{key}")
+    await expect(cells).to_have_text([cell for row in later_refunds for cell in row])
+
+    await open_fragment(page, key)
+    history = find_section(page, "History")
+    await expect(find_cells(history, "Why").first).to_contain_text(f"Refund of {amount}")
+    await expect(find_cells(history, "Status").first).to_contain_text("pending")
+    rewards = await find_cells(history, "Reward").all_text_contents()
+    balance = (await cluster.client.get_account(key)).balance
+    assert sum(int(text.replace(",", "")) for text in rewards) == balance
+
+
+async def test_range_sums_are_labelled_before_any_bundle_sum_exists(cluster, page):
+    number = (await cluster.run_round(2)).round_number
+    tree = TreeView(number, [LeafView(2, 4, 1, False)], [[], [True, False]], [], [0])
+    await page.route("**/v1/tree", lambda route: route.fulfill(json=msgspec.to_builtins(tree)))
+    await expect(page.locator("#tree .level")).to_have_text(["Range sums", "Scores"])
 
 
 async def test_rewards_are_attributed_across_pages_of_entries(page):
