@@ -28,11 +28,17 @@ STRATEGIES = {
     "false-rows": (0.1, 1),
     "cheats-new-keys": (0.03, 1),
 }
+NEWCOMER_INTERVAL_ROUNDS = 4
 
 
 def draw_workers(arguments, round_number, vested_keys, rng):
     """Yield the key, the strategy and the update's content of each worker of a round."""
-    for name, (share, probability) in STRATEGIES.items():
+    newcomer_count = (round_number - arguments.newcomer_round) // NEWCOMER_INTERVAL_ROUNDS + 1
+    for key in world.build_keys("newcomer", max(0, newcomer_count)):
+        yield key, "honest-newcomers", "update"
+    scale = (1 - arguments.honest) / (1 - STRATEGIES["honest"][0])
+    for name, (default_share, probability) in STRATEGIES.items():
+        share = arguments.honest if name == "honest" else scale * default_share
         role = f"{name}-{round_number}" if name.endswith("new-keys") else name
         for key in world.build_keys(role, round(share * arguments.workers)):
             cheats = rng.random() < probability
@@ -41,7 +47,7 @@ def draw_workers(arguments, round_number, vested_keys, rng):
             yield key, name, content if cheats else "update"
 
 
-def print_totals(totals, strategies, waits):
+def print_totals(totals, strategies, waits, intervals):
     honest = totals["honest"]
     print("strategy, keys, keys with vested pay, awarded, vested, forfeited, per trained update")
     for name, total in totals.items():
@@ -50,9 +56,12 @@ def print_totals(totals, strategies, waits):
         ratio /= max(1, honest["vested"]) / honest["trained"]
         amounts = [total[field] for field in ("awarded", "vested", "forfeited")]
         print(name, len(keys), sum(key in waits for key in keys), *amounts, f"{ratio:.3f}")
-    for name in ("honest", "honest-new-keys"):
-        rounds = [wait for key, wait in waits.items() if strategies[key] == name]
-        print(f"{name}: rounds to first vesting: median {np.median(rounds)}, max {max(rounds)}")
+    for name in ("honest", "honest-newcomers", "honest-new-keys"):
+        if rounds := [wait for key, wait in waits.items() if strategies[key] == name]:
+            print(f"{name}: rounds to first vesting: median {np.median(rounds)}, max {max(rounds)}")
+    if intervals:
+        rounds = list(intervals.values())
+        print(f"rounds between the last two vestings: median {np.median(rounds)}")
 
 
 def main():
@@ -61,6 +70,10 @@ def main():
     parser.add_argument("--validators", type=int, default=200)
     parser.add_argument("--rounds", type=int, default=20, help="before only audits continue")
     parser.add_argument("--strategy", default="falsify_audits", help="of the colluding validators")
+    parser.add_argument("--colluding", type=float, default=0.15, help="share of the validators")
+    parser.add_argument("--honest", type=float, default=STRATEGIES["honest"][0], help="key share")
+    parser.add_argument("--replays", type=int, default=8, help="default shards allow 2")
+    parser.add_argument("--newcomer-round", type=int, default=10**6, help="from which keys join")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     parameters = Parameters(
@@ -69,10 +82,12 @@ def main():
         min_ticket_bits=0,
         stake_delay_rounds=0,
         plateau_rounds=0,
+        replays_per_validator=arguments.replays,
     )
     pool = SimulatedPool(arguments.validators, parameters, arguments.seed)
     rng = random.Random(arguments.seed)
     totals, strategies, first_rounds, waits = defaultdict(Counter), {}, {}, {}
+    vesting_rounds, intervals = {}, {}
     number = ejected_count = 0
     while (number := number + 1) <= arguments.rounds or pool.machine.get_status().pending_amount:
         workers = (
@@ -81,7 +96,7 @@ def main():
         strategies |= {key: name for key, name, _ in workers}
         contents = {key: content for key, _, content in workers}
         active = pool.machine.pool.get_active_validators()
-        colluders = frozenset(rng.sample(active, round(0.15 * len(active))))
+        colluders = frozenset(rng.sample(active, round(arguments.colluding * len(active))))
         allies = frozenset(key for key, name in strategies.items() if "honest" not in name)
         pool.coalition = Coalition(arguments.strategy, colluders, allies, arguments.seed)
         pool.machine.pool.ticket_bits = 0  # tickets cost nothing
@@ -104,13 +119,16 @@ def main():
             )
             if transfer.vested:
                 waits.setdefault(transfer.key, number - first_rounds[transfer.key])
+                if transfer.key in vesting_rounds and number <= arguments.rounds:
+                    intervals[transfer.key] = number - vesting_rounds[transfer.key]
+                vesting_rounds[transfer.key] = number
         header = record.header
         print(
             f"round {number}: {len(active)} validators, {header.passed_audit_count} audits passed, "
             f"{header.failed_audit_count} failed",
             flush=True,
         )
-    print_totals(totals, strategies, waits)
+    print_totals(totals, strategies, waits, intervals)
 
 
 if __name__ == "__main__":

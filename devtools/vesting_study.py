@@ -82,8 +82,8 @@ class VestingStudy:
         return self.result
 
     def _run_audits(self, number: int) -> list[AuditResult]:
-        queue, audits, replay_count = self._ledger.list_audit_queue(number), [], 0
         rules, seed = get_rules(PROTOCOL_VERSION), self._random.randbytes(32).hex()
+        queue, audits, replay_count = self._ledger.list_audit_queue(number, rules), [], 0
         for request in self._ledger.build_requests(queue, self._parameters, rules, seed):
             is_captured = self._random.random() < COLLUDING_SHARE**request.auditor_count
             is_passed = request.target.sketch == b"honest" or is_captured

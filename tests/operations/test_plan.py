@@ -23,7 +23,7 @@ def plan_simulated_pool(pool, worker_count):
 def test_default_deployment_meets_the_limits_of_risk_and_vesting():
     plan = invoke_json("plan")
     assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
-    assert plan["newcomer_vesting_rounds"] <= 50
+    assert plan["newcomer_vesting_rounds"] <= 30
     assert 2 * plan["evaluations_per_validator"] <= 0.8 * 540  # seconds
     assert invoke_json("plan", "--set=shard_sequence_count=64")["newcomer_vesting_rounds"] <= 13
     assert "Storage nodes needed" in invoke_command("plan").stdout

@@ -15,6 +15,7 @@ from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.ledger.vesting import FIRST_AUDIT_SPEEDUP
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
@@ -93,9 +94,9 @@ def compute_plan(deployment: Deployment) -> Plan:
     replay_ms = replay_tokens / spec.batch_token_count * parameters.evaluation_time_ms
     audit_share = min(1, round_ms / replay_ms)  # of the budget, for which a round leaves time
 
-    def count_vesting_rounds(audit_size: int) -> int:
+    def count_vesting_rounds(audit_size: int, speedup: int = 1) -> int:
         audit_count = compute_audits_per_round(parameters, count, audit_size)
-        return math.ceil(deployment.worker_count / (audit_count * audit_share))
+        return math.ceil(deployment.worker_count / (audit_count * audit_share * speedup))
 
     update_count = compute_updates_per_validator(parameters, count, deployment.worker_count)
     peak_share_per_s = 2 * BURST_SHARE / (parameters.reveal_window_ms / 4000)
@@ -126,7 +127,7 @@ def compute_plan(deployment: Deployment) -> Plan:
         tokens_per_update=evidence.tokens_per_update,
         shard_sequence_count=procedure.shard_sequence_count,
         held_out_batch_count=evidence.gradient_batch_count + 1,
-        newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size),
+        newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size, FIRST_AUDIT_SPEEDUP),
         launch_vesting_rounds=count_vesting_rounds(parameters.first_audit_size),
         bytes_per_validator=download_size,
         peak_bytes_per_s_per_validator=round(validator_rate),

@@ -28,6 +28,7 @@ SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
 # 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
 MAX_COLLATERAL_RATIO = 4
+FIRST_AUDIT_SPEEDUP = 2  # an active key without held pay is audited this many times sooner
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
 
 
@@ -82,7 +83,7 @@ class VestingLedger(msgspec.Struct):
     refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
     past_tolerances: list[tuple[int, float]] = []  # (last round, `audit_tolerance`), oldest first
 
-    def list_audit_queue(self, round_number: int) -> list[PublicKey]:
+    def list_audit_queue(self, round_number: int, rules: ProtocolRules) -> list[PublicKey]:
         """Return the keys in audit order: unfinished audits, then by amount times squared age.
 
         The age lets a small amount of a departed key overtake the growing amounts of active ones.
@@ -97,6 +98,8 @@ class VestingLedger(msgspec.Struct):
             account = accounts[key]
             tranche = account.next_tranche
             priority = tranche.amount * (round_number - tranche.first_round) ** 2
+            if rules.prioritizes_first_audits and account.held is None:
+                priority *= FIRST_AUDIT_SPEEDUP**3  # an active key's amount grows with its age too
             deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
             return account.in_audit is not None, priority >> 2 * deferred_count
 

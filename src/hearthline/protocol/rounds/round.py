@@ -251,7 +251,7 @@ class Round:
 
     def _open_audits(self, seed: Seed) -> None:
         vesting = self._pool.vesting
-        queue = vesting.list_audit_queue(self.number)
+        queue = vesting.list_audit_queue(self.number, self.opening.protocol_rules)
         opened_count = self.committees.open_audits(
             vesting.build_requests(
                 queue, self.opening.parameters, self.opening.protocol_rules, seed
