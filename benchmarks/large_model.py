@@ -35,7 +35,6 @@ INIT_OPTIONS = [
     *("--rank=22", "--sequence-length=64", "--batch-sequence-count=8"),
     *("--shard-sequence-count=16", "--validators=0", "--set=quorum_size=1"),
     *("--set=scoring.gradient_batch_count=2", "--set=commit_window_ms=480000"),
-    "--learning-rate=0.0002",  # on random weights, `init` tunes a rate that its own trial refuses
 ]
 WORKER_NAMES = ("reference-0",)
 

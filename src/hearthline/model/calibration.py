@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter, build_tensor_name, dequantize_update
 from hearthline.model.compatibility import check_model, check_network, compute_peft_logits
@@ -26,11 +27,16 @@ from hearthline.model.parallel import JobRunner, start_jobs
 from hearthline.model.presets import ModelOptions
 from hearthline.model.replay_test import build_replay_test
 from hearthline.model.scorer import UpdateScorer, compute_gain_gradient, quantize_gradient
-from hearthline.model.self_test import build_self_test
+from hearthline.model.self_test import build_self_test, compute_known_answers
 from hearthline.model.slices import pack_targets
 from hearthline.model.targets import choose_targets, find_target_layers
 from hearthline.model.training import ProcedureTrainer, count_public_sequences
-from hearthline.model.tuning import choose_scale_exponent, fit_update_rms, tune_training
+from hearthline.model.tuning import (
+    choose_scale_exponent,
+    fit_update_rms,
+    is_shard_fitted,
+    tune_training,
+)
 from hearthline.model.updates import build_update_file
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import hash_tagged
@@ -41,6 +47,7 @@ from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
+    Measurement,
     Reference,
     ScoringRules,
 )
@@ -48,7 +55,13 @@ from hearthline.protocol.scoring.reference import compute_path_length, summarize
 from hearthline.protocol.scoring.rules import build_rules
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
-from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig, TrainingProcedure
+from hearthline.protocol.training.procedure import (
+    TRAINING_SHARE,
+    ReplayTest,
+    ScheduleState,
+    TrainingConfig,
+    TrainingProcedure,
+)
 from hearthline.protocol.training.schedule import compute_procedure
 
 ProgressCallback = Callable[[float, float], None]  # the completed share, and the seconds spent
@@ -57,6 +70,7 @@ _SEED = hash_tagged("calibration")
 _TRIAL_COUNT = 2
 _TRIAL_TOKEN_SHARE = 0.85  # for the time estimate; the known answers are the rest
 _MAX_TRIAL_BATCH_COUNT = 4  # held-out batches that are as long as a trial's shard, at most
+_MIN_DECLARED_SEQUENCE_COUNT = 24  # per trial; together, they give the spread within about 11%
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
 _MAX_TRIAL_DIVERGENCE = 2 * LOSS_SCALE  # beyond this, training has diverged
@@ -143,17 +157,52 @@ def _build_trial_rules(spec: ModelSpec, reference: Reference, sequence_count: in
     return build_rules(spec, Parameters(), reference, sequence_count, 1, 1)
 
 
+def _sort_by_length(tokens: Tokens) -> Tokens:
+    """Return `tokens` in an order in which passes hold the least padding."""
+    return tokens[np.argsort([trim_padding(row[None]).size for row in tokens], kind="stable")]
+
+
+def _count_declared_rows(trial_count: int, shard_count: int) -> int:
+    """Return how many of a trial's rows get a gain.
+
+    The excess is scaled by `trial_count / shard_count`, and so is its sampling error. With this
+    many rows, that error stays below the one of a whole shard's mean gain.
+    """
+    return min(trial_count, max(_MIN_DECLARED_SEQUENCE_COUNT, -(-(trial_count**2) // shard_count)))
+
+
 def _run_trial(
-    network: Network, procedure: TrainingProcedure, adapter: Adapter, public: Tokens, shard: Tokens
+    network: Network,
+    procedure: TrainingProcedure,
+    adapter: Adapter,
+    public: Tokens,
+    shard: Tokens,
+    declared_count: int,
 ) -> bytes:
     update = ProcedureTrainer(network, procedure, adapter, public).train_shard(shard)
-    return build_update_file(network, adapter, update.values, shard)
+    # Evenly spaced, since an update remembers its later rows better.
+    rows = shard[((np.arange(declared_count) + 0.5) * len(shard) / declared_count).astype(int)]
+    return build_update_file(network, adapter, update.values, _sort_by_length(rows))
+
+
+def _measure_trial(
+    network: Network,
+    adapter: Adapter,
+    rules: ScoringRules,
+    slice_rows: Tokens,
+    gradient: NDArray[np.int16],
+    declared_count: int,
+    data: bytes,
+) -> Measurement:
+    scorer = UpdateScorer(network, adapter, RoundChallenge(_SEED, rules), slice_rows, gradient)
+    return scorer.measure_update(Shard(_SEED, _SEED, declared_count), data)
 
 
 def _measure_reference(
     network: Network,
     jobs: JobRunner,
     procedure: TrainingProcedure,
+    declared_count: int,
     adapter: Adapter,
     tokens: Tokens,
 ) -> Reference:
@@ -164,12 +213,14 @@ def _measure_reference(
     rows = _draw_rows(tokens, row_count, np.random.default_rng(0))
     *parts, batch = np.split(rows, np.cumsum(sizes))
     trials = [
-        jobs.submit_job(_run_trial, procedure, adapter, public, shard)
+        jobs.submit_job(_run_trial, procedure, adapter, public, shard, declared_count)
         for public, shard in zip(parts[::2], parts[1::2], strict=True)
     ]
-    gradient = jobs.wait_for_result(jobs.submit_job(compute_gain_gradient, adapter, batch))
+    gradient = jobs.wait_for_result(
+        jobs.submit_job(compute_gain_gradient, adapter, _sort_by_length(batch))
+    )
     files = [jobs.wait_for_result(trial) for trial in trials]
-    trained = adapter + dequantize_update(spec, decode_update(spec, count, files[0])[0])
+    trained = adapter + dequantize_update(spec, decode_update(spec, declared_count, files[0])[0])
     rounding_rows = pack_targets(batch)[:_ROUNDING_SEQUENCE_COUNT]
     rounding_error = np.nan_to_num(_measure_rounding_error(network, trained, rounding_rows))
     unlimited = Reference(
@@ -179,16 +230,13 @@ def _measure_reference(
         rounding_error=math.ceil(rounding_error * LOSS_SCALE),
         gradient_exponent=-math.frexp(float(np.abs(gradient).max()) / _TYPICAL_MAX_GRADIENT)[1],
     )
-    challenge = RoundChallenge(_SEED, _build_trial_rules(spec, unlimited, count))
+    rules = _build_trial_rules(spec, unlimited, count)
     quantized = quantize_gradient(gradient, unlimited.gradient_exponent)
-    scorers = (
-        UpdateScorer(network, adapter, challenge, slice_rows, quantized)
-        for slice_rows in np.array_split(batch, _TRIAL_COUNT)
-    )
-    samples = [
-        (scorer.measure_update(Shard(_SEED, _SEED, count), data), count)
-        for scorer, data in zip(scorers, files, strict=True)
+    measurements = [
+        jobs.submit_job(_measure_trial, adapter, rules, slice_rows, quantized, declared_count, data)
+        for slice_rows, data in zip(np.array_split(batch, _TRIAL_COUNT), files, strict=True)
     ]
+    samples = [(jobs.wait_for_result(measurement), count) for measurement in measurements]
     reference = summarize_samples(unlimited, samples)
     if reference.divergence >= _MAX_TRIAL_DIVERGENCE or reference.max_update_norm <= 1:
         raise _DivergedError(
@@ -214,12 +262,14 @@ def _shorten_procedure(spec: ModelSpec, procedure: TrainingProcedure) -> Trainin
     return replace(procedure, shard_sequence_count=count, training_batch_size=batch_size)
 
 
-def _estimate_trial_tokens(network: Network, trial: TrainingProcedure, tokens: Tokens) -> float:
+def _estimate_trial_tokens(
+    network: Network, trial: TrainingProcedure, declared_count: int, tokens: Tokens
+) -> float:
     """Return about how many tokens the jobs of `_measure_reference` count."""
     count, batch_size = trial.shard_sequence_count, network.spec.batch_sequence_count
     gradient_count = _TRIAL_COUNT * (count + count_public_sequences(trial))
     gradient_count += max(count, 2 * batch_size)
-    row_count = GRADIENT_PASS_COST * (gradient_count + _TRIAL_COUNT * count)
+    row_count = GRADIENT_PASS_COST * (gradient_count + _TRIAL_COUNT * declared_count)
     passes = network.split_passes(tokens[:batch_size])
     return row_count * statistics.fmean(trim_padding(rows).shape[1] for rows in passes)
 
@@ -236,14 +286,22 @@ def _build_configuration(
     (adapter, initial_adapter), spec = adapters, network.spec
     procedure = compute_procedure(parameters, ScheduleState())
     trial, shard_count = _shorten_procedure(spec, procedure), procedure.shard_sequence_count
-    total_count = _estimate_trial_tokens(network, trial, training_tokens) / _TRIAL_TOKEN_SHARE
+    declared_count = _count_declared_rows(trial.shard_sequence_count, shard_count)
+    trial_token_count = _estimate_trial_tokens(network, trial, declared_count, training_tokens)
 
     def report_tokens(token_count: int, elapsed_s: float) -> None:
-        report_progress(min(1.0, token_count / total_count), elapsed_s)
+        report_progress(min(1.0, _TRIAL_TOKEN_SHARE * token_count / trial_token_count), elapsed_s)
+
+    def compute_answers(network: Network) -> tuple[ReplayTest, list[Measurement]]:
+        inputs = (initial_adapter, evaluation_tokens)
+        replay_test = build_replay_test(network, procedure, *inputs)
+        return replay_test, compute_known_answers(network, *inputs)
 
     with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
-        replay = jobs.submit_job(build_replay_test, procedure, initial_adapter, evaluation_tokens)
-        reference = _measure_reference(network, jobs, trial, adapter, training_tokens)
+        answers = jobs.submit_job(compute_answers)
+        reference = _measure_reference(
+            network, jobs, trial, declared_count, adapter, training_tokens
+        )
         reference = replace(
             reference,
             excess=reference.excess * trial.shard_sequence_count // shard_count,
@@ -251,11 +309,12 @@ def _build_configuration(
             path_length=compute_path_length(procedure),
         )
         rules = _build_trial_rules(spec, reference, shard_count)
+        replay_test, self_test_answers = jobs.wait_for_result(answers)
         return Configuration(
             parameters=parameters,
             reference=reference,
-            self_test=build_self_test(network, initial_adapter, evaluation_tokens, rules),
-            replay_test=jobs.wait_for_result(replay),
+            self_test=build_self_test(self_test_answers, rules),
+            replay_test=replay_test,
         )
 
 
@@ -334,12 +393,14 @@ def calibrate_model(
 
     configuration = _retry_at_lower_rates(configure_pool, network, training, options)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
-    pass_count = 2 * GRADIENT_PASS_COST * training.shard_sequence_count  # train and declare
+    shard_time_ms = sequence_time_ms * GRADIENT_PASS_COST * training.shard_sequence_count
+    if is_shard_fitted(training, options):  # by timing real gradients, which cost less than that
+        shard_time_ms = min(shard_time_ms, TRAINING_SHARE * parameters.commit_window_ms)
     return Calibration(
         network.spec,
         adapter,
         configuration,
         evaluation_time_ms=math.ceil(sequence_time_ms * spec.batch_sequence_count),
-        training_time_ms=math.ceil(sequence_time_ms * pass_count),
+        training_time_ms=math.ceil(2 * shard_time_ms),  # train and declare
         network=network,
     )

@@ -47,7 +47,7 @@ def _measure_differences(
     return quantize_row_gains(token_gains.clip(-_MAX_TOKEN_GAIN, _MAX_TOKEN_GAIN).sum(1), tokens)
 
 
-def _compute_answers(network: Network, adapter: Adapter, batch: Tokens) -> list[Measurement]:
+def compute_known_answers(network: Network, adapter: Adapter, batch: Tokens) -> list[Measurement]:
     """Measure fixed pseudorandom updates on the first sequences of `batch`."""
     tokens = batch[:_SEQUENCE_COUNT]
     estimator = DivergenceEstimator(network, adapter, pack_targets(tokens))
@@ -68,13 +68,11 @@ def _compute_answers(network: Network, adapter: Adapter, batch: Tokens) -> list[
     return answers
 
 
-def build_self_test(
-    network: Network, initial_adapter: Adapter, evaluation_tokens: Tokens, rules: ScoringRules
-) -> tuple[Measurement, ...]:
+def build_self_test(answers: list[Measurement], rules: ScoringRules) -> tuple[Measurement, ...]:
     """Return the stored form of the test, with a fraction of the tolerances of `rules`."""
     gain = rules.row_tolerance.error // _TOLERANCE_DIVISOR
     tolerances = Measurement(0, gain, rules.tolerance.divergence // _TOLERANCE_DIVISOR, gain, gain)
-    return tolerances, *_compute_answers(network, initial_adapter, evaluation_tokens)
+    return tolerances, *answers
 
 
 def check_self_test(
@@ -85,7 +83,7 @@ def check_self_test(
 ) -> None:
     """Raise HearthlineError unless this machine reproduces the pool's `self_test`."""
     tolerances, *expected_rows = self_test
-    rows = _compute_answers(network, initial_adapter, evaluation_tokens)
+    rows = compute_known_answers(network, initial_adapter, evaluation_tokens)
     for row, expected_row in zip(rows, expected_rows, strict=True):
         fields = zip(Measurement._fields, row, expected_row, tolerances, strict=True)
         for name, actual, expected, tolerance in fields:

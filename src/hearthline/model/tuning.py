@@ -130,6 +130,13 @@ def tune_training(
     return fit_update_rms(network, config)
 
 
+def is_shard_fitted(config: TrainingConfig, options: ModelOptions) -> bool:
+    """Return whether tuning sized the shard to train within TRAINING_SHARE of the commit window."""
+    return options.shard_sequence_count is None and config.shard_sequence_count > max(
+        _MIN_SHARD_SIZE, config.training_batch_size
+    )
+
+
 def fit_update_rms(network: Network, config: TrainingConfig) -> TrainingConfig:
     """Return `config` with the `update_rms` that its rate gives, as far as int16 holds that."""
     max_rms = UPDATE_RMS_UNITS * 2.0**-network.spec.scale_exponent
