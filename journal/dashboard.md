@@ -23,3 +23,32 @@ showed nothing when a coordinator or all validators were down, and kept lost pay
 
 Stopped validators are noticed only once a round with reveals is delayed, since they send no heartbeat. The loss
 chart covers the last 1,000 rounds.
+
+## Following the money
+
+**Problem.** An operator who tried the pages with a budget, settlements and a cheater could not tell what was
+owed, who had failed an audit, or that an "accepted" reward had been forfeited. The wrong assumption was that
+the ledger changes only when a round becomes final: settlements, addresses and stakes change in a stopped pool.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When is a view refreshed? | A ledger version in `Status`, which would wake every worker's long poll for an address. | Accounts, balances and stakes on every poll. Responses about final rounds are cached in the page. |
+| What is owed? | Polling `/v1/settlements`, which reads every account and its address into Python. | `/v1/totals`: sums in SQLite, shared by all readers for a second. |
+| Did a round's reward vest? | Storing it. An audit settles a sum over rounds and holds half, so the ledger has no such fact. | A stated convention, oldest first, computed backwards from the pending total. The parts add up to the account. |
+| Whose update was disputed? | An index column in a table that is paged by key. | Keys by index, from the adjacent row IDs of a round. |
+| Shortened keys | A copy button: the clipboard API needs HTTPS. | The whole key is in the page and CSS clips it. Any 8 leading digits can be looked up. |
+| A key that the pool does not list | Asking the open round for it, which would send a pasted private key. | It stays in the page's memory, and is looked up by 3 digits on every poll. |
+| Who is awaited? | Validators without any answer, which misses those that stop in mid-round. | Also those that owe an answer, once a sealed round is delayed. That can name members of a stuck committee, but never auditors. |
+
+A conviction is text in the signed record, so the page parses its arrays into named values.
+
+The benchmark again, one run at a load average of 32 on 32 cores. Its key now has 10,000 pending rewards, the
+longest attribution.
+
+| Page | From a new tab, s | Each refresh, ms |
+|---|---|---|
+| Overview | 0.26 | not timed |
+| Round with 60 disputes; its last workers | 0.73, 0.44 | cached |
+| Rounds 4,900-4,999; settlements | 0.23, 0.17 | cached |
+| Balances | 0.24 | 19 |
+| Key: newest entries, and those before round 5,000 | 0.28, 0.39 | 28, 36 |
