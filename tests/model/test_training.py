@@ -18,6 +18,7 @@ from hearthline.model.preconditioner import DAMPING, CovarianceSketch
 from hearthline.model.presets import ModelOptions
 from hearthline.model.replay_test import check_replay_test
 from hearthline.model.training import ProcedureTrainer, measure_distance
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import UNSCORED_FLAG
@@ -193,6 +194,16 @@ def test_shard_fills_the_commit_window_unless_the_data_is_small(
     )
     assert config.shard_sequence_count in expected_range
     assert config.learning_rate == 0.01
+
+
+def test_default_shard_of_a_large_adapter_keeps_previews(monkeypatch):
+    monkeypatch.setattr(tuning, "measure_sequence_time_s", lambda *_: 0.01)
+    monkeypatch.setattr(tuning, "search_learning_rate", lambda *_: 0.01)
+    monkeypatch.setattr(tuning, "count_pass_threads", lambda _: 1)
+    adapter, options = np.empty(20_000_000, np.float32), ModelOptions(update_rms=0.01)
+    config = tuning.tune_training(None, adapter, np.ones((64, 2)), Parameters(), 10**7, options)
+    assert config.shard_sequence_count > 500
+    assert has_previews(Parameters(training=config), len(adapter))
 
 
 def test_tuned_rate_follows_the_sensitivity_of_the_model(tiny):
