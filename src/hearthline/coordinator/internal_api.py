@@ -146,7 +146,7 @@ async def get_mean_inputs(coordinator: Coordinator, parameters: _MeanInputsQuery
 
     def has_changed() -> bool:
         if replica.is_round_over(number):
-            raise RefusedError(ErrorCode.WRONG_ROUND, f"round {number} is over")
+            raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} is over")
         return replica.machine.get_mean_inputs(number).version != parameters.known_version
 
     timeout_s = parameters.wait_ms / 1000

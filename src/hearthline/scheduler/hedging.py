@@ -15,7 +15,8 @@ from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
 
-BACKUP_DIVISOR = 16  # a wave's first budget of backups, as a share of a full wave's assignments
+BACKUP_DIVISOR = 16  # a wave's budget of backups grows in this share of a full wave's assignments
+MAX_BUSY_FACTOR = 8  # times a sum's work, for which answers to other tasks excuse its assignee
 SPARE_BACKUP_COUNT = 2  # so that one backup may be absent too
 
 
@@ -59,31 +60,37 @@ def count_voters(vote: Vote) -> int:
 
 def estimate_sum_ms(task: Sum) -> int:
     """Return the transfer time of the latest assignee; an output has up to 4 bytes per value."""
-    holder_count = 0 if task.is_splittable else len(task.holders) + len(task.spare_holders)
-    inputs = task.task.inputs if task.draw_count > holder_count else ()
+    holder_count = len(task.holders) + len(task.spare_holders)  # a single one only prefetches
+    inputs = () if 1 < holder_count >= task.draw_count else task.task.inputs
     size = 4 * task.layout.value_count + sum((item.part or item.blob).size for item in inputs)
     return task.registry.costs.estimate_transfer_ms(size)
 
 
 def count_sum_assignees(task: Sum) -> int:
     """Return the further draws that `task` needs: about as many as it has, once it is late."""
-    registry, parameters, assigner = task.registry, task.registry.parameters, task.assigner
-    if not task.terms:
+    if not task.terms or (task.awaited and task.registry.clock_ms < _compute_late_ms(task)):
         return 0
-    latencies_ms, draw_times_ms = task.cohort.latencies_ms, set(task.assigned_ms.values())
-    if len(draw_times_ms) == 1 and not any(map(assigner.is_reliable, task.awaited)):
-        timeout_ms = parameters.hedge_delay_ms
-    elif len(draw_times_ms) <= 2 and len(latencies_ms) >= 3 * task.cohort.open_count:
-        peer_ms = latencies_ms[len(latencies_ms) * 9 // 10]
-        timeout_ms = parameters.hedge_delay_ms + peer_ms * 5 // 4
-        if len(draw_times_ms) == 2:  # unlike its peers, a replacement has prefetched nothing
-            timeout_ms += estimate_sum_ms(task)
+    return min(task.draw_count + 1, task.registry.parameters.committee_size)
+
+
+def _compute_late_ms(task: Sum) -> int:
+    """Return when the latest assignees of `task` are late."""
+    registry, parameters, cohort = task.registry, task.registry.parameters, task.cohort
+    draw_times_ms, work_ms = set(task.assigned_ms.values()), estimate_sum_ms(task)
+    start_ms, hedge_count = max(draw_times_ms), len(draw_times_ms) - 1
+    if not hedge_count and not any(map(task.assigner.is_reliable, task.awaited)):
+        return start_ms + parameters.hedge_delay_ms
+    if hedge_count > 1 or len(cohort.latencies_ms) < 3 * cohort.open_count:
+        timeout_ms = parameters.task_timeout_ms // 3 + work_ms
+        timeout_ms *= (hedge_count + 1) * cohort.open_count.bit_length()
     else:
-        timeout_ms = parameters.task_timeout_ms // 3 + estimate_sum_ms(task)
-        timeout_ms *= len(draw_times_ms) * task.cohort.open_count.bit_length()
-    if task.awaited and registry.clock_ms < max(draw_times_ms) + timeout_ms:
-        return 0
-    return min(task.draw_count + 1, parameters.committee_size)
+        timeout_ms = cohort.latencies_ms[len(cohort.latencies_ms) * 9 // 10]
+        timeout_ms += parameters.hedge_delay_ms + min(timeout_ms, parameters.task_timeout_ms) // 4
+        timeout_ms += hedge_count * work_ms  # unlike its peers, a replacement prefetched nothing
+    if len(task.holders) == 1:  # it downloads whole updates only while its link is idle
+        busy_ms = (registry.statistics[task.holders[0]].last_answer_ms or 0) - start_ms
+        timeout_ms = max(timeout_ms, min(max(0, busy_ms), MAX_BUSY_FACTOR * work_ms) + work_ms)
+    return start_ms + timeout_ms
 
 
 class BackupPlanner:

@@ -52,7 +52,7 @@ class MeanJoiner:
             try:
                 await self._follow_inputs(status.round_number)
             except RefusedError as error:
-                if error.code is not ErrorCode.WRONG_ROUND:
+                if error.code is not ErrorCode.NOT_FOUND:
                     raise
             await context.wait_for_change(status.version)
 

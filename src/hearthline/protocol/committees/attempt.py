@@ -89,7 +89,7 @@ class Attempt:
         self._has_all_reveals, self.step_losses = False, ()
         leaf = self.waves.add_update(update)
         if isinstance(self.merge, RangeMerge):
-            self.merge.add_update(update, leaf)
+            self.merge.add_update(update, leaf.leaf_index)
 
     def close_wave(self) -> None:
         """Close the open wave, unless it is the last one that the seal needs."""

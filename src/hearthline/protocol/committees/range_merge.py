@@ -5,15 +5,13 @@ range of coordinates, and their assignees download each input as soon as it is l
 add the range sums of all waves and divide by the total weight.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.arithmetic.sketch import CHECKSUM_MODULUS
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
-from hearthline.protocol.committees.grace import Backlog
-from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.messages import PART_ALIGNMENT
 from hearthline.protocol.committees.subjects import compute_mean_digest
 from hearthline.protocol.committees.sums import (
@@ -36,7 +34,6 @@ MIN_GROUP_SIZE = 64  # bundles per set of range sums, below which a further set 
 ASSIGNEE_COUNTS = ((1, 2), (2, 4))
 # With previews, validators' links are the bottleneck, and redundancy costs more than replacement.
 PREVIEW_ASSIGNEE_COUNTS = ((1, 1), (1, 2))
-DOWNLOADER_CANDIDATE_COUNT = 16  # per update; the one with the least loaded link downloads it
 MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
 
 
@@ -94,7 +91,6 @@ class RangeMerge:
         self._missing_checksum = 0  # of the weighted updates, less that of `inputs.sums`
         self._open_outputs: list[Sum] = []
         self._downloaders: dict[_Bundle, int] = {}  # of unfinished bundles, with previews
-        self._links = Backlog(len(registry.keys))  # with previews
         self._checked_ms = 0  # when `_downloaders` were last checked
 
     @property
@@ -102,13 +98,9 @@ class RangeMerge:
         """The sums of the bundles, and those of the ranges."""
         return [list(self._sum_bundles), self._range_sums]
 
-    def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
+    def add_update(self, update: RevealedUpdate, leaf_index: int) -> None:
         """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
-        key = leaf.leaf_index
-        if self._has_previews:
-            self._add_link_load(leaf.assigned_ms, (update.preview or update.blob).size)
-            candidates = self._assigner.list_reliable(DOWNLOADER_CANDIDATE_COUNT)
-            key = min(candidates, key=self._links.end_ms.__getitem__)
+        key = self._assigner.choose_downloader() if self._has_previews else leaf_index
         if (bundle := self._open_bundles.get(key)) is None:
             bundle = self._open_bundles[key] = _Bundle(self._cohort)
             self.unfinished_bundle_count += 1
@@ -167,7 +159,8 @@ class RangeMerge:
             self._close_bundle_sums(bundle)
             count = min(MAX_SPLIT_COUNT, -(-len(task.terms) // 2))
             for index in range(count):
-                self._open_bundle_sum(bundle, ()).set_terms(task.terms[index::count])
+                validator = self._assigner.choose_downloader(self._downloaders.values())
+                self._open_bundle_sum(bundle, [validator]).set_terms(task.terms[index::count])
 
     def advance_sums(self, finished: Sequence[Sum], *, is_scored: bool) -> None:
         """Pass the newly `finished` sums on to the range sums and to storage."""
@@ -175,8 +168,7 @@ class RangeMerge:
             if (bundle := self._sum_bundles.get(task)) is not None:
                 self._downloaders.pop(bundle, None)
                 for index, consumer in enumerate(task.consumers):
-                    consumer.announce_input(item := SumTerm(task, index).build_input())
-                    self._add_link_load(consumer.assigned_ms, (item.part or item.blob).size)
+                    consumer.announce_input(SumTerm(task, index).build_input())
                 self._check_bundle(bundle)
         sums = self.inputs.sums
         for task in self._open_outputs:
@@ -207,18 +199,11 @@ class RangeMerge:
         if not total_weight:
             self.mean = None
 
-    def _add_link_load(self, validators: Iterable[int], size: int) -> None:
-        registry = self._registry
-        for validator in validators if self._has_previews else ():
-            transfer_ms = registry.costs.estimate_transfer_ms(size)
-            self._links.add_work(validator, registry.clock_ms, transfer_ms, 0)
-
     def _append_update(self, bundle: _Bundle, update: RevealedUpdate) -> None:
         bundle.updates.append(update)
         self._update_bundles[update.update_index] = bundle
         for task in bundle.sums:
             task.announce_input(build_update_term(update, self._value_count, 1).source)
-            self._add_link_load(task.holders, update.blob.size)
 
     def _replace_downloaders(self) -> None:
         """Move the updates of unreliable validators, while other bundles can still take them."""
@@ -230,16 +215,16 @@ class RangeMerge:
 
     def _move_updates(self, bundle: _Bundle) -> bool:
         """Move the updates of `bundle` to those without weights, if there are enough of them."""
-        owners = {
-            item: validator
+        targets = [
+            item
             for item, validator in self._downloaders.items()
             if item.terms is None and item is not bundle and self._assigner.is_reliable(validator)
-        }
-        if bundle.group is None or len(owners) < MAX_SPLIT_COUNT:
+        ]
+        if bundle.group is None or len(targets) < MAX_SPLIT_COUNT:
             return False
         for update in bundle.updates:
             if (weight := bundle.weights.get(update.update_index)) != 0:
-                target = min(owners, key=lambda item: self._links.end_ms[owners[item]])
+                target = min(targets, key=lambda item: len(item.updates))
                 self._append_update(target, update)
                 if weight is not None:
                     target.weights[update.update_index] = weight

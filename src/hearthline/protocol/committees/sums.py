@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Container, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -119,15 +119,14 @@ class SumAssigner:
                     self._cursor = index + 1
                     yield validator
 
-    def list_reliable(self, count: int) -> list[int]:
-        """Return at most `count` reliable validators of a rotation, or else one other."""
-        validators: list[int] = []
-        for _ in range(len(self._order)):
+    def choose_downloader(self, excluded: Container[int] = ()) -> int:
+        """Return the next reliable validator of a rotation outside `excluded`, if there is one."""
+        for _ in range(len(self._order) + 1):
             self._download_cursor = (self._download_cursor + 1) % len(self._order)
-            validators += filter(self.is_reliable, [self._order[self._download_cursor]])
-            if len(validators) == count:
+            validator = self._order[self._download_cursor]
+            if self.is_reliable(validator) and validator not in excluded:
                 break
-        return validators or [self._order[0]]
+        return validator
 
     def record_result(self, task: "Sum", author: int, holders: Sequence[str]) -> None:
         """Note that `author` finished `task`, which its earlier assignees have therefore missed."""
@@ -141,7 +140,11 @@ class SumAssigner:
     def record_misses(self, task: "Sum", before_ms: int) -> None:
         """Count a miss for each awaited validator that got `task` before `before_ms`."""
         if self.registry.opening.protocol_rules.has_range_merge:
-            self._balances.subtract(v for v in task.awaited if task.assigned_ms[v] < before_ms)
+            for validator in (v for v in task.awaited if task.assigned_ms[v] < before_ms):
+                # A whole bundle is too costly to miss twice.
+                self._balances[validator] = (
+                    -1 if task.is_splittable else self._balances[validator] - 1
+                )
 
 
 class Sum(OpenTask):
