@@ -100,7 +100,9 @@ class Observer:
             return intruder.sign_body(domain, self.pool_id, {"round_number": number} | fields)
 
         report = sign_fields("report/2", task_id=0, subject="0" * 64, values="", token_count=0)
-        commit = sign_fields("commit/2", commitment="0" * 64, sequence_count=8)
+        commit = sign_fields(
+            "commit/2", commitment="0" * 64, sequence_count=8, declarations_digest="0" * 64
+        )
         commit["declarations"] = ""
         feed_path = f"/v1/rounds/{number}/feeds/{validator['key']}?cursor=0"
         feed_headers = {"Hearthline-Signature": sign_fields("feed")["signature"]}

@@ -100,7 +100,8 @@ def check_receipts(history):
     check, receipts = history.check_promise, defaultdict(list)
     signer = history.genesis["pool_key"], "receipt", history.pool_id
     for event in history.list_successes(r"/v1/(commits|reveals)(\?.*)?"):
-        message, receipt = event["message"], event["response"]
+        message = {name: event["message"][name] for name in ("body", "key", "signature")}
+        receipt = event["response"]
         subject = message["body"]["round_number"], message["key"]
         result = history.results.get(subject, {})
         is_recorded = message == result.get("commit") or message["body"] == result.get("reveal")

@@ -77,7 +77,12 @@ class HomeClient(HomeTransport):
         """Wait until round `round_number` accepts no more commits."""
         status = self.latest_status or await self.get_status()
         while (status.round_number, status.phase is not Phase.COMMIT) <= (round_number, False):
-            status = await self.get_status(status.version)
+            query = f"after_version={status.version}"
+            try:
+                await self._fetch_publication(query, self._choose_wait_ms(), has_fallback=True)
+                status = self.latest_status or status
+            except RefusedError:  # every node has failed
+                status = await self._coordinator.get_status()
 
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""

@@ -9,7 +9,7 @@ DISK_RETRY_DELAY_S = 1.0
 # Building the update file takes about one more pass over the trained rows.
 _INITIAL_FILE_TIME_RATIO = 1.0
 _MIN_FILE_TIME_RATIO = 0.5  # a loop that idled in one round may compute throughout the next
-_FILE_TIME_SAFETY_FACTOR = 1.15
+_FILE_TIME_SAFETY_FACTOR = 1.25  # a late commit loses the whole round
 
 
 def compute_commit_margin_s(commit_window_ms: int) -> float:
