@@ -71,3 +71,9 @@ def test_relay_fan_out_depends_on_the_size(host_counts, size, fan_out, level_cou
         levels[name] = 1 + next(iter([levels[parent] for parent in parents]), 0)
     assert (len(levels), max(levels.values())) == (201, level_count)
     assert max(Counter(tuple(parents[:1]) for parents in tree.values()).values()) == fan_out
+
+
+def test_consecutive_indexes_select_each_node_of_a_site_equally_often():
+    placement = Placement(StorageNode(f"n{index}", "", site="ab"[index % 2]) for index in range(10))
+    names = [name for index in range(7, 17) for name in placement.select_by_index(index)]
+    assert sorted(names) == sorted([*placement.hosts] * 2)

@@ -48,6 +48,10 @@ class Placement:
         substitutes = self.rank_nodes(hash_tagged("copyset", round_number, *members))
         return [name for name in dict.fromkeys(members + substitutes) if name in self.hosts]
 
+    def select_by_index(self, index: int) -> list[str]:
+        """Return one node of each site, so that consecutive indexes load the nodes equally."""
+        return [names[index % len(names)] for names in self._group_by_site(self._names).values()]
+
     def spread_nodes(self, ranking: Iterable[str]) -> list[str]:
         """Return the first node of each host in `ranking`, with the sites taking turns."""
         names_by_host: dict[str, str] = {}

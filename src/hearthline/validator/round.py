@@ -9,7 +9,6 @@ from typing import Any, TypeVar, TypeVarTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.model.adapter import Adapter
 from hearthline.model.network import compute_merged_loss, count_targets, quantize_loss
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
@@ -37,7 +36,7 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
 from hearthline.validator.row_checks import RowChecks
-from hearthline.validator.sums import SumComputer, SumValues
+from hearthline.validator.sums import SumComputer, SumValues, list_sum_nodes
 from hearthline.validator.threads import Priority
 
 ResultT = TypeVar("ResultT")
@@ -164,10 +163,8 @@ class ValidatorRound:
         data, digest = await asyncio.to_thread(_encode_upload, values)
         claim = build_claim(self.spec, self.opening.round_number, task, subject, digest, len(data))
         message = sign_message(context.signing_key, context.pool.pool_id, claim)
-        is_joined = isinstance(task, tasks.SumTask) and not (task.part_length or task.divisor)
-        names = context.storage.rank_join_nodes(self.spec, claim.round_number) if is_joined else []
-        upload = context.storage.upload_sum(message, data, names[:JOIN_NODE_COUNT])
-        await _log_refusal(task.task_id, upload)
+        names = list_sum_nodes(context.storage, self.spec, claim.round_number, task)
+        await _log_refusal(task.task_id, context.storage.upload_sum(message, data, names))
 
     async def fetch_challenge(self) -> RoundChallenge:
         """Return the round's challenge. Any task other than an audit implies that it exists."""

@@ -8,9 +8,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.client.storage import JOIN_NODE_COUNT, StorageClient
 from hearthline.protocol.arithmetic.merge import compute_weighted_sum
 from hearthline.protocol.arithmetic.tensors import decode_sum, decode_update
-from hearthline.protocol.committees.tasks import SumInput, SumTask
+from hearthline.protocol.committees.tasks import SumInput, SumTask, UploadTask
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.validator.downloads import Downloads
@@ -19,6 +20,17 @@ SumValues = NDArray[np.signedinteger[Any]]
 
 # Enough to fill an idle link. Previews, which the leaves wait for, use many more connections.
 MAX_UPDATE_DOWNLOADS = 3
+
+
+def list_sum_nodes(
+    storage: StorageClient, spec: ModelSpec, round_number: int, task: UploadTask
+) -> list[str]:
+    """Return the storage nodes of which the nearest should get the answer to `task`."""
+    if not isinstance(task, SumTask):
+        return []
+    if task.part_length:  # the range sums wait for the node with the most such sums
+        return storage.placement.select_by_index(task.sum_index)
+    return storage.rank_join_nodes(spec, round_number)[:JOIN_NODE_COUNT]
 
 
 class SumComputer:

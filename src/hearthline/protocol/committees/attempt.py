@@ -156,6 +156,8 @@ class Attempt:
         )
         if self._stage > RevealStage.OPEN:
             milestones |= self.waves.get_milestones() | {"scored": self.is_scored}
+        if isinstance(merge, RangeMerge):
+            milestones["last_early_range_summed"] = merge.early_result_count
         if self.is_scored and isinstance(merge, RangeMerge):
             milestones["leaves_summed"] = not merge.unfinished_bundle_count
             milestones["ranges_summed"] = merge.inputs.total_weight == merge.total_weight

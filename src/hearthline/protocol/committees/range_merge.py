@@ -84,6 +84,7 @@ class RangeMerge:
         self._joined_vector_count = max(1, fan_in)
         self._max_group_count = min(self._joined_vector_count, task_count // len(self._ranges))
         self._cohort = Cohort()
+        self._early_cohorts: list[Cohort] = []
         self._open_bundles: dict[int, _Bundle] = {}
         self._update_bundles: dict[int, _Bundle] = {}  # by update index
         self._sum_bundles: dict[Sum, _Bundle] = {}
@@ -97,6 +98,11 @@ class RangeMerge:
     def levels(self) -> list[list[Sum]]:
         """The sums of the bundles, and those of the ranges."""
         return [list(self._sum_bundles), self._range_sums]
+
+    @property
+    def early_result_count(self) -> int:
+        """The finished range sums of the waves that closed before the deadline."""
+        return sum(len(cohort.latencies_ms) for cohort in self._early_cohorts)
 
     def add_update(self, update: RevealedUpdate, leaf_index: int) -> None:
         """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
@@ -117,6 +123,7 @@ class RangeMerge:
         ranges = self._ranges if len(bundles) > self._joined_vector_count else []
         group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
         cohort = Cohort()
+        self._early_cohorts += [] if is_after_deadline else [cohort]
         for index in range(group_count):
             sums = [Sum(self._assigner, item, cohort, assignee_count=count) for item in ranges]
             members = bundles[index::group_count]

@@ -1,6 +1,7 @@
 """Sum tasks. Storage's secret checksum decides them, so any one validator may compute a sum."""
 
 import bisect
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterator, Sequence, Set
 from dataclasses import dataclass, field
@@ -81,6 +82,7 @@ class SumAssigner:
         self.registry = registry
         self.finished: list[Sum] = []  # since the attempt last advanced
         self.stored: dict[str, list[Sum]] = defaultdict(list)  # by storage node
+        self.sum_indexes = itertools.count()
         self.progress_ms = 0  # when a sum last got its terms or its result
         # Consecutive validators share a task, so colluders must not be able to choose the order.
         is_secret = registry.opening.protocol_rules.has_range_merge
@@ -181,6 +183,7 @@ class Sum(OpenTask):
         order = self.assigner.iterate_validators(self.holders, self.spare_holders)
         super().__init__(self.assigner.registry, order)
         self.cohort.open_count += bool(self.terms)
+        self._index = next(self.assigner.sum_indexes)
         self._build_task()
         self.extend_draws(self._assignee_count)
         self.draw_missing(len(self.registry.keys))
@@ -252,5 +255,5 @@ class Sum(OpenTask):
 
     def _build_task(self) -> None:
         inputs = tuple(term.build_input() for term in self.terms)
-        self.task = SumTask(self.task_id, inputs, *self.layout)
+        self.task = SumTask(self.task_id, inputs, *self.layout, self._index)
         self._subject = compute_sum_subject(self.task)

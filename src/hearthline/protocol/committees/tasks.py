@@ -98,7 +98,7 @@ class SumInputAnnounced(_Event, frozen=True):
 
 
 class SumTask(_Event, frozen=True):
-    """Upload the weighted sum of `inputs`. The claim repeats the remaining fields."""
+    """Upload the weighted sum of `inputs`. The claim repeats the next four fields."""
 
     task_id: int
     inputs: tuple[SumInput, ...]
@@ -106,6 +106,7 @@ class SumTask(_Event, frozen=True):
     value_count: int
     part_length: int
     divisor: int
+    sum_index: int = 0  # in the round; it spreads the sums evenly over the storage nodes
 
 
 class StepTask(_Event, frozen=True):
