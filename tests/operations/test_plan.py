@@ -1,8 +1,11 @@
+import numpy as np
 import pytest
 
 from devtools.simulation import world
-from hearthline.operations.plan import Deployment, compute_plan
+from hearthline.operations.plan import compute_plan
+from hearthline.operations.plan_loads import Deployment, compute_backlog_s
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.parameters import Parameters
 from tests.support.operations import invoke_command, invoke_json
 from tests.support.simulation import create_pool
 
@@ -24,34 +27,69 @@ def test_default_deployment_meets_the_limits_of_risk_and_vesting():
     plan = invoke_json("plan")
     assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
     assert plan["newcomer_vesting_rounds"] <= 30
-    assert 2 * plan["evaluations_per_validator"] <= 0.8 * 540  # seconds
+    assert 2 * plan["evaluations_per_validator"] <= plan["busy_s_per_validator"] <= 0.8 * 540
     assert invoke_json("plan", "--set=shard_sequence_count=64")["newcomer_vesting_rounds"] <= 13
     assert "Storage nodes needed" in invoke_command("plan").stdout
 
 
 @pytest.mark.parametrize(
-    ("option", "message"), [("--hostile=0.6", "less than 0.5"), ("--validators=12", "admit")]
+    ("options", "message"),
+    [
+        ("--hostile=0.6", "less than 0.5"),
+        ("--validators=12", "admit"),
+        ("--storage-nodes=50 --storage-mbit=1000", r"need --storage-mbit \d+, not 1000"),
+        ("--storage-disk-tb=30", "fill --storage-disk-tb 30 after .* days; set retention_rounds"),
+        ("--validator-mbit=500", "a validator's link"),
+        ("--validator-cores=1 --update-mb=200", "a validator's processor"),
+        ("--set=replays_per_validator=8", "s of work in a round"),
+        ("--workers=4 --storage-mbit=1", "cannot receive one update"),
+    ],
 )
-def test_impossible_deployment_is_refused(option, message):
+def test_impossible_deployment_is_refused(options, message):
     with pytest.raises(HearthlineError, match=message):
-        invoke_command("plan", option)
+        invoke_command("plan", *options.split())
 
 
-def test_required_storage_nodes_are_the_fewest_whose_links_carry_the_peak():
-    command = ("plan", "--workers=1000", "--validators=20", "--storage-mbit=1000")
-    plan = invoke_json(*command)
-    smaller = invoke_json(*command, "--storage-nodes", plan["required_storage_node_count"] - 1)
-    name = "peak_bytes_per_s_per_storage_node"
-    assert plan[name] <= 125_000_000 < smaller[name]
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("--storage-mbit", 1000),
+        ("--storage-cores", 2),
+        ("--storage-disk-mb-s", 200),
+        ("--storage-disk-tb", 1),
+    ],
+)
+def test_required_storage_nodes_are_the_fewest_that_carry_the_load(name, value):
+    command = ("plan", name, value, "--set=retention_rounds=100")
+    count = invoke_json(*command)["required_storage_node_count"]
+    assert invoke_json(*command, "--storage-nodes", count)["exceeded_limits"] == []
+    with pytest.raises(HearthlineError, match=f"need {name} .* --storage-nodes {count}$"):
+        invoke_command(*command, "--storage-nodes", count - 1)
 
 
-def test_faster_links_do_not_replace_storage_nodes_that_must_receive_the_burst():
-    command = ("plan", "--workers=20000", "--validators=400", "--update-mb=2.2")
-    assert invoke_json(*command, "--storage-mbit=100000")["required_storage_node_count"] >= 110
+def test_retention_replaces_daily_growth_by_a_fixed_disk_size():
+    forever, limited = invoke_json("plan"), invoke_json("plan", "--set=retention_rounds=10")
+    round_size = 3 * 20_000 * 40_000_000
+    assert forever["retained_bytes"] is None
+    assert forever["stored_bytes_per_day"] == pytest.approx(
+        round_size * 86_400 / forever["round_s"]
+    )
+    assert limited["retained_bytes"] == 10 * round_size
+    storage = limited["roles"]["storage"]
+    assert storage["disk_bytes"] * storage["machine_count"] >= 10 * round_size
+    assert storage["disk_bytes_per_day"] == 0 < forever["roles"]["storage"]["disk_bytes_per_day"]
+
+
+@pytest.mark.parametrize("work_s", [10, 45, 110, 1000])
+def test_backlog_matches_a_queue_under_the_burst(work_s):
+    backlog_s = 0
+    for share in [*[0.3 / 90] * 90, *(0.7 * (np.arange(30) + 0.5) / 450)]:
+        backlog_s = max(0, backlog_s + share * work_s - 1)
+    assert compute_backlog_s(work_s, Parameters()) == pytest.approx(backlog_s, rel=0.02)
 
 
 def test_plan_matches_a_simulated_round():
-    pool = create_pool(20)
+    pool = create_pool(20, full_reward_worker_count=26)  # as `init` sets it
     for _ in range(2):  # the second round has audits
         pool.start_round(world.build_keys("worker", 400))
         body = pool.run_until_final().body
@@ -59,6 +97,9 @@ def test_plan_matches_a_simulated_round():
     assert plan.capacity == body.opening.capacity
     rules = body.challenge.rules
     assert plan.tokens_per_update == rules.tokens_per_update + rules.row_tokens_per_update
+    assert plan.reward_per_worker == pytest.approx(
+        np.mean([update.reward for update in body.updates]), rel=0.1
+    )
     counted = max(map(pool.get_evaluation_count, pool.validator_keys))
     assert plan.evaluations_per_validator == pytest.approx(counted, rel=0.1)
 

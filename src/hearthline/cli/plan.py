@@ -1,11 +1,19 @@
 """`hearthline plan`."""
 
-from typing import Annotated
+import math
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
+from rich.filesize import decimal
 
 from hearthline.cli.options import JsonOption
-from hearthline.cli.output import print_fields, print_json
+from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.protocol.errors import HearthlineError
+
+if TYPE_CHECKING:
+    from hearthline.operations.plan import Plan
+    from hearthline.protocol.parameters import Parameters
 
 
 def plan_deployment(
@@ -15,7 +23,7 @@ def plan_deployment(
     hostile: Annotated[float, typer.Option(min=0, max=1, help="Share of colluders.")] = 0.15,
     silent: Annotated[float, typer.Option(min=0, max=1, help="Share of silent validators.")] = 0.05,
     storage_nodes: Annotated[
-        int | None, typer.Option(min=1, help="Storage nodes.  [default: as needed]")
+        int | None, typer.Option(min=1, help="Storage machines.  [default: as needed]")
     ] = None,
     committee_size: Annotated[
         int | None, typer.Option(min=4, max=64, help="Seats per leaf, if not the default.")
@@ -24,7 +32,18 @@ def plan_deployment(
         float, typer.Option(min=0.001, max=1e6, help="Seconds per evaluation.")
     ] = 2,
     validator_mbit: Annotated[int, typer.Option(min=1, help="Mbit/s per validator.")] = 10_000,
-    storage_mbit: Annotated[int, typer.Option(min=1, help="Mbit/s per storage node.")] = 25_000,
+    storage_mbit: Annotated[int, typer.Option(min=1, help="Mbit/s per machine.")] = 25_000,
+    storage_cores: Annotated[int, typer.Option(min=1, help="Cores per machine.")] = 16,
+    storage_disk_mb_s: Annotated[
+        int, typer.Option(min=1, help="MB/s that a machine's disks write and sync.")
+    ] = 1000,
+    storage_disk_tb: Annotated[
+        float | None, typer.Option(min=0.001, max=1e6, help="TB per machine.  [default: as needed]")
+    ] = None,
+    validator_cores: Annotated[int, typer.Option(min=1, help="Cores per validator.")] = 8,
+    model_billions: Annotated[
+        float, typer.Option(min=0, max=1e4, help="Parameters of the base model, in billions.")
+    ] = 1.3,
     sequence_length: Annotated[int, typer.Option(min=2, help="Tokens per sequence.")] = 128,
     batch_sequence_count: Annotated[
         int, typer.Option(min=1, help="Sequences per held-out batch.")
@@ -35,9 +54,17 @@ def plan_deployment(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Size a deployment: capacity, risk, load per node and the wait for pay."""
-    from hearthline.operations.pay_defaults import fit_replay_count
-    from hearthline.operations.plan import Deployment, compute_plan, estimate_shard_size
+    """Size a deployment: machines, round length, risk and pay.
+
+    Exits with 1 if the given hardware cannot carry the load.
+    """
+    from hearthline.operations.pay_defaults import (
+        fit_full_reward_count,
+        fit_replay_count,
+        fit_validator_percent,
+    )
+    from hearthline.operations.plan import compute_plan, estimate_shard_size
+    from hearthline.operations.plan_loads import Deployment
     from hearthline.pool.config_editing import override_parameters
     from hearthline.protocol.parameters import Parameters
 
@@ -55,53 +82,110 @@ def plan_deployment(
     )
     assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
     chosen = override_parameters(parameters, assignments)
-    parameters = fit_replay_count(chosen, batch_sequence_count, chosen.evaluation_time_ms)
-    plan = compute_plan(
-        Deployment(
-            worker_count=workers,
-            validator_count=validators,
-            storage_count=storage_nodes,
-            update_size=round(update_mb * 1e6),
-            hostile_share=hostile,
-            unresponsive_share=silent,
-            sequence_length=sequence_length,
-            batch_sequence_count=batch_sequence_count,
-            parameters=override_parameters(parameters, assignments),
-        )
+    deployment = Deployment(
+        worker_count=workers,
+        validator_count=validators,
+        update_size=round(update_mb * 1e6),
+        storage_count=storage_nodes,
+        storage_core_count=storage_cores,
+        storage_disk_bytes_per_s=storage_disk_mb_s * 10**6,
+        storage_disk_size=round(storage_disk_tb * 1e12) if storage_disk_tb else None,
+        validator_core_count=validator_cores,
+        model_parameter_count=round(model_billions * 1e9),
+        hostile_share=hostile,
+        unresponsive_share=silent,
+        sequence_length=sequence_length,
+        batch_sequence_count=batch_sequence_count,
     )
+    parameters = fit_replay_count(chosen, batch_sequence_count, chosen.evaluation_time_ms)
+    parameters = fit_full_reward_count(parameters, validators)
+    parameters = fit_validator_percent(deployment.spec, parameters, validators, workers)
+    parameters = override_parameters(parameters, assignments)
+    plan = compute_plan(replace(deployment, parameters=parameters))
     if as_json:
         print_json(plan)
-        return
+    else:
+        _print_machines(plan)
+        _print_details(plan, parameters)
+    if plan.exceeded_limits:
+        lines = ["this deployment cannot carry the load:", *plan.exceeded_limits]
+        raise HearthlineError("\n- ".join(lines))
+
+
+def _print_machines(plan: "Plan") -> None:
+    rows = [
+        (
+            name,
+            role.machine_count,
+            math.ceil(role.peak_core_count),
+            decimal(role.memory_bytes),
+            decimal(role.disk_bytes),
+            decimal(role.disk_bytes_per_day) if role.disk_bytes_per_day else None,
+            math.ceil(role.peak_bytes_per_s / 125e3),
+        )
+        for name, role in plan.roles.items()
+    ]
+    columns = ("Role", "Machines", "Cores", "Memory", "Disk", "+ per day", "Mbit/s")
+    print_table(columns, rows, "Peak load of each machine, without spares")
+
+
+def _print_details(plan: "Plan", parameters: "Parameters") -> None:
+    from hearthline.operations.plan_loads import SECONDS_PER_DAY
+
+    def format_rounds(count: int) -> str:
+        return f"{count:,} round(s), {count * plan.round_s / 3600:,.1f} hours"
+
+    counts = sorted(plan.storage_node_counts_by_limit.items(), key=lambda item: -item[1])
+    rounds_per_day = SECONDS_PER_DAY / plan.round_s
+    has_slow_link = plan.peak_bytes_per_s_per_validator > parameters.validator_bytes_per_s
     print_fields(
         {
+            "Round": (
+                f"{plan.round_s:,.0f} s, of which {plan.finalization_s:,.0f} s follow the reveal "
+                f"deadline; {rounds_per_day:,.0f} per day"
+            ),
             "Capacity": f"{plan.capacity:,} workers",
+            "Storage nodes needed": ", ".join(f"{count:,} for {name}" for name, count in counts),
+            "Storage disk writes": (
+                f"{decimal(plan.peak_disk_bytes_per_s_per_storage_node)}/s per machine at the peak"
+            ),
+            "Stored updates": f"{decimal(plan.stored_bytes_per_day)} per day, with all copies",
+            "Retention": (
+                f"at most {decimal(plan.retained_bytes)}"
+                if plan.retained_bytes
+                else f"forever, {decimal(30 * plan.stored_bytes_per_day)} after 30 days; "
+                "limit it with --set retention_rounds=N"
+            ),
+            "Validator work": (
+                f"{plan.busy_s_per_validator:,.0f} s, "
+                f"{plan.busy_s_per_validator / plan.round_s:.0%} of a round: "
+                f"{plan.evaluations_per_validator:.1f} evaluations, with audits of "
+                f"{plan.shard_sequence_count:,}-sequence shards"
+            ),
+            "Validator download": (
+                f"{decimal(plan.bytes_per_validator)} per round, for sums and "
+                f"{plan.updates_per_validator:,} "
+                + ("previews" if plan.has_previews else "whole updates")
+                + ("; its link lengthens the round" if has_slow_link else "")
+            ),
+            "Evidence": f"{plan.tokens_per_update:,} tokens through each update",
+            "Held-out data": f"{plan.held_out_batch_count} batches per round",
             "Leaf tasks": plan.leaf_count,
             "Probability of a wrong score": (
                 f"{plan.wrong_score_probability_per_task:.2g} per task, "
                 f"{plan.wrong_score_probability_per_round:.2g} per round"
             ),
-            "Validator work": (
-                f"{plan.evaluations_per_validator:.1f} evaluations for "
-                f"{plan.updates_per_validator:,} updates and audits of "
-                f"{plan.shard_sequence_count:,}-sequence shards"
+            "Pay per worker": (
+                f"{plan.reward_per_worker:,} per round, of round_reward {parameters.round_reward:,}"
             ),
-            "Evidence": f"{plan.tokens_per_update:,} tokens through each update",
-            "Held-out data": f"{plan.held_out_batch_count} batches per round",
-            "First pay vests": (
-                f"after about {plan.newcomer_vesting_rounds:,} rounds for a newcomer; if all start "
-                f"at once, the last waits at least {plan.launch_vesting_rounds:,}"
+            "Pay per validator": (
+                f"up to {plan.max_reward_per_validator:,} per round, "
+                f"with validator_percent {parameters.validator_percent}"
             ),
-            "Validator download": (
-                f"{plan.bytes_per_validator / 1e9:,.2f} GB per round, "
-                f"{plan.peak_bytes_per_s_per_validator / 125e3:,.0f} Mbit/s at the peak"
-            ),
-            "Storage nodes needed": plan.required_storage_node_count,
-            "Storage node link": (
-                f"{plan.peak_bytes_per_s_per_storage_node / 125e3:,.0f} Mbit/s at the peak"
-            ),
-            "Stored updates": (
-                f"{plan.stored_bytes_per_storage_node / 1e9:,.2f} GB per node and round, "
-                f"{plan.stored_bytes_per_day / 1e12:,.2f} TB per day in all"
+            "A newcomer's pay vests": f"after about {format_rounds(plan.newcomer_vesting_rounds)}",
+            "Later pay vests": f"about every {format_rounds(plan.vesting_interval_rounds)}",
+            "If all workers start at once": (
+                f"the last waits at least {format_rounds(plan.launch_vesting_rounds)}"
             ),
         }
     )

@@ -17,7 +17,11 @@ from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
-from hearthline.operations.pay_defaults import fit_replay_count, fit_validator_percent
+from hearthline.operations.pay_defaults import (
+    fit_full_reward_count,
+    fit_replay_count,
+    fit_validator_percent,
+)
 from hearthline.operations.progress import ProgressReporter, format_duration
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, write_config
@@ -26,7 +30,6 @@ from hearthline.pool.files import fill_empty_directory, write_atomically, write_
 from hearthline.pool.keys import load_or_create_key
 from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
-from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis
@@ -155,18 +158,6 @@ def fit_quorum_size(
         f"raise it toward {parameters.quorum_size} as others join"
     )
     return replace(parameters, quorum_size=majority)
-
-
-def fit_full_reward_count(parameters: Parameters, validator_count: int) -> Parameters:
-    """Pay the workers in full from the number of short shards that the validators can audit.
-
-    The validators reach their full pay at about that number too. With the far larger capacity
-    instead, they would receive most of a small pool's payout.
-    """
-    count = compute_audits_per_round(
-        parameters, max(1, validator_count), parameters.first_audit_size
-    )
-    return replace(parameters, full_reward_worker_count=min(count, parameters.max_workers))
 
 
 def fit_gradient_batch_count(

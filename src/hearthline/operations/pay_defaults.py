@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
@@ -21,6 +22,18 @@ def fit_replay_count(
     replay_cost = GRADIENT_PASS_COST * parameters.training.shard_sequence_count
     count = max(1, evaluation_count * batch_sequence_count // replay_cost)
     return replace(parameters, replays_per_validator=min(parameters.replays_per_validator, count))
+
+
+def fit_full_reward_count(parameters: Parameters, validator_count: int) -> Parameters:
+    """Pay the workers in full from the number of short shards that the validators can audit.
+
+    The validators reach their full pay at about that number too. With the far larger capacity
+    instead, they would receive most of a small pool's payout.
+    """
+    count = compute_audits_per_round(
+        parameters, max(1, validator_count), parameters.first_audit_size
+    )
+    return replace(parameters, full_reward_worker_count=min(count, parameters.max_workers))
 
 
 def fit_validator_percent(

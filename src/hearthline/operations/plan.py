@@ -1,44 +1,33 @@
-"""Sizes a deployment: capacity, failure probabilities, load per node and the wait for pay."""
+"""Sizes a deployment: capacity, failure probabilities, machines and pay."""
 
 import math
 
 import msgspec
 
+from hearthline.operations.plan_loads import (
+    SECONDS_PER_DAY,
+    Deployment,
+    RolePlan,
+    StorageLoad,
+    ValidatorLoad,
+    plan_coordinators,
+    plan_workers,
+)
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
-from hearthline.protocol.committees.audits import compute_audits_per_round
+from hearthline.protocol.committees.audits import compute_audits_per_round, compute_failure_lead
 from hearthline.protocol.committees.costs import (
-    compute_read_size,
-    compute_updates_per_validator,
     count_replay_tokens,
 )
 from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.ledger.vesting import FIRST_AUDIT_SPEEDUP
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
+from hearthline.protocol.scoring.rewards import compute_reward_pools
 from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
 from hearthline.protocol.training.procedure import TRAINING_SHARE, ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
-
-BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
-BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
-MAX_RECEIVE_BYTES_PER_S = 70_000_000  # at which a storage node's event loop saturates, on any link
-
-
-class Deployment(msgspec.Struct, frozen=True, kw_only=True):
-    """The inputs of a plan. The speeds of validators and storage nodes are in `parameters`."""
-
-    worker_count: int
-    validator_count: int
-    update_size: int
-    storage_count: int | None = None  # None: as many as are needed
-    hostile_share: float = 0.15
-    unresponsive_share: float = 0.05
-    sequence_length: int = 128
-    batch_sequence_count: int = 64
-    parameters: Parameters = msgspec.field(default_factory=Parameters)
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,6 +50,18 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     peak_bytes_per_s_per_storage_node: int
     stored_bytes_per_storage_node: int
     stored_bytes_per_day: int
+    retained_bytes: int | None  # None: updates accumulate without a limit
+    peak_disk_bytes_per_s_per_storage_node: int
+    storage_node_counts_by_limit: dict[str, int]
+    has_previews: bool
+    roles: dict[str, RolePlan]
+    round_s: float
+    finalization_s: float  # the part of `round_s` after the reveal deadline
+    busy_s_per_validator: float
+    reward_per_worker: int  # for a typical update
+    max_reward_per_validator: int
+    vesting_interval_rounds: int  # between the audits of a key that has vested before
+    exceeded_limits: list[str]
 
 
 def estimate_shard_size(parameters: Parameters, batch_sequence_count: int) -> int:
@@ -72,7 +73,7 @@ def estimate_shard_size(parameters: Parameters, batch_sequence_count: int) -> in
 def compute_plan(deployment: Deployment) -> Plan:
     """Return the plan of `deployment` under the reveal burst."""
     parameters, count = deployment.parameters, deployment.validator_count
-    spec = _build_spec(deployment)
+    spec, worker_count = deployment.spec, deployment.worker_count
     capacity = compute_capacity(spec, parameters, count)
     _check_deployment(deployment, capacity)
     colluder_count = round(deployment.hostile_share * count)
@@ -84,34 +85,40 @@ def compute_plan(deployment: Deployment) -> Plan:
     loss_count = len(procedure.step_candidates) + 2  # with step 0 and the evaluation set
     vote_count = colluder_count + loss_count * MAX_STEP_PART_COUNT
 
-    evidence = plan_evidence(spec, parameters, count, deployment.worker_count)
+    evidence = plan_evidence(spec, parameters, count, worker_count)
     jury_share = min(parameters.jury_size, count) / count
     token_count = evidence.tokens_per_validator
     token_count += round(colluder_count * jury_share * evidence.tokens_per_update)
-    replay_tokens = count_replay_tokens(spec, procedure.shard_sequence_count)
-    replay_tokens *= parameters.replays_per_validator
-    round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
-    replay_ms = replay_tokens / spec.batch_token_count * parameters.evaluation_time_ms
-    audit_share = min(1, round_ms / replay_ms)  # of the budget, for which a round leaves time
+    # A round audits no key twice, so few workers leave part of the budget unused.
+    audit_count = compute_audits_per_round(parameters, count, compute_failure_lead(parameters))
+    replay_count = math.ceil(parameters.replays_per_validator * min(1, worker_count / audit_count))
+    token_count += replay_count * count_replay_tokens(spec, procedure.shard_sequence_count)
+    evaluation_count = token_count / spec.batch_token_count + math.ceil(loss_count * jury_share)
 
     def count_vesting_rounds(audit_size: int, speedup: int = 1) -> int:
         audit_count = compute_audits_per_round(parameters, count, audit_size)
-        return math.ceil(deployment.worker_count / (audit_count * audit_share * speedup))
+        return math.ceil(worker_count / (audit_count * speedup))
 
-    update_count = compute_updates_per_validator(parameters, count, deployment.worker_count)
-    peak_share_per_s = 2 * BURST_SHARE / (parameters.reveal_window_ms / 4000)
-    download_size = update_count * compute_read_size(parameters, deployment.update_size)
-    validator_rate = download_size * peak_share_per_s
-    round_size = deployment.worker_count * deployment.update_size
-    replica_count = min(parameters.replica_count, deployment.storage_count or math.inf)
-    receive_rate = replica_count * round_size * peak_share_per_s
-    send_rate = receive_rate * (1 - 1 / replica_count)
-    send_rate += count * min(validator_rate, parameters.validator_bytes_per_s)
-    storage_rate = BUSIEST_NODE_FACTOR * max(receive_rate, send_rate)
-    required_count = math.ceil(storage_rate / parameters.storage_bytes_per_s)
-    receiver_count = math.ceil(BUSIEST_NODE_FACTOR * receive_rate / MAX_RECEIVE_BYTES_PER_S)
-    required_count = max(parameters.replica_count, required_count, receiver_count)
-    storage_count = deployment.storage_count or required_count
+    validator = ValidatorLoad(deployment, evidence)
+    storage = StorageLoad(deployment, validator)
+    finalization_s = validator.estimate_finalization_s()
+    round_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000 + finalization_s
+    rounds_per_day = SECONDS_PER_DAY / round_s
+    roles = {
+        "coordinator": plan_coordinators(deployment, rounds_per_day),
+        "storage": storage.plan_machines(rounds_per_day),
+        "validator": validator.plan_machines(),
+        "worker": plan_workers(deployment),
+    }
+    busy_s = evaluation_count * parameters.evaluation_time_ms / 1000 + validator.check_s
+    limits = [*storage.list_exceeded_limits(roles["storage"]), *validator.list_exceeded_limits()]
+    if busy_s > round_s:
+        limits.append(
+            f"a validator has {busy_s:,.0f} s of work in a round of {round_s:,.0f} s; lower "
+            "--evaluation-s, replays_per_validator or shard_sequence_count"
+        )
+    worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
+    paid_count = max(worker_count, parameters.full_reward_worker_count or capacity)
     return Plan(
         capacity=capacity,
         leaf_count=leaf_count,
@@ -119,29 +126,32 @@ def compute_plan(deployment: Deployment) -> Plan:
         wrong_score_probability_per_round=(
             1 - (1 - leaf_risk) ** leaf_count * (1 - vote_risk) ** vote_count
         ),
-        updates_per_validator=update_count,
-        evaluations_per_validator=(
-            (token_count + audit_share * replay_tokens) / spec.batch_token_count
-            + math.ceil(loss_count * jury_share)
-        ),
+        updates_per_validator=validator.update_count,
+        evaluations_per_validator=evaluation_count,
         tokens_per_update=evidence.tokens_per_update,
         shard_sequence_count=procedure.shard_sequence_count,
         held_out_batch_count=evidence.gradient_batch_count + 1,
         newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size, FIRST_AUDIT_SPEEDUP),
         launch_vesting_rounds=count_vesting_rounds(parameters.first_audit_size),
-        bytes_per_validator=download_size,
-        peak_bytes_per_s_per_validator=round(validator_rate),
-        required_storage_node_count=required_count,
-        peak_bytes_per_s_per_storage_node=round(storage_rate / storage_count),
-        stored_bytes_per_storage_node=round(replica_count * round_size / storage_count),
-        stored_bytes_per_day=round(replica_count * round_size * 86_400_000 / round_ms),
+        bytes_per_validator=validator.download_size,
+        peak_bytes_per_s_per_validator=roles["validator"].peak_bytes_per_s,
+        required_storage_node_count=max(storage.required_counts.values()),
+        peak_bytes_per_s_per_storage_node=roles["storage"].peak_bytes_per_s,
+        stored_bytes_per_storage_node=storage.round_size // storage.machine_count,
+        stored_bytes_per_day=round(storage.round_size * rounds_per_day),
+        retained_bytes=storage.retained_size,
+        peak_disk_bytes_per_s_per_storage_node=round(storage.write_rate / storage.machine_count),
+        storage_node_counts_by_limit=storage.required_counts,
+        has_previews=deployment.has_previews,
+        roles=roles,
+        round_s=round_s,
+        finalization_s=finalization_s,
+        busy_s_per_validator=busy_s,
+        reward_per_worker=worker_reward // paid_count,
+        max_reward_per_validator=validator_reward // count,
+        vesting_interval_rounds=count_vesting_rounds(parameters.audit_size),
+        exceeded_limits=limits,
     )
-
-
-def _build_spec(deployment: Deployment) -> ModelSpec:
-    """Return a specification with only the batch shape, on which all token budgets depend."""
-    shape = (deployment.sequence_length, deployment.batch_sequence_count)
-    return ModelSpec("", {}, 0, 0, (), (), 0, *shape)
 
 
 def _check_deployment(deployment: Deployment, capacity: int) -> None:
