@@ -7,16 +7,19 @@ import re
 import aiohttp
 import msgspec
 import pytest
+from yarl import URL
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.wire import CREDENTIAL_HEADER, STREAM_PATH, Call, CallFrame, ReplyFrame
 from hearthline.coordinator.streams import MAX_STREAMS_PER_KEY
+from hearthline.pool.config import find_free_ports
 from hearthline.protocol.committees.messages import FeedRequest
 from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.entries import HeartbeatEntry
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import wait_until
 from tests.support.synthetic_pool import VERSION_HEADERS, derive_key
+from tests.support.tcp_proxy import TcpProxy
 
 NODE = "storage-0"
 
@@ -154,3 +157,18 @@ async def test_validator_stream_grants_nothing_else_and_closes_on_a_malformed_fr
             assert (reply.id, reply.refusal.code) == (7, expected_code)
         await socket.send_bytes(b"\xc1")
         assert (await socket.receive()).type is aiohttp.WSMsgType.CLOSE
+
+
+async def test_validator_stream_passes_the_configured_http_proxy(cluster, monkeypatch):
+    (port,), url = find_free_ports(1), URL(cluster.urls["coordinator-0"])
+    monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{port}")
+    monkeypatch.setenv("no_proxy", "")
+    direct_count = await count_connections(cluster, cluster.urls)
+    async with (
+        TcpProxy(port, url.port),  # to the public port, which accepts absolute URLs
+        CoordinatorClient(str(url), role="validator") as client,
+    ):
+        await client.get_feed(1, cluster.validator_keys[0], 0)
+        await wait_for_streams(client)
+        assert (await client.get_status()).round_number == 0
+    assert await count_connections(cluster, cluster.urls) == direct_count
