@@ -52,6 +52,10 @@ class Archive:
         self._latest = _LatestRound(record, final_round)
         self._database.add_ledger_change(final_round)
 
+    def release_round(self) -> None:
+        """Free the latest round's memory. The database then serves that round."""
+        self._latest = None
+
     async def get_outline(self, round_number: int) -> RoundOutline:
         """Return the small parts of a round that is over."""
         if self._latest is not None and self._latest.number == round_number:

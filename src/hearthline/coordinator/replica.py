@@ -3,7 +3,7 @@
 import logging
 import time
 from collections.abc import Callable, Iterable
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -94,7 +94,7 @@ class Replica:
         self._checkpoint_index = 0
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
         self._status: Status | None = None
-        self._unconfirmed: tuple[RoundRecord, Checkpoint | None] | None = None
+        self._unconfirmed: tuple[RoundRecord, Callable[[], Checkpoint | None]] | None = None
 
     @property
     def has_unconfirmed_round(self) -> bool:
@@ -163,12 +163,18 @@ class Replica:
                 assert record.position.index == self.position.index + 1
                 self._apply_record(record)
 
+    def prepare_confirmation(self) -> None:
+        """Do the slow part of `confirm_round`, such as while the log commits the next record."""
+        if self._unconfirmed is not None:
+            self.archive.release_round()
+            self._unconfirmed[1]()
+
     def confirm_round(self) -> None:
         """Publish and store the round that the last record made final, if any."""
         if self._unconfirmed is not None:
-            (record, checkpoint), self._unconfirmed = self._unconfirmed, None
+            (record, get_checkpoint), self._unconfirmed = self._unconfirmed, None
             self.archive.add_round(record)
-            self._save_checkpoint(checkpoint)
+            self._save_checkpoint(get_checkpoint())
             _logger.info("round %d is final", record.header.round_number)
             self.notify_all()
 
@@ -194,7 +200,7 @@ class Replica:
         self.database.add_record(record, batch.format_version)
         is_checkpoint_due = self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL
         if round_record is not None:
-            self._unconfirmed = (round_record, self._build_checkpoint())
+            self._unconfirmed = (round_record, cache(self._build_checkpoint))
         elif is_checkpoint_due and not isinstance(batch, Version1Batch):
             self._save_checkpoint(self._build_checkpoint())
         self.waiters.notify_topic("writer")

@@ -104,6 +104,10 @@ class Writer:
                     self._fail_proposals(self._reader.failure)
                     await self._replica.waiters.wait_for_topic("writer", RETRY_DELAY_S)
                     continue
+                if self._replica.has_unconfirmed_round:  # once the next append has been sent
+                    asyncio.get_running_loop().call_later(
+                        FINALIZING_BATCH_INTERVAL_S / 2, self._replica.prepare_confirmation
+                    )
                 self._start_forwarding(tasks)
                 self._run_scheduler()
                 if (wake_time := self._compute_append_time()) > (now := time.monotonic()):
