@@ -48,10 +48,11 @@ class FinalRound(NamedTuple):
     @classmethod
     def from_record(cls, record: RoundRecord) -> Self:
         """Wrap the state machine's `record`. Its large fields are encoded when they are stored."""
+        fields = msgspec.structs.asdict(record.body)
         return cls(
             record.header.round_number,
             msgspec.json.encode(record.header),
-            msgspec.structs.asdict(record.body),
+            {name: value for name, value in fields.items() if value is not msgspec.UNSET},
             {name: getattr(record, name) for name in _UNHASHED_FIELDS},
         )
 
