@@ -224,3 +224,8 @@ def test_progress_lines_are_spaced_and_estimate_the_remaining_time():
     for share, elapsed_s in [(0, 6), (0.01, 7), (0.1, 20), (0.11, 22), (0.5, 40)]:
         reporter.report_share(share, elapsed_s)
     assert lines == ["Step: 10%, about 3 min left", "Step: 50%, about 40 s left"]
+    reporter.report_share(0.5, 10)
+    assert lines[2:] == [
+        "Step: starting again with adjusted settings",
+        "Step: 50%, about 10 s left",
+    ]

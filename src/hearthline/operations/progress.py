@@ -20,9 +20,14 @@ class ProgressReporter:
         self._name = name
         self._report_line = report_line
         self._next_report_s = _FIRST_REPORT_S
+        self._elapsed_s = 0.0
 
     def report_share(self, share: float, elapsed_s: float) -> None:
         """Note that `share` of the step, between 0 and 1, has taken `elapsed_s`."""
+        if elapsed_s < self._elapsed_s:
+            self._next_report_s = _FIRST_REPORT_S
+            self._report_line(f"{self._name}: starting again with adjusted settings")
+        self._elapsed_s = elapsed_s
         is_warm = share >= _WARMUP_SHARE or (share > 0 and elapsed_s >= _WARMUP_S)
         if elapsed_s < self._next_report_s or not is_warm or share >= 1:
             return
