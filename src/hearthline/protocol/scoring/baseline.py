@@ -13,7 +13,7 @@ from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline, Scori
 from hearthline.protocol.scoring.reference import Sample, summarize_samples
 from hearthline.protocol.scoring.rules import choose_excess_limit, compute_excess_error
 
-_DIVERGENCE_MARGIN = 3 * LOSS_SCALE // 100  # under a third of the harm that must lose its weight
+_DIVERGENCE_MARGIN = LOSS_SCALE // 50  # a fifth of the harm that must lose its weight
 
 
 def compute_baseline(
@@ -28,9 +28,9 @@ def compute_baseline(
     if not samples:
         return None
     typical = summarize_samples(opening.reference, samples)
-    # About two standard deviations of honest updates: a quarter on 85 tokens.
+    # About one standard deviation of honest updates: a quarter on 42 tokens.
     slice_tokens = rules.slice_sequence_count * rules.slice_length
-    deviation = 7 * typical.divergence // (3 * isqrt(slice_tokens))
+    deviation = 3 * typical.divergence // (2 * isqrt(slice_tokens))
     max_divergence = typical.divergence + deviation + _DIVERGENCE_MARGIN
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
     if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
