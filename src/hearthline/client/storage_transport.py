@@ -184,18 +184,19 @@ async def read_file(
     path: Path, offset: int = 0, end: int = sys.maxsize
 ) -> AsyncGenerator[Buffer, None]:
     """Yield the bytes from `offset` to `end` of the file at `path`, which may be shorter."""
+
+    async def read_chunk() -> Buffer:
+        nonlocal offset, end
+        size = min(CHUNK_SIZE, end - offset)
+        if not (chunk := _read_cached_bytes(file.fileno(), offset, size)):
+            file.seek(offset)
+            chunk = await asyncio.to_thread(file.read, size)
+        offset, end = offset + len(chunk), end if chunk else offset
+        return chunk
+
     with path.open("rb", buffering=0) as file:
         while offset < end:
-            size = min(CHUNK_SIZE, end - offset)
-            chunk = _read_cached_bytes(file.fileno(), offset, size)
-            if not chunk:
-                file.seek(offset)
-                chunk = await asyncio.to_thread(file.read, size)
-            if not chunk:
-                return
-            offset += len(chunk)
-            yield chunk
-            await asyncio.sleep(0)
+            yield await read_chunk()  # no variable keeps the chunk in memory
 
 
 def _read_cached_bytes(descriptor: int, offset: int, size: int) -> Buffer:

@@ -8,6 +8,7 @@ from hearthline.client.hedging import compute_backoff_s
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.storage import timing
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import run_concurrently
@@ -15,8 +16,6 @@ from hearthline.storage.repair import Repairer
 from hearthline.storage.store import PERMANENT, BlobKind, Location
 
 _CONCURRENT_UPLOADS = 4
-_POLL_INTERVAL_S = 1.0
-_MAX_BACKOFF_S = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -37,7 +36,8 @@ class Archiver:
         """Run until cancelled. While the bucket fails, the nodes repair their own copies."""
         while True:
             await asyncio.sleep(
-                _POLL_INTERVAL_S + compute_backoff_s(self.failure_count, _MAX_BACKOFF_S)
+                timing.BACKGROUND_POLL_S
+                + compute_backoff_s(self.failure_count, timing.SCRUB_INTERVAL_S)
             )
             if not (self._context.is_member and self._repairer.is_pool_idle()):
                 continue

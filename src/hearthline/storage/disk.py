@@ -18,11 +18,11 @@ from blake3 import blake3
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.storage import timing
 
 ResultT = TypeVar("ResultT")
 
 WRITE_BUFFER_SIZE = 512 * 1024
-PROBE_TIMEOUT_S = 5.0
 
 _MAX_BUFFERED_CHUNKS = 512  # at most IOV_MAX
 _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to write them
@@ -32,7 +32,6 @@ _WRITE_SLOT_COUNT = 8
 _WRITE_THREAD_COUNT = 4
 _SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
 _COMPUTE_THREAD_COUNT = 2
-_PROBE_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -95,8 +94,10 @@ class Disk:
         while True:
             try:
                 probe = loop.run_in_executor(self._write_executor, self._probe_disk)
-                while not (await asyncio.wait([probe], timeout=PROBE_TIMEOUT_S))[0]:
-                    self.error = OSError(errno.ETIMEDOUT, f"no write in {PROBE_TIMEOUT_S:g} s")
+                while not (await asyncio.wait([probe], timeout=timing.DISK_TIMEOUT_S))[0]:
+                    self.error = OSError(
+                        errno.ETIMEDOUT, f"no write in {timing.DISK_TIMEOUT_S:g} s"
+                    )
                     _logger.error("the disk hangs: %s", self.error)
                 probe.result()
                 self.error = None
@@ -104,7 +105,7 @@ class Disk:
                 if self.error is None:
                     _logger.error("the disk refuses writes: %s", error)
                 self.error = error
-            await asyncio.sleep(_PROBE_INTERVAL_S)
+            await asyncio.sleep(timing.BACKGROUND_POLL_S)
 
     def _probe_disk(self) -> None:
         self._partial_directory.mkdir(parents=True, exist_ok=True)

@@ -25,6 +25,7 @@ class HeartbeatLogger:
 
     def __init__(self, context: NodeContext) -> None:
         self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal
+        self.read_until_ms = 0  # passes the deadline when no timely bytes wait in a socket
         self._context = context
         self._sent_s = self._logged_s = -math.inf
         self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives
@@ -59,6 +60,8 @@ class HeartbeatLogger:
             return _TICK_S
         now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - _CLOCK_MARGIN_MS
         deadline_ms, arrivals_ms = status.reveal_deadline_ms, self.unlogged_arrivals_ms
+        if self.read_until_ms <= deadline_ms:
+            now_ms = min(now_ms, deadline_ms)
         is_awaited = status.phase is Phase.REVEAL and self._drained_ms <= deadline_ms
         unsent_keys = arrivals_ms.keys() - context.sent_reveals.keys()
         drained_ms = min([max(0, now_ms), *(arrivals_ms[key] for key in unsent_keys)])

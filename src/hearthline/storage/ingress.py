@@ -1,62 +1,141 @@
-"""Reads request bodies. Shortly before the deadline, reveals have priority on the link."""
+"""Reads the bodies of reveals, and knows when their bytes arrived and when the rest will."""
 
 import asyncio
+import contextlib
 import math
+import socket
+import sys
 import time
 from collections.abc import AsyncGenerator
+from dataclasses import dataclass, field
 
 from aiohttp import web
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
+from hearthline.storage.heartbeat import HeartbeatLogger
 
-_RATE_TIME_CONSTANT_S = 0.05
-_PRIORITY_TRANSFER_COUNT = 10  # the priority lasts as long as this many transfers of an update
-_PRIORITY_POLL_S = 0.01
+_PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many transfers of an update
+_SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their senders
+_ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler
+_LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
+_KERNEL_TICK_MS = 10  # at most
+
+
+@dataclass(eq=False)
+class _Body:
+    """The body of a reveal that is being read."""
+
+    request: web.Request
+    remaining_size: int
+    progress_s: float = field(default_factory=time.monotonic)
+    is_awaiting_bytes: bool = True
 
 
 class Ingress:
-    """Holds back copies and sums, which have no deadline, through flow control."""
+    """A reveal is timely if the kernel had its last byte by the deadline, whenever it is read."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
+        self.reveal_size = 0  # bytes read since the start
         self._context = context
-        self._update_size = 2 * context.genesis.model.value_count
-        self._reveal_count = 0
-        self._bytes_per_s = self._updated_s = 0.0  # a moving average, of reveals only
+        self._heartbeats = heartbeats
+        self._bodies: set[_Body] = set()
+        self._bytes_per_s = self._updated_s = 0.0  # a moving average of all bodies
+        self._clock_sample = (0, math.inf)  # a pool time, and the monotonic time of its reading
 
-    def get_priority_s(self, transfer_count: int = _PRIORITY_TRANSFER_COUNT) -> float:
-        """Return the time to the deadline if that is under `transfer_count` transfers, else 0."""
+    @property
+    def priority_s(self) -> float:
+        """The time to the deadline if copies may pause until then, else 0."""
         context, remaining_s = self._context, self._get_remaining_s()
-        duration_s = transfer_count * context.compute_transfer_s(self._update_size)
-        duration_s = min(duration_s, context.parameters.failover_ms / 1000)
-        return remaining_s if 0 < remaining_s < duration_s else 0.0
+        transfer_s = context.compute_transfer_s(2 * context.genesis.model.value_count)
+        limit_s = min(_PRIORITY_TRANSFER_COUNT * transfer_s, context.parameters.failover_ms / 1000)
+        return remaining_s if 0 < remaining_s < limit_s else 0.0
+
+    def needs_whole_link(self) -> bool:
+        """Return whether reveals could be late unless copies pause."""
+        if not self._bodies or not (remaining_s := self.priority_s):
+            return False
+        transfer_s = self._context.compute_transfer_s(sum(self._list_outstanding_sizes()))
+        return _PRIORITY_TRANSFER_COUNT * transfer_s > remaining_s
 
     def check_capacity(self, size: int) -> None:
-        """Refuse a reveal that an idle link would deliver in time, but this one might not."""
-        transfer_s, count = self._context.compute_transfer_s(size), self._reveal_count
-        is_busy = count and 2 * self._get_rate() > self._context.parameters.storage_bytes_per_s
-        if is_busy and transfer_s < self._get_remaining_s() < transfer_s * (count + 2):
-            message = f"{count} other uploads would delay this one past the deadline"
+        """Refuse a reveal that an idle node would receive in time, and this one would not."""
+        context, remaining_s, rate = self._context, self._get_remaining_s(), self._get_rate()
+        sizes = self._list_outstanding_sizes()
+        is_saturated = len(sizes) >= _SATURATING_UPLOAD_COUNT or (
+            sizes and 2 * rate > context.parameters.storage_bytes_per_s
+        )
+        is_late = sum(sizes) + size > rate * remaining_s
+        if is_saturated and is_late and context.compute_transfer_s(size) < remaining_s:
+            message = f"{len(sizes)} other uploads would delay this one past the deadline"
             raise RefusedError(ErrorCode.OVERLOADED, message)
+
+    def record_bytes(self, size: int) -> None:
+        """Add `size` bytes of any body to the observed rate."""
+        self._bytes_per_s = self._get_rate() + size / timing.RATE_WINDOW_S
+        self._updated_s = time.monotonic()
 
     async def read_reveal(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
         """Yield the `size` bytes of the body of a reveal."""
-        self._reveal_count += 1
+        self._bodies.add(body := _Body(request, size))
         try:
             async for chunk in read_chunks(request, size):
-                self._bytes_per_s = self._get_rate() + len(chunk) / _RATE_TIME_CONSTANT_S
-                self._updated_s = time.monotonic()
+                self.record_bytes(len(chunk))
+                self.reveal_size += len(chunk)
+                body.remaining_size -= len(chunk)
+                body.is_awaiting_bytes = False
                 yield chunk
+                body.is_awaiting_bytes, body.progress_s = True, time.monotonic()
         finally:
-            self._reveal_count -= 1
+            self._bodies.remove(body)
 
-    async def read_chunks(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
-        """Yield the `size` bytes of any other body."""
-        async for chunk in read_chunks(request, size):
-            yield chunk
-            while self._reveal_count and self.get_priority_s():
-                await asyncio.sleep(_PRIORITY_POLL_S)
+    def get_arrival_ms(self, request: web.Request) -> int:
+        """Return an upper bound of the pool time at which the last byte of `request` arrived."""
+        now_ms, age_s = self._heartbeats.read_clock_ms(), _get_data_age_s(request)
+        # The pool time may have stood still since then, so count from an earlier reading too.
+        sample_ms, sample_s = self._clock_sample
+        elapsed_s = max(0.0, time.monotonic() - age_s - sample_s)
+        return min(now_ms, math.ceil(max(now_ms - 1000 * age_s, sample_ms + 1000 * elapsed_s)))
+
+    async def advance_read_time(self) -> None:
+        """Tell the heartbeats when all bytes that arrived in time are read, until cancelled."""
+        context, heartbeats = self._context, self._heartbeats
+        while True:
+            delay_s, deadline_ms = timing.RATE_WINDOW_S, context.status.reveal_deadline_ms
+            if (time_ms := context.coordinator.get_max_pool_time_ms()) is not None:
+                time_s = time.monotonic()
+                if time_ms <= deadline_ms:
+                    delay_s = min(delay_s, (deadline_ms + 1 - time_ms) / 1000)
+                elif heartbeats.read_until_ms <= deadline_ms:
+                    await self._wait_until_read(time_s)
+                heartbeats.read_until_ms, self._clock_sample = time_ms, (time_ms, time_s)
+            await asyncio.sleep(delay_s)
+
+    async def _wait_until_read(self, time_s: float) -> None:
+        """Wait for the bodies that are still being read, although no byte came after `time_s`."""
+        while True:
+            start_s = time.monotonic()
+            for _ in range(_ITERATIONS_TO_READ):
+                await asyncio.sleep(0)
+            age_s = time.monotonic() - time_s
+            if not any(
+                (body.progress_s >= start_s or not body.is_awaiting_bytes)
+                and _get_data_age_s(body.request) + 2 * _KERNEL_TICK_MS / 1000 >= age_s
+                for body in self._bodies
+            ):
+                return
+            await asyncio.sleep(timing.TRANSFER_POLL_S)
+
+    def _list_outstanding_sizes(self) -> list[int]:
+        """Return the remaining bytes of each upload, unless its sender has stalled."""
+        stalled_s = time.monotonic() - 4 * timing.RATE_WINDOW_S
+        return [
+            body.remaining_size
+            for body in self._bodies
+            if body.progress_s > stalled_s or not body.is_awaiting_bytes
+        ]
 
     def _get_remaining_s(self) -> float:
         now_ms = self._context.coordinator.get_max_pool_time_ms()
@@ -64,4 +143,15 @@ class Ingress:
 
     def _get_rate(self) -> float:
         age_s = time.monotonic() - self._updated_s
-        return self._bytes_per_s * math.exp(-age_s / _RATE_TIME_CONSTANT_S)
+        return self._bytes_per_s * math.exp(-age_s / timing.RATE_WINDOW_S)
+
+
+def _get_data_age_s(request: web.Request) -> float:
+    """Return a lower bound of the time since the connection of `request` last received data."""
+    connection = request.transport and request.transport.get_extra_info("socket")
+    if sys.platform == "linux" and connection:
+        with contextlib.suppress(OSError):  # the connection is closed
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECV.stop)
+            age_ms = int.from_bytes(info[_LAST_DATA_RECV], sys.byteorder)
+            return max(0, age_ms - _KERNEL_TICK_MS) / 1000
+    return 0.0

@@ -8,11 +8,10 @@ from typing import TypeVar
 
 from hearthline.client.hedging import cancel_task
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.storage import timing
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
-
-COORDINATOR_TIMEOUT_S = 10.0
 
 
 class ConcurrencyLimit:
@@ -60,10 +59,10 @@ async def run_concurrently(
 
 
 async def wait_for_coordinator(request: Awaitable[ResultT]) -> ResultT:
-    """Return the result of `request`, or refuse after `COORDINATOR_TIMEOUT_S`."""
+    """Return the result of `request`, or refuse after `timing.REQUEST_TIMEOUT_S`."""
     try:
-        async with asyncio.timeout(COORDINATOR_TIMEOUT_S):
+        async with asyncio.timeout(timing.REQUEST_TIMEOUT_S):
             return await request
     except TimeoutError:
-        message = f"no coordinator answered the storage node within {COORDINATOR_TIMEOUT_S:g} s"
+        message = f"no coordinator answered the storage node within {timing.REQUEST_TIMEOUT_S:g} s"
         raise RefusedError(ErrorCode.UNAVAILABLE, message) from None

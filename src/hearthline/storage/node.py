@@ -26,6 +26,7 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
+from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
@@ -38,7 +39,7 @@ from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reads import BlobSender
-from hearthline.storage.relay import STATUS_LAG_S, BlobRelay
+from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import find_recorded_blob
@@ -46,6 +47,7 @@ from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Copyset, Location
 from hearthline.storage.sums import SumReceiver
+from hearthline.storage.transfers import TransferKind, TransferQueue
 from hearthline.storage.warmup import ConnectionWarmer
 
 MessageT = TypeVar("MessageT")
@@ -53,7 +55,6 @@ MessageT = TypeVar("MessageT")
 RESERVED_MODEL_COUNT = 4  # a disk with less free space than this many models is full
 MAX_RESTORES = 32
 
-_LOOP_RETRY_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -94,16 +95,17 @@ class StorageServer:
     """Connects the parts of one node."""
 
     def __init__(self, context: NodeContext, bucket: Bucket | None) -> None:
-        ingress = Ingress(context)
         self._context = context
-        self._replicator = replicator = Replicator(context, ingress)
-        self._relay = relay = BlobRelay(context)
         self._heartbeats = HeartbeatLogger(context)
+        self._ingress = ingress = Ingress(context, self._heartbeats)
+        transfers = TransferQueue(context, ingress)
+        self._replicator = replicator = Replicator(context, transfers)
+        self._relay = relay = BlobRelay(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
-        self._sender = BlobSender(context, relay, bucket)
+        self._sender = BlobSender(context, transfers, relay, bucket)
         self._means = MeanSender(context, relay, self._sender)
         self._warmer = ConnectionWarmer(context, replicator, self._sender)
-        self._sums = SumReceiver(context, ingress)
+        self._sums = SumReceiver(context, transfers)
         self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)
         self._scrubber = Scrubber(context.store, self._repairer)
@@ -160,6 +162,7 @@ class StorageServer:
             await self._context.wait_for_status()
             for run_loop in (
                 self._heartbeats.send_heartbeats,
+                self._ingress.advance_read_time,
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,
@@ -229,13 +232,15 @@ class StorageServer:
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         query = service.read_parameters(request, _BlobQuery)
-        with self._means.prioritize_read(query.digest):
-            return await self._sender.send_blob(request, query.digest, query.size)
+        kind = TransferKind.COPY if self._is_peer(request) else TransferKind.READ
+        return await self._sender.send_blob(request, query.digest, query.size, kind)
 
     async def _list_updates(self, request: web.Request) -> web.Response:
         number = service.read_parameters(request, _RoundQuery).round_number
         context, store = self._context, self._context.store
-        await context.wait_for_status(lambda item: item.final_round_number >= number, STATUS_LAG_S)
+        await context.wait_for_status(
+            lambda item: item.final_round_number >= number, timing.STATUS_LAG_S
+        )
         if context.status.final_round_number < number:
             raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} is not final")
         locations = [item for item in store.list_locations() if item.round_number == number]
@@ -361,4 +366,4 @@ async def _restart_after_refusals(run_loop: Callable[[], Awaitable[None]]) -> No
             await run_loop()
         except RefusedError as error:
             _logger.warning("%s restarts after a refusal: %s", run_loop.__name__, error)
-            await asyncio.sleep(_LOOP_RETRY_S)
+            await asyncio.sleep(timing.BACKGROUND_POLL_S)

@@ -1,6 +1,5 @@
 """Answers requests for blobs, for their byte ranges and for their items."""
 
-import asyncio
 import contextlib
 import os
 from collections.abc import AsyncGenerator, Callable
@@ -10,7 +9,7 @@ from http import HTTPStatus
 from aiohttp import web
 
 from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
-from hearthline.client.storage_transport import read_file
+from hearthline.client.storage_transport import CHUNK_SIZE, read_file
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -18,12 +17,12 @@ from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.relay import BlobRelay
+from hearthline.storage.transfers import TransferKind, TransferQueue
 
 RangeReader = Callable[[int, int], AsyncGenerator[Buffer, None]]  # takes offset and end
 
 MAX_BUCKET_SEARCHES = 64
 
-_ITEM_READ_SIZE = 2**18
 _HEADERS = {"Content-Type": "application/octet-stream"}
 _BLOB_HEADERS = {"Accept-Ranges": "bytes", "Cache-Control": "public, max-age=31536000, immutable"}
 
@@ -31,15 +30,21 @@ _BLOB_HEADERS = {"Accept-Ranges": "bytes", "Cache-Control": "public, max-age=315
 class BlobSender:
     """Streams from the store, the relay or the bucket; memory does not depend on a blob's size."""
 
-    def __init__(self, context: NodeContext, relay: BlobRelay, bucket: Bucket | None) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        transfers: TransferQueue,
+        relay: BlobRelay,
+        bucket: Bucket | None,
+    ) -> None:
         self._bucket = bucket
         self._search_limit = ConcurrencyLimit(MAX_BUCKET_SEARCHES, "searches of the object store")
         self._store = context.store
         self._relay = relay
-        self._turn_lock = asyncio.Lock()
+        self._transfers = transfers
 
     async def send_blob(
-        self, request: web.Request, digest: Digest, claimed_size: int | None
+        self, request: web.Request, digest: Digest, claimed_size: int | None, kind: TransferKind
     ) -> web.StreamResponse:
         """Answer a GET or HEAD `request` for `digest`. With `claimed_size`, it may be relayed."""
         size, read_range = await self._open_blob(digest, claimed_size)
@@ -55,7 +60,9 @@ class BlobSender:
                 return web.Response(status=status, headers={"Content-Range": f"bytes */{size}"})
             response.set_status(HTTPStatus.PARTIAL_CONTENT)
             response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{size}"
-        return await self.send_chunks(request, response, read_range(offset, end), end - offset)
+        return await self.send_chunks(
+            request, response, read_range(offset, end), end - offset, kind
+        )
 
     async def send_items(
         self, request: web.Request, digest: Digest, items: ItemsRequest
@@ -71,16 +78,20 @@ class BlobSender:
             message = f"an item ends at byte {end}, but the blob has {store.get_size(digest)}"
             raise RefusedError(ErrorCode.MALFORMED, message)
 
-        def read_items(page: list[int]) -> bytes:
+        def read_page(start: int) -> bytes:
+            parts, page_end = [], min(start + CHUNK_SIZE, size)
             with path.open("rb", buffering=0) as file:
-                offsets = (items.offset + index * item_size for index in page)
-                return b"".join(os.pread(file.fileno(), item_size, offset) for offset in offsets)
+                while start < page_end:
+                    position, offset = divmod(start, item_size)
+                    part_size = min(item_size - offset, page_end - start)
+                    offset += items.offset + indexes[position] * item_size
+                    parts.append(os.pread(file.fileno(), part_size, offset))
+                    start += part_size
+            return b"".join(parts)
 
         async def read_pages() -> AsyncGenerator[Buffer, None]:
-            page_length = _ITEM_READ_SIZE // item_size + 1
-            for start in range(0, len(indexes), page_length):
-                operation = partial(read_items, indexes[start : start + page_length])
-                yield await store.disk.run_operation(operation, is_slow=True)
+            for start in range(0, size, CHUNK_SIZE):
+                yield await store.disk.run_operation(partial(read_page, start), is_slow=True)
 
         return await self.send_chunks(request, web.StreamResponse(), read_pages(), size)
 
@@ -90,31 +101,29 @@ class BlobSender:
         response: web.StreamResponse,
         chunks: AsyncGenerator[Buffer, None],
         size: int,
+        kind: TransferKind = TransferKind.READ,
     ) -> web.StreamResponse:
-        """Send the `size` bytes of `chunks`. A later failure closes the connection.
-
-        All responses together send at most one chunk per iteration of the event loop. When the
-        processor is saturated, reads therefore yield to uploads, which have a deadline.
-        """
+        """Send the `size` bytes of `chunks`. A later failure closes the connection."""
         response.headers.update(_HEADERS)
         response.content_length = size
-        if request.method == "HEAD":
+        if request.method == "HEAD" or (transport := request.transport) is None:
             return response
+        transport.set_write_buffer_limits(0)  # a write then ends only when the socket has it all
+        chunks = self._transfers.pace_chunks(chunks, size, kind, transport.abort)
         try:
             async with contextlib.aclosing(chunks):
                 async for chunk in chunks:
-                    async with self._turn_lock:
-                        await asyncio.sleep(0)
                     await response.prepare(request)
                     await response.write(chunk)
                     size -= len(chunk)
+                    del chunk  # a response that waits for its turn holds no memory
         except (OSError, RefusedError) as error:
             if not response.prepared:
                 raise RefusedError(
                     ErrorCode.UNAVAILABLE, f"cannot read the blob: {error}"
                 ) from error
-        if size and request.transport is not None:
-            request.transport.abort()
+        if size:
+            transport.abort()
         return response
 
     async def _open_blob(self, digest: Digest, claimed_size: int | None) -> tuple[int, RangeReader]:

@@ -14,10 +14,9 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Phase, Status
+from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
-
-STATUS_LAG_S = 0.4  # by which a client may learn of a blob before this node does
 
 
 class _Pull:
@@ -69,7 +68,7 @@ class BlobRelay:
 
         is_round_ending = context.status.phase not in (Phase.COMMIT, Phase.FINAL)
         if is_round_ending and claimed_size in self._new_blob_sizes:
-            await context.wait_for_status(find_in_status, STATUS_LAG_S)
+            await context.wait_for_status(find_in_status, timing.STATUS_LAG_S)
         return find_in_status(context.status)
 
     async def cache_round_blobs(self) -> None:

@@ -17,6 +17,7 @@ from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.placement import COPYSET_SIZE
 from hearthline.protocol.records import Phase
+from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import run_concurrently
 from hearthline.storage.replication import Replicator
@@ -28,11 +29,7 @@ MAX_INVENTORY_LENGTH = 2000
 _COPIES_PER_TARGET = 32  # concurrent, from all nodes together
 _MAX_CONCURRENT_TARGETS = 16
 _CONCURRENT_REMOVALS = 4
-_FULL_PASS_INTERVAL_S = 3600.0
-_POLL_INTERVAL_S = 0.25
-_MAX_MODEL_DOWNLOAD_S = 30.0  # repairs wait for the model download that follows a round
-_STALLED_ROUND_MS = 120_000  # past the reveal deadline; such a round no longer defers repairs
-_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=5)
+_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=timing.REQUEST_TIMEOUT_S)
 
 _logger = logging.getLogger(__name__)
 
@@ -126,7 +123,9 @@ class Repairer:
                 self._schedule_repairs(
                     Location(BlobKind.UPDATE, previous.final_round_number + 1).__le__
                 )
-                delay_s = min(_MAX_MODEL_DOWNLOAD_S, context.parameters.commit_window_ms / 10_000)
+                delay_s = min(
+                    timing.MAX_MODEL_DOWNLOAD_S, context.parameters.commit_window_ms / 10_000
+                )
                 self._idle_from_s = time.monotonic() + delay_s
             previous, previous_names = status, set(context.peers.urls)
 
@@ -134,13 +133,13 @@ class Repairer:
         """Compare all locations periodically, in case a loss went unannounced."""
         while True:
             self._schedule_repairs()
-            await asyncio.sleep(_FULL_PASS_INTERVAL_S)
+            await asyncio.sleep(timing.FULL_REPAIR_INTERVAL_S)
 
     async def run_repairs(self) -> None:
         """Process the scheduled repairs and apply retention, until cancelled."""
         context, retry_count = self._context, 0
         while True:
-            await asyncio.sleep(_POLL_INTERVAL_S + compute_backoff_s(retry_count))
+            await asyncio.sleep(timing.BACKGROUND_POLL_S + compute_backoff_s(retry_count))
             if self.is_pool_idle():
                 for location in filter(context.is_expired, context.store.list_locations()):
                     await context.store.remove_location(location)
@@ -160,7 +159,7 @@ class Repairer:
         if status.phase in (Phase.COMMIT, Phase.FINAL):
             return time.monotonic() >= self._idle_from_s
         now_ms = self._context.coordinator.get_pool_time_ms()
-        return now_ms > status.reveal_deadline_ms + _STALLED_ROUND_MS
+        return now_ms > status.reveal_deadline_ms + timing.STALLED_ROUND_S * 1000
 
     def _may_copy(self) -> bool:
         hosts = self._context.peers.placement.hosts

@@ -11,22 +11,22 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
-from hearthline.storage.ingress import Ingress
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.transfers import TransferQueue
 
 _STALL_TIMEOUT_S = 0.6  # a new TLS connection between continents, or an fsync
-_RETRY_TIMEOUT_S = 1.0  # peers learn of a new peer token at different times
 _ABANDON_STALL_COUNT = 20
 
 
 class Replicator:
     """Both sides of a copy."""
 
-    def __init__(self, context: NodeContext, ingress: Ingress) -> None:
+    def __init__(self, context: NodeContext, transfers: TransferQueue) -> None:
         self._context = context
-        self._ingress = ingress
+        self._transfers = transfers
         self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
 
     def get_update_location(self, round_number: int) -> Location:
@@ -99,7 +99,7 @@ class Replicator:
         policy = HedgePolicy(
             stall_timeout_s,
             _ABANDON_STALL_COUNT * stall_timeout_s,
-            _RETRY_TIMEOUT_S,
+            timing.COPY_RETRY_TIMEOUT_S,
             required_count=count,
             min_count=min_count,
         )
@@ -111,7 +111,9 @@ class Replicator:
         check_body_size(request, blob.size)
         store = self._context.store
         with store.disk.create_partial_file(blob.size) as file:
-            async with contextlib.aclosing(self._ingress.read_chunks(request, blob.size)) as chunks:
+            async with contextlib.aclosing(
+                self._transfers.read_chunks(request, blob.size)
+            ) as chunks:
                 async for chunk in chunks:
                     file.append(chunk)
                     await file.drain()
@@ -145,9 +147,12 @@ class Replicator:
         path = self._context.store.get_whole_file(blob.digest)
 
         async def read_chunks() -> AsyncGenerator[Buffer, None]:
-            async with contextlib.aclosing(read_file(path, 0, blob.size)) as chunks:
+            chunks = self._transfers.pace_chunks(read_file(path, 0, blob.size), blob.size)
+            async with contextlib.aclosing(chunks):
                 async for chunk in chunks:
-                    attempt.record_progress(self._ingress.get_priority_s())  # the peer may pause
+                    attempt.record_progress(
+                        self._transfers.ingress.priority_s
+                    )  # the peer may pause
                     yield chunk
 
         await peers.put_chunks(attempt, route, read_chunks(), blob.size, type(None))

@@ -1,6 +1,6 @@
 """Resumable uploads of reveals, from the first byte to the logged receipt.
 
-A reveal is stamped once, when its last byte has been read. Nothing before that waits for the log,
+A reveal is stamped once, with the arrival of its last byte. Nothing before that waits for the log,
 for a peer or for another upload.
 """
 
@@ -29,9 +29,7 @@ from hearthline.storage.upload import UpdateDescription, Upload
 MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
-MAX_CONCURRENT_COPIES = 64  # an unbounded number shares the link until all time out
-
-_COPY_PAUSE_TRANSFER_COUNT = 4  # no copy starts within this many transfer times of the deadline
+MAX_CONCURRENT_COPIES = 16  # the others wait in order, instead of opening more connections
 
 _UploadKey = tuple[int, PublicKey]  # round number and worker
 _Precheck = asyncio.Task[Signed[Receipt] | None]
@@ -142,7 +140,7 @@ class RevealReceiver:
             raise RefusedError(ErrorCode.OVERLOADED, text)
         self._awaited_prechecks.add(precheck)
         precheck.add_done_callback(self._awaited_prechecks.discard)
-        self._heartbeats.unlogged_arrivals_ms[upload.key] = self._heartbeats.read_clock_ms()
+        self._heartbeats.unlogged_arrivals_ms[upload.key] = self._ingress.get_arrival_ms(request)
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (self._incomplete.pop(upload.key), task)
 
@@ -207,8 +205,6 @@ class RevealReceiver:
         location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
-        # Outbound copies would delay the TCP acknowledgements of the last uploads.
-        await asyncio.sleep(self._ingress.get_priority_s(_COPY_PAUSE_TRANSFER_COUNT))
         async with self._copy_slots:
             blob, ((checksum, sketch), preview) = await asyncio.gather(
                 self._replicator.store_copies(blob, location), self._describe_upload(upload, seeds)

@@ -4,14 +4,13 @@ import asyncio
 import logging
 
 from hearthline.protocol.crypto import Digest
+from hearthline.storage import timing
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import BlobKind, BlobStore
 
-PASS_INTERVAL_S = 30.0
 BYTES_PER_S = 20_000_000
 SUSPECT_BYTES_PER_S = 200_000_000
 
-_BUSY_POLL_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -38,12 +37,12 @@ class Scrubber:
                     await self._scrub_when_idle(
                         [blob.digest for blob in store.list_blobs(location)]
                     )
-            await asyncio.sleep(PASS_INTERVAL_S)
+            await asyncio.sleep(timing.SCRUB_INTERVAL_S)
 
     async def _scrub_when_idle(self, digests: list[Digest]) -> None:
         for digest in digests:
             while not self._repairer.is_pool_idle():
-                await asyncio.sleep(_BUSY_POLL_S)
+                await asyncio.sleep(timing.BACKGROUND_POLL_S)
             await self._scrub_blob(digest, BYTES_PER_S)
 
     async def _scrub_blob(self, digest: Digest, bytes_per_s: int) -> None:

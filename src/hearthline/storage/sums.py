@@ -24,9 +24,9 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.storage.bodies import VectorParser, check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import PartialFile
-from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.transfers import TransferQueue
 
 MAX_PRECHECKS = 1024
 MAX_UPLOADS_PER_VALIDATOR = 64
@@ -113,9 +113,9 @@ class SumWriter:
 class SumReceiver:
     """Keeps one copy of each sum, without fsync: a lost sum is recomputed."""
 
-    def __init__(self, context: NodeContext, ingress: Ingress) -> None:
+    def __init__(self, context: NodeContext, transfers: TransferQueue) -> None:
         self._context = context
-        self._ingress = ingress
+        self._transfers = transfers
         self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "sum checks")
         self._upload_limit = ConcurrencyLimit(MAX_UPLOADS_PER_VALIDATOR, "sums per validator")
         self._unchecked_counts: dict[int, Counter[PublicKey]] = {}  # of the latest round
@@ -139,7 +139,7 @@ class SumReceiver:
         ):
             writer = SumWriter(context.genesis.model, seeds.checksum, claim, file)
             async with contextlib.aclosing(
-                self._ingress.read_chunks(request, claim.size)
+                self._transfers.read_chunks(request, claim.size)
             ) as chunks:
                 async for chunk in chunks:
                     writer.add_chunk(chunk)

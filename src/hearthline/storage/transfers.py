@@ -1,0 +1,180 @@
+"""The order in which a node's transfers get its processor and its link.
+
+Reveals have a deadline, so they never wait. Every other transfer waits here for a turn per chunk.
+Under overload, transfers therefore finish one after the other instead of all slowing down, and a
+client that is slow to read delays nobody, because it asks for its next turn only afterwards.
+"""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import time
+from collections.abc import AsyncGenerator, Callable
+from enum import Enum
+from typing import NamedTuple, TypeVar
+
+from aiohttp import web
+
+from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.storage import timing
+from hearthline.storage.bodies import read_chunks
+from hearthline.storage.context import NodeContext
+from hearthline.storage.ingress import Ingress
+
+ChunkT = TypeVar("ChunkT", bound=Buffer)
+
+MAX_ACTIVE_RESPONSES = 256  # each holds a chunk in memory until its socket has taken it
+
+_TURNS_PER_ITERATION = 4  # of the event loop
+_MAX_SKIPPED_ITERATIONS = 3  # while reveals are read; then one turn follows
+_FAIR_BYTES_PER_S = 10_000_000  # a transfer that is faster falls behind newer ones
+_PREFETCH_LINK_SHARE = 0.9  # the remainder keeps queues short for the messages that end the round
+
+
+class TransferKind(Enum):
+    """The value is for how many seconds newer copies may overtake the transfer."""
+
+    COPY = 0.0  # between nodes, or a sum
+    READ = 1.0
+    PREFETCH = 4.0  # a worker's mean; until finality, it only fills the link's idle time
+
+
+class _Turn(NamedTuple):
+    """A transfer's request to move its next chunk. The least is granted first."""
+
+    due_s: float
+    number: int
+    grant: asyncio.Future[None]
+    abort_response: Callable[[], None] | None
+
+
+class TransferQueue:
+    """Grants a few turns per iteration of the event loop, and fewer while reveals arrive."""
+
+    def __init__(self, context: NodeContext, ingress: Ingress) -> None:
+        self.ingress = ingress
+        self._context = context
+        self._turns: dict[TransferKind, list[_Turn]] = {kind: [] for kind in TransferKind}
+        self._numbers = itertools.count()
+        self._responses: dict[int, tuple[float, Callable[[], None]]] = {}  # oldest turn first
+        self._link_free_s = 0.0  # when all chunks will have left at `storage_bytes_per_s`
+        self._reveal_size = self._skipped_count = 0
+        self._is_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    def read_chunks(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
+        """Yield the `size` bytes of a body that is not a reveal."""
+        return self.pace_chunks(read_chunks(request, size), size, is_outbound=False)
+
+    async def pace_chunks(
+        self,
+        chunks: AsyncGenerator[ChunkT, None],
+        size: int,
+        kind: TransferKind = TransferKind.COPY,
+        abort_response: Callable[[], None] | None = None,
+        is_outbound: bool = True,
+    ) -> AsyncGenerator[ChunkT, None]:
+        """Yield the `size` bytes of `chunks` in their turns.
+
+        With `abort_response`, the transfer counts toward `MAX_ACTIVE_RESPONSES`.
+        """
+        number, start_s, granted_size = next(self._numbers), time.monotonic(), 0
+
+        def record_chunk(chunk: ChunkT) -> ChunkT:
+            nonlocal size, start_s, granted_size
+            size, granted_size = size - len(chunk), granted_size - len(chunk)
+            if kind is not TransferKind.PREFETCH:
+                start_s = min(start_s + len(chunk) / _FAIR_BYTES_PER_S, time.monotonic())
+            if is_outbound:
+                self._occupy_link(len(chunk))
+            else:
+                self.ingress.record_bytes(len(chunk))
+            return chunk
+
+        try:
+            with contextlib.suppress(StopAsyncIteration):
+                while size > 0:
+                    if granted_size <= 0:
+                        await self._wait_for_turn(kind, start_s, number, abort_response)
+                        granted_size = CHUNK_SIZE
+                    yield record_chunk(await anext(chunks))  # no variable keeps it in memory
+        finally:
+            self._responses.pop(number, None)
+            await chunks.aclose()
+
+    async def _wait_for_turn(
+        self, kind: TransferKind, start_s: float, number: int, abort: Callable[[], None] | None
+    ) -> None:
+        while kind is TransferKind.COPY and self.ingress.needs_whole_link():
+            await asyncio.sleep(timing.TRANSFER_POLL_S)
+        self._responses.pop(number, None)
+        grant = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._turns[kind], _Turn(start_s + kind.value, number, grant, abort))
+        self._schedule_grants()
+        await grant
+
+    def _occupy_link(self, size: int) -> None:
+        """The link may be faster than configured, so it is never booked for long in advance."""
+        now_s, transfer_s = time.monotonic(), self._context.compute_transfer_s(size)
+        start_s = max(self._link_free_s, now_s - 2 * timing.TRANSFER_POLL_S)
+        start_s = min(start_s, now_s + timing.RATE_WINDOW_S)
+        self._link_free_s = start_s + transfer_s / _PREFETCH_LINK_SHARE
+
+    def _schedule_grants(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            asyncio.get_running_loop().call_soon(self._grant_turns)
+
+    def _grant_turns(self) -> None:
+        self._is_scheduled = False
+        if self._timer is not None:
+            self._timer.cancel()
+        has_read_reveals = self.ingress.reveal_size > self._reveal_size
+        self._reveal_size = self.ingress.reveal_size
+        if has_read_reveals and self._skipped_count < _MAX_SKIPPED_ITERATIONS:
+            self._skipped_count += 1
+            return self._schedule_grants()
+        self._skipped_count = 0
+        is_limited = all(
+            self._grant_turn() for _ in range(has_read_reveals or _TURNS_PER_ITERATION)
+        )
+        if not any(self._turns.values()):
+            return None
+        if is_limited:
+            return self._schedule_grants()
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(timing.TRANSFER_POLL_S, self._schedule_grants)
+        return None
+
+    def _grant_turn(self) -> bool:
+        """Grant the first turn that no limit holds back; return False if there is none."""
+        now_s = time.monotonic()
+        queues = [turns for kind, turns in self._turns.items() if turns and self._may_start(kind)]
+        if not queues:
+            return False
+        turn = heapq.heappop(min(queues, key=lambda turns: turns[0]))
+        if not turn.grant.cancelled():
+            turn.grant.set_result(None)
+            if turn.abort_response is not None:
+                self._responses[turn.number] = (now_s, turn.abort_response)
+        return True
+
+    def _may_start(self, kind: TransferKind) -> bool:
+        if kind is TransferKind.COPY:
+            return True
+        now_s = time.monotonic()
+        if (
+            kind is TransferKind.PREFETCH
+            and self._context.status.mean
+            and now_s < self._link_free_s
+        ):
+            return False
+        if len(self._responses) >= MAX_ACTIVE_RESPONSES:
+            number, (granted_s, abort_response) = next(iter(self._responses.items()))
+            if now_s - granted_s < timing.UNREAD_CHUNK_TIMEOUT_S:
+                return False
+            del self._responses[number]
+            abort_response()
+        return True
