@@ -36,7 +36,7 @@ class Client:
     def __init__(self, address, context, prefix, reader_count):
         self._address, self._context = address, context
         self._prefix, self._reader_count = prefix, reader_count
-        self._reader = http.client.HTTPSConnection(address, context=context)
+        self._reader = http.client.HTTPSConnection(address, timeout=60, context=context)
 
     def run_jobs(self, jobs):
         buffer = bytearray(2**20)
@@ -45,7 +45,7 @@ class Client:
                 MESSAGE_HEADER: msgspec.json.encode(submission.reveal),
                 "Content-Length": submission.blob.size,
             }
-            uploader = http.client.HTTPSConnection(self._address, context=self._context)
+            uploader = http.client.HTTPSConnection(self._address, timeout=60, context=self._context)
             uploader.request("PUT", "/v1/reveals", [self._prefix, build_suffix(index)], headers)
             response = uploader.getresponse()
             assert response.status == 200, response.read()
@@ -78,6 +78,7 @@ async def measure_phases(directory, options):
         nodes = cluster.pool.config.storage * options.clients
         clients = [Client(node.listen, context, prefix, options.readers) for node in nodes]
         processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names]
+        processes += [child for process in processes for child in process.children()]
         jobs = enumerate(submissions)
 
         def run_phase():

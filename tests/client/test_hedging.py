@@ -1,17 +1,19 @@
 import asyncio
+import time
 
 import pytest
 
-from hearthline.client.hedging import HedgedOperation, HedgePolicy, NodeHealth
+from hearthline.client.hedging import FailoverOperation, FailoverPolicy, NodeHealth, NodeRequest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 
 class ScriptedNodes:
-    """Nodes named "ok", "slow", "hang", "flaky" or an error code, plus a digit."""
+    """Nodes named "ok", "slow", "busy", "hang", "flaky" or an error code, plus a digit."""
 
     def __init__(self):
         self.started = []
         self.cancelled = []
+        self.is_released = asyncio.Event()
         self.health = NodeHealth()
 
     async def run_attempt(self, attempt):
@@ -22,9 +24,12 @@ class ScriptedNodes:
                 await asyncio.Event().wait()
             finally:
                 self.cancelled.append(attempt.name)
-        if behavior == "slow":  # succeeds once its hedge has started
-            while not attempt.is_hedged:
+        if behavior == "slow":  # succeeds once it counts as stalled
+            while not attempt.is_stalled:
                 await asyncio.sleep(0.001)
+            behavior = "ok"
+        if behavior == "busy":
+            await self.is_released.wait()
             behavior = "ok"
         if behavior == "flaky":
             behavior = "ok" if self.started.count(attempt.name) > 2 else "overloaded"
@@ -33,8 +38,8 @@ class ScriptedNodes:
         return attempt.name
 
     async def run_operation(self, names, stall_timeout_s=0.05, fallback_names="", **options):
-        policy = HedgePolicy(stall_timeout_s, **{"abandon_timeout_s": 600} | options)
-        operation = HedgedOperation(
+        policy = FailoverPolicy(stall_timeout_s, **{"abandon_timeout_s": 600} | options)
+        operation = FailoverOperation(
             names.split(), self.run_attempt, policy, self.health, fallback_names.split
         )
         return await operation.collect_results("the item")
@@ -70,15 +75,25 @@ async def test_failed_node_is_retried_while_another_hangs():
     assert nodes.started == ["hang1", "flaky1", "flaky1", "flaky1"]
 
 
-async def test_only_wasted_hedges_use_up_the_budget():
+async def test_general_slowness_adds_only_the_budget_of_requests():
     nodes = ScriptedNodes()
-    initial_tokens = nodes.health.hedge_tokens
-    for _ in range(20):
-        assert await nodes.run_operation("hang1 ok1", 0.001) == ["ok1"]
-    assert nodes.health.hedge_tokens == initial_tokens
-    for _ in range(10):
-        assert await nodes.run_operation("slow1 hang1", 0.001) == ["slow1"]
-    assert nodes.health.hedge_tokens < 2
+    names = [f"busy{index % 5} busy{(index + 1) % 5}" for index in range(100)]
+    operations = asyncio.gather(*(nodes.run_operation(pair, 0.001) for pair in names))
+    while len(nodes.started) < 108:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.1)
+    assert len(nodes.started) == 108
+    nodes.is_released.set()
+    await operations
+
+
+def test_node_is_stalled_only_if_it_is_much_slower_than_its_peers():
+    health, now_s = NodeHealth(), time.monotonic()
+    health.record_success(NodeRequest("peer", longest_wait_s=100))
+    assert not health.confirm_stall(NodeRequest("slow", now_s - 200), 1)
+    assert all(health.confirm_stall(NodeRequest("silent", now_s - 500), 1) for _ in range(100))
+    health.down_names = frozenset(["down"])
+    assert health.confirm_stall(NodeRequest("down", now_s - 2), 1)
 
 
 async def test_min_count_suffices_only_when_no_other_node_responds():

@@ -1,4 +1,4 @@
-"""A reveal counts exactly if its last byte is read by the deadline, whatever else happens."""
+"""A reveal counts exactly if its last byte arrives by the deadline, whatever else happens."""
 
 import asyncio
 import contextlib
@@ -35,11 +35,15 @@ async def test_flood_neither_admits_a_late_body_nor_delays_a_timely_one(tmp_path
         late_sizes = [(only_head, 0), (almost_whole, len(almost_whole.data) - 1)]
         late = [await cluster.send_prefix(item, size) for item, size in late_sizes]
         flood = [asyncio.create_task(send_mismatched_bodies(item)) for item in others[:8]]
-        await cluster.upload_reveals([timely])
+        timely_reader, timely_writer = await cluster.send_prefix(timely, len(timely.data) - 1000)
+        await cluster.wait_for_deadline(-700)
+        timely_writer.write(timely.data[-1000:])
         await cluster.wait_for_deadline(1)
         for (submission, size), (_, writer) in zip(late_sizes, late, strict=True):
             writer.write(submission.data[size:])
         assert await list_revealed_keys(cluster) == [timely.reveal.key]
+        assert "signature" in await read_raw_response(timely_reader)
+        timely_writer.close()
         for task in flood:
             task.cancel()
         for reader, writer in late + stalled:
@@ -112,6 +116,27 @@ async def test_paused_node_does_not_backdate_what_it_reads_afterwards(single_nod
     assert "code" in await read_raw_response(reader)
     assert await list_revealed_keys(cluster) == []
     writer.close()
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_bytes_that_a_paused_node_received_in_time_are_timely(tmp_path, uses_tls):
+    async with run_cluster(tmp_path, 1, value_count=10_000, uses_tls=uses_tls) as cluster:
+        started, unseen, _ = await cluster.open_reveal_window(
+            3, reveal_window_ms=3000, storage_timeout_ms=600_000
+        )
+        connections = [
+            await cluster.send_prefix(started, 1000),
+            await cluster.connect_to_node(NODE),
+        ]
+        head = cluster.encode_upload_head("/v1/reveals", unseen.reveal, len(unseen.data))
+        cluster.processes.pause_node(NODE)
+        connections[0][1].write(started.data[1000:])
+        connections[1][1].write(head + unseen.data)
+        await cluster.wait_for_deadline(500)
+        cluster.processes.resume_node(NODE)
+        for reader, writer in connections:
+            assert "signature" in await read_raw_response(reader)
+            writer.close()
 
 
 async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_cluster):

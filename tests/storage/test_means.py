@@ -1,10 +1,8 @@
 """Clients that compute a round's model from its prefetched mean."""
 
 import asyncio
-import socket
 from unittest.mock import AsyncMock
 
-import aiohttp
 import pytest
 
 from hearthline.client.models import ModelFollower
@@ -104,27 +102,15 @@ async def test_polls_expire_are_limited_and_end_when_their_round_is_skipped(sing
             await poll
 
 
-def create_socket_with_small_buffer(address):
-    """Left to itself, the kernel may grow a receive buffer beyond the size of the mean."""
-    connection = socket.socket(*address[:3])
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
-    return connection
-
-
-async def test_step_voter_precedes_workers_and_stalled_workers_block_nobody(tmp_path):
-    # The mean exceeds the socket buffers, so a response that is not read stays open.
-    async with run_cluster(tmp_path, storage_count=1, value_count=4_000_000) as cluster:
-        await start_round(cluster, [])
-        mean, _ = await sum_updates(cluster)
-        url, get = cluster.client.urls["storage-0"], cluster.session.get
-        connector = aiohttp.TCPConnector(socket_factory=create_socket_with_small_buffer)
-        async with (
-            aiohttp.ClientSession(connector=connector) as voter,
-            voter.get(f"{url}/v1/blobs/{mean.digest}") as voter_response,
-        ):
-            mean_url = f"{url}/v1/means/{cluster.round_number}?wait_ms=30000"
-            requests = [asyncio.ensure_future(get(mean_url)) for _ in range(3)]
-            assert not (await asyncio.wait(requests, timeout=0.5))[0]
-            data = await voter_response.read()
+async def test_workers_get_the_mean_at_the_spare_link_rate_until_finality(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=1_000_000) as cluster:
+        await start_round(cluster, [], storage_bytes_per_s=1000)
+        mean, tasks = await sum_updates(cluster)
+        data = await cluster.client.fetch_blob(mean)  # books the link for minutes
+        url = f"{cluster.client.urls['storage-0']}/v1/means/{cluster.round_number}?wait_ms=30000"
+        requests = [asyncio.ensure_future(cluster.session.get(url)) for _ in range(3)]
+        assert not (await asyncio.wait(requests, timeout=0.5))[0]
+        assert await cluster.client.fetch_blob(mean) == data  # as a step voter does
+        await finish_round(cluster, tasks, [])
         for response in await asyncio.gather(*requests):
             assert await response.read() == data

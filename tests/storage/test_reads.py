@@ -1,12 +1,17 @@
 """Relayed, ranged and partial reads."""
 
+import asyncio
+
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
+from hearthline.local.storage import run_storage_process
 from hearthline.pool.files import write_to_store
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from tests.support.storage_cluster import run_proxied_cluster, wait_until
+from hearthline.storage import timing, transfers
+from tests.support.storage_cluster import run_cluster, run_proxied_cluster, wait_until
 
 
 async def count_pulled_bytes(cluster):
@@ -61,6 +66,7 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
     assert await client.fetch_items(blob, 8, 1000, indexes) == expected
     assert await client.fetch_items(blob, 8, 1000, []) == b""
     assert client.byte_count == len(expected)
+    assert await client.fetch_items(blob, 8, 500_000, [1, 0]) == data[500_008:] + data[8:500_008]
     for arguments, message in [
         ((blob, 9, 1000, [999]), "malformed: an item ends at byte 1000009"),
         ((blob, 0, 1, [-1]), "malformed"),
@@ -81,3 +87,35 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
             assert (response.status, await response.read()) == (status, body)
     with pytest.raises(HearthlineError, match="cannot write"):
         await client.download_blob(blob, cluster.pool.path / "missing" / "blob")
+
+
+def run_storage_with_few_responses(pool, name):
+    transfers.MAX_ACTIVE_RESPONSES, timing.UNREAD_CHUNK_TIMEOUT_S = 8, 0.2
+    run_storage_process(pool, name)
+
+
+@pytest.mark.parametrize("route", ["GET /v1/blobs/{}", "POST /v1/blobs/{}/items"])
+async def test_unread_responses_hold_bounded_memory_and_block_no_reader(tmp_path, route):
+    def start_storage(processes, name):
+        target = f"{__name__}:run_storage_with_few_responses"
+        processes.start_node(name, target, {"pool": processes.pool, "name": name})
+
+    async with run_cluster(
+        tmp_path, 1, value_count=4_000_000, uses_tls=True, start_storage=start_storage
+    ) as cluster:
+        blob, writers = cluster.pool.genesis.initial_model, []
+        body = f'{{"offset": 0, "item_size": {2**20}, "indexes": {[0] * 16}}}'
+        head = f"{route.format(blob.digest)} HTTP/1.1\r\nHost: test\r\nContent-Length: {len(body)}"
+        process = psutil.Process(cluster.processes.get_pid("storage-0"))
+        initial_size = process.memory_info().rss
+        for _ in range(100):
+            _, writer = await cluster.connect_to_node("storage-0")
+            writer.write(f"{head}\r\n\r\n{body}".encode())
+            writers.append(writer)
+        read = asyncio.create_task(cluster.create_client(timeout_s=None).fetch_blob(blob))
+        while not read.done():
+            assert process.memory_info().rss - initial_size < 100 * 300_000
+            await asyncio.sleep(0.02)
+        assert len(read.result()) == blob.size
+        for writer in writers:
+            writer.transport.abort()

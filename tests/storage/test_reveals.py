@@ -8,7 +8,7 @@ from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage import node, reveals
-from tests.support.storage_cluster import read_raw_response, wait_until
+from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
 
 NODE = "storage-0"
 
@@ -132,24 +132,31 @@ async def test_equal_updates_of_many_keys_are_all_acknowledged(cluster):
     assert cluster.list_holders(submissions[0].blob) == set(cluster.names)
 
 
-async def test_busy_node_redirects_only_a_sender_that_allows_it(single_node_cluster):
-    cluster = single_node_cluster
-    size = len(cluster.build_update())
-    # One upload takes half of the window at this rate, so two would be late.
-    active, redirected = await cluster.open_reveal_window(2, storage_bytes_per_s=size // 300)
-    _, active_writer = await cluster.send_prefix(active, 1000)
-    offsets = iter(range(1000, size - 1000, 1000))
+async def test_slow_node_redirects_only_a_late_reveal_whose_sender_allows_it(tmp_path):
+    """The link has 2% of its configured rate, so the 24 MB of uploads end after the deadline."""
+    async with run_proxied_cluster(tmp_path, 1, value_count=1_000_000) as cluster:
+        cluster.proxies[NODE].bytes_per_s = 2_000_000
+        slow_client, data = cluster.create_client(), cluster.build_update()
+        cluster.client.urls[NODE] = f"http://{cluster.pool.config.storage[0].listen}"
 
-    async def is_redirected():
-        path = "/v1/reveals?may_redirect=true&offset=1"  # `wrong_offset` unless it is redirected
-        active_writer.write(active.data[(offset := next(offsets)) : offset + 1000])
-        reader, writer = await cluster.open_upload(NODE, path, redirected.reveal, size - 1)
-        with contextlib.closing(writer):
-            return (await read_raw_response(reader))["code"] == "overloaded"
+        async def get_refusal_code(submission, may_redirect):
+            path = f"/v1/reveals?may_redirect={may_redirect}&offset=1"  # else `wrong_offset`
+            reader, writer = await cluster.open_upload(NODE, path, submission.reveal, len(data) - 1)
+            with contextlib.closing(writer):
+                return (await read_raw_response(reader))["code"]
 
-    await wait_until(is_redirected)
-    await cluster.upload_reveals([redirected])
-    active_writer.close()
+        async def has_all_uploads():
+            return await cluster.read_metric(NODE, "hearthline_storage_uploads") >= 12
+
+        for window_ms, expected in [(8000, "overloaded"), (600_000, "wrong_offset")]:
+            last, *others = await cluster.open_reveal_window(
+                [data] * 13, reveal_window_ms=window_ms
+            )
+            uploads = asyncio.ensure_future(cluster.upload_reveals(others, slow_client))
+            await wait_until(has_all_uploads)
+            assert await get_refusal_code(last, "true") == expected
+            assert await get_refusal_code(last, "false") == "wrong_offset"
+            uploads.cancel()
 
 
 def run_storage_with_low_limits(pool, name):

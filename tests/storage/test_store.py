@@ -92,7 +92,7 @@ async def test_disk_below_its_reserve_is_full(tmp_path):
 
 
 async def test_disk_that_hangs_is_unavailable_until_it_recovers(tmp_path, monkeypatch):
-    monkeypatch.setattr("hearthline.storage.disk.PROBE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("hearthline.storage.timing.DISK_TIMEOUT_S", 0.05)
     disk = open_store(tmp_path).disk
     os.mkfifo(probe_path := tmp_path / "partial" / "probe")  # a write blocks until it is read
     monitor = asyncio.create_task(disk.monitor_health())

@@ -320,12 +320,15 @@ class StorageCluster:
         headers = {MESSAGE_HEADER: msgspec.json.encode(message).decode()}
         return await self.client.send_request(name, "PUT", path, dict, headers=headers, data=data)
 
-    async def open_upload(self, name, path, message, content_length):
-        """Send only the head of an upload request, and return the connection's streams."""
+    async def connect_to_node(self, name):
         url, ca_file = URL(self.client.urls[name]), self.pool.config.ca_file
         context = ssl.create_default_context(cafile=ca_file) if url.scheme == "https" else None
-        reader, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
-        path = url.path.rstrip("/") + path
+        return await asyncio.open_connection(url.host, url.port, ssl=context)
+
+    async def open_upload(self, name, path, message, content_length):
+        """Send only the head of an upload request, and return the connection's streams."""
+        reader, writer = await self.connect_to_node(name)
+        path = URL(self.client.urls[name]).path.rstrip("/") + path
         writer.write(self.encode_upload_head(path, message, content_length))
         return reader, writer
 

@@ -1,12 +1,14 @@
-"""Hedged requests: one idempotent operation on successive nodes until enough of them succeed.
+"""Failover: one idempotent operation on successive nodes until enough of them succeed.
 
-This is the only layer of the clients that repeats a request.
+General slowness must not create work, so a second request needs a failure, or a node that stalls
+while others progress. A small budget limits the requests that a wrong guess can add.
 """
 
 import asyncio
 import logging
 import math
 import random
+import statistics
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
@@ -24,11 +26,14 @@ ResultT = TypeVar("ResultT")
 REQUEST_ERRORS = (RefusedError, aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError)
 
 _DATE_AND_NAME_VERIFY_CODES = (9, 10, 62, 64)  # OpenSSL: not yet valid, expired, wrong host or IP
+STALL_TIMEOUT_S = 0.5  # a new TLS connection between continents, or an fsync
+
 _FIRST_BACKOFF_S = 0.05
 _SUSPICION_S = 3.0
-_MAX_HEDGE_TOKENS = 8.0
+_MAX_RETRY_TOKENS = 8.0
 _TOKENS_PER_SUCCESS = 0.1
-_THROTTLED_STALL_FACTOR = 4  # without a token, a hedge waits this many stall timeouts
+_RECENT_SUCCESS_COUNT = 16
+_STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
 _WARNING_INTERVAL_S = 10.0
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
@@ -36,10 +41,10 @@ _logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class HedgePolicy:
+class FailoverPolicy:
     """When to start, repeat and abandon attempts."""
 
-    stall_timeout_s: float  # without progress before the next node is tried; doubles each time
+    stall_timeout_s: float  # the least time without progress before the next node is tried
     abandon_timeout_s: float = 15.0  # without progress before an attempt is cancelled
     retry_timeout_s: float = 0.0  # for this long, a failed node is tried again after all others
     max_backoff_s: float = 1.0
@@ -48,31 +53,61 @@ class HedgePolicy:
     skips_not_found: bool = False  # whether another node may have what one node lacks
 
 
-class NodeHealth:
-    """What one client has recently observed of the nodes, and its budget for hedges.
+@dataclass(eq=False)
+class NodeRequest:
+    """One running request to the node `name`."""
 
-    A hedge takes a token, and returns it unless the stalled attempt succeeds first. Hedges around
-    a faulty node are therefore free, while those that only add to an overload soon slow down.
-    """
+    name: str
+    last_progress_s: float = field(default_factory=time.monotonic)
+    longest_wait_s: float = 0.0
+    is_stalled: bool = False  # the next node is being tried beside it
+
+    def record_progress(self, grace_s: float = 0.0) -> None:
+        """Restart both timeouts after `grace_s`, unless an earlier grace period ends later."""
+        now_s = time.monotonic()
+        self.longest_wait_s = max(self.longest_wait_s, now_s - self.last_progress_s)
+        self.last_progress_s = max(self.last_progress_s, now_s + grace_s)
+
+
+class NodeHealth:
+    """What one client has recently observed of the nodes, and its budget for retries."""
 
     def __init__(self) -> None:
         self.down_names: frozenset[str] = frozenset()
-        self.hedge_tokens = _MAX_HEDGE_TOKENS
         self.last_warning_s = -math.inf
+        self._retry_tokens = _MAX_RETRY_TOKENS
         self._suspected_until: dict[str, float] = {}
+        self._successes = deque[tuple[float, NodeRequest]](maxlen=_RECENT_SUCCESS_COUNT)
 
     def suspect_node(self, name: str) -> None:
         """Try `name` after the other nodes for a few seconds."""
         self._suspected_until[name] = time.monotonic() + _SUSPICION_S
 
-    def record_success(self, name: str) -> None:
-        """Record that `name` has completed a request."""
-        self._suspected_until.pop(name, None)
-        self.add_tokens(_TOKENS_PER_SUCCESS)
+    def record_success(self, request: NodeRequest) -> None:
+        """Record that `request` has succeeded."""
+        self._suspected_until.pop(request.name, None)
+        self._successes.append((time.monotonic(), request))
+        self._retry_tokens = min(_MAX_RETRY_TOKENS, self._retry_tokens + _TOKENS_PER_SUCCESS)
 
-    def add_tokens(self, count: float) -> None:
-        """Add `count` to the budget for hedges."""
-        self.hedge_tokens = min(_MAX_HEDGE_TOKENS, self.hedge_tokens + count)
+    def confirm_stall(self, request: NodeRequest, stall_timeout_s: float) -> bool:
+        """Return whether another node may be tried beside `request`, and if so suspect its node."""
+        now_s, name = time.monotonic(), request.name
+        idle_s = now_s - request.last_progress_s
+        if idle_s < stall_timeout_s or name in self.down_names:
+            return idle_s >= stall_timeout_s
+        peer_waits_s = [
+            other.longest_wait_s
+            for end_s, other in self._successes
+            if end_s > request.last_progress_s and other.name != name
+        ]
+        if idle_s < _STALL_FACTOR * statistics.median_high(peer_waits_s or [stall_timeout_s]):
+            return False
+        if not (peer_waits_s and self._suspected_until.get(name, 0) > now_s):  # one token per fault
+            if self._retry_tokens < 1:
+                return False
+            self._retry_tokens -= 1
+        self.suspect_node(name)
+        return True
 
     def sort_nodes(self, names: Iterable[str]) -> list[str]:
         """Return the distinct `names` in order, with suspected and down nodes last."""
@@ -83,23 +118,8 @@ class NodeHealth:
         )
 
 
-@dataclass(eq=False)
-class Attempt:
-    """One running request to the node `name`."""
-
-    name: str
-    last_progress_s: float = field(default_factory=time.monotonic)
-    last_alive_s: float = 0.0  # postpones the abandon timeout, but not a hedge
-    is_hedged: bool = False
-    holds_token: bool = False
-
-    def record_progress(self, grace_s: float = 0.0) -> None:
-        """Restart both timeouts after `grace_s`, unless an earlier grace period ends later."""
-        self.last_progress_s = max(self.last_progress_s, time.monotonic() + grace_s)
-
-
-class HedgedOperation(Generic[ResultT]):
-    """Runs `run_attempt` on `names` in order. A stalled attempt keeps running beside its hedge.
+class FailoverOperation(Generic[ResultT]):
+    """Runs `run_attempt` on `names` in order. A stalled attempt keeps running beside the next.
 
     The nodes of `list_fallback_names` are tried only after all of `names` have failed.
     """
@@ -107,8 +127,8 @@ class HedgedOperation(Generic[ResultT]):
     def __init__(
         self,
         names: Iterable[str],
-        run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
-        policy: HedgePolicy,
+        run_attempt: Callable[[NodeRequest], Coroutine[Any, Any, ResultT]],
+        policy: FailoverPolicy,
         health: NodeHealth,
         list_fallback_names: Callable[[], list[str]] = list,
     ) -> None:
@@ -120,8 +140,7 @@ class HedgedOperation(Generic[ResultT]):
         self._policy = policy
         self._health = health
         self._start_s = time.monotonic()
-        self._stall_timeout_s = policy.stall_timeout_s
-        self._running: dict[asyncio.Task[ResultT], Attempt] = {}
+        self._running: dict[asyncio.Task[ResultT], NodeRequest] = {}
         self._results: list[ResultT] = []
         self._failures: dict[str, str] = {}  # the latest reason by node, the latest node last
         self._skipped_names: list[str] = []  # asked again with each retry of a failed node
@@ -156,8 +175,7 @@ class HedgedOperation(Generic[ResultT]):
                     raise RefusedError(ErrorCode.NOT_FOUND, f"no node has {description}")
                 self._warn_of_failures(description)
         finally:
-            for task, attempt in self._running.items():
-                self._health.add_tokens(attempt.holds_token)
+            for task in self._running:
                 cancel_task(task)
 
     def describe_failure(self, description: str) -> str:
@@ -167,7 +185,7 @@ class HedgedOperation(Generic[ResultT]):
         return f"no node is available for {description} ({'; '.join(texts[-3:])})"
 
     def _count_active_attempts(self) -> int:
-        return sum(not attempt.is_hedged for attempt in self._running.values())
+        return sum(not attempt.is_stalled for attempt in self._running.values())
 
     def _has_enough_results(self) -> bool:
         policy, is_exhausted = self._policy, not (self._queue or self._count_active_attempts())
@@ -176,28 +194,18 @@ class HedgedOperation(Generic[ResultT]):
         return len(self._results) >= policy.required_count
 
     def _check_progress(self) -> float:
-        """Hedge or abandon stalled attempts, and return the time of the next check."""
-        now_s, wake_s = time.monotonic(), math.inf
+        """Mark or abandon stalled attempts, and return the time of the next check."""
+        now_s, wake_s, policy = time.monotonic(), math.inf, self._policy
         for task, attempt in list(self._running.items()):
-            idle_s = now_s - attempt.last_progress_s
-            alive_s = max(attempt.last_progress_s, attempt.last_alive_s)
-            if now_s - alive_s >= self._policy.abandon_timeout_s:
+            if (idle_s := now_s - attempt.last_progress_s) >= policy.abandon_timeout_s:
                 cancel_task(task)
                 self._record_failure(self._running.pop(task), f"no progress for {idle_s:.0f} s")
                 continue
-            wake_s = min(wake_s, alive_s + self._policy.abandon_timeout_s)
-            if attempt.is_hedged:
-                continue
-            has_token = self._health.hedge_tokens >= 1
-            if idle_s < self._stall_timeout_s:
-                wake_s = min(wake_s, attempt.last_progress_s + self._stall_timeout_s)
-            elif has_token or idle_s >= _THROTTLED_STALL_FACTOR * self._stall_timeout_s:
-                attempt.is_hedged, attempt.holds_token = True, has_token
-                self._health.add_tokens(-has_token)
-                self._health.suspect_node(attempt.name)
-                self._stall_timeout_s *= 2
-            else:
-                wake_s = min(wake_s, now_s + self._stall_timeout_s / 2)
+            timeout_s = policy.stall_timeout_s
+            attempt.is_stalled = attempt.is_stalled or self._health.confirm_stall(
+                attempt, timeout_s
+            )
+            wake_s = min(wake_s, now_s + max(timeout_s - idle_s, timeout_s / _STALL_FACTOR))
         return wake_s
 
     def _start_attempts(self) -> float:
@@ -213,10 +221,10 @@ class HedgedOperation(Generic[ResultT]):
                 if now_s < self._backoff_until_s:
                     return min(wake_s, self._backoff_until_s)
                 self._retry_count += 1
-            attempt = Attempt(self._queue.popleft())
+            attempt = NodeRequest(self._queue.popleft())
             self._untried_count = max(0, self._untried_count - 1)
             self._running[asyncio.create_task(self._run_attempt(attempt))] = attempt
-            wake_s = now_s + min(self._stall_timeout_s, policy.abandon_timeout_s)
+            wake_s = now_s + min(policy.stall_timeout_s, policy.abandon_timeout_s)
         return wake_s
 
     def _finish_attempt(self, task: asyncio.Task[ResultT]) -> None:
@@ -234,13 +242,13 @@ class HedgedOperation(Generic[ResultT]):
         except REQUEST_ERRORS as error:
             self._record_failure(attempt, describe_error(error))
         else:
-            self._health.record_success(attempt.name)
+            attempt.record_progress()
+            self._health.record_success(attempt)
 
-    def _record_failure(self, attempt: Attempt, reason: str) -> None:
+    def _record_failure(self, attempt: NodeRequest, reason: str) -> None:
         now_s, policy = time.monotonic(), self._policy
         self._failures.pop(attempt.name, None)
         self._failures[attempt.name] = reason
-        self._health.add_tokens(attempt.holds_token)
         self._health.suspect_node(attempt.name)
         if now_s - self._start_s < policy.retry_timeout_s:
             self._queue += [attempt.name, *self._skipped_names]

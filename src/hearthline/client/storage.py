@@ -1,4 +1,4 @@
-"""Client of the storage nodes: resumable uploads with failover, and hedged, verified reads."""
+"""Client of the storage nodes: resumable uploads with failover, and verified reads."""
 
 import asyncio
 import contextlib
@@ -21,7 +21,13 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
-from hearthline.client.hedging import REQUEST_ERRORS, Attempt, HedgedOperation, HedgePolicy
+from hearthline.client.hedging import (
+    REQUEST_ERRORS,
+    STALL_TIMEOUT_S,
+    FailoverOperation,
+    FailoverPolicy,
+    NodeRequest,
+)
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import (
     StorageTransport,
@@ -45,8 +51,6 @@ JOIN_NODE_COUNT = 3
 MAX_ITEM_COUNT = 4096
 MAX_ITEMS_SIZE = 2**24
 
-_STALL_TIMEOUT_S = 0.5
-_RELAY_GRACE_S = 0.7  # for the first bytes to pass the relay tree
 _SUM_STALL_TIMEOUT_S = 1.5  # includes the time to log the sum
 # A node answers a file's upload when its copies exist, and shows no progress until then.
 _FILE_STALL_S_PER_BYTE = 2e-7
@@ -97,13 +101,13 @@ class StorageClient(StorageTransport):
     ) -> None:
         """Upload a sum or a gradient to a near node, preferably of `names`, which logs it."""
 
-        async def run_attempt(attempt: Attempt) -> BlobRef:
+        async def run_attempt(attempt: NodeRequest) -> BlobRef:
             chunks = split_buffer(data)
             return await self.put_chunks(attempt, "/v1/sums", chunks, len(data), BlobRef, message)
 
         names = [*self.sort_by_distance(names), *self.sort_by_distance(self.urls)]
         description = f"the sum of task {message.body.task_id}"
-        await self._run_hedged(names, run_attempt, description, _SUM_STALL_TIMEOUT_S)
+        await self._run_with_failover(names, run_attempt, description, _SUM_STALL_TIMEOUT_S)
 
     def rank_join_nodes(self, spec: ModelSpec, round_number: int) -> list[str]:
         """Return one live node of each host; the first JOIN_NODE_COUNT derive the round's mean.
@@ -156,7 +160,7 @@ class StorageClient(StorageTransport):
             return b""
         body = msgspec.json.encode(ItemsRequest(offset, item_size, list(map(int, indexes))))
 
-        async def run_attempt(attempt: Attempt) -> bytes:
+        async def run_attempt(attempt: NodeRequest) -> bytes:
             path = f"/v1/blobs/{blob.digest}/items"
             async with self.open_response(attempt.name, "POST", path, data=body) as response:
                 return await self._read_body(attempt, response, item_size * len(indexes))
@@ -197,11 +201,11 @@ class StorageClient(StorageTransport):
         `relay_names` are asked first, and pull the blob if they lack it.
         """
 
-        async def run_attempt(attempt: Attempt) -> ResultT:
+        async def run_attempt(attempt: NodeRequest) -> ResultT:
             query = {}
             if attempt.name in relay_names:
                 query["size"] = str(blob.size)
-                attempt.record_progress(_RELAY_GRACE_S)
+                attempt.record_progress(STALL_TIMEOUT_S)  # the first bytes pass the relay tree
             async with contextlib.aclosing(self._stream_blob(attempt, blob, part, query)) as chunks:
                 return await consume_chunks(chunks)
 
@@ -210,7 +214,7 @@ class StorageClient(StorageTransport):
     async def _search_blob(
         self,
         blob: BlobRef,
-        run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
+        run_attempt: Callable[[NodeRequest], Coroutine[Any, Any, ResultT]],
         relay_names: Sequence[str] = (),
     ) -> ResultT:
         """Ask `relay_names`, the holders, and then the nodes to which a repair copies `blob`.
@@ -229,7 +233,7 @@ class StorageClient(StorageTransport):
             targets = placement.spread_nodes(name for name in ranking if name not in down_names)
             return targets[:COPYSET_SIZE] + self.rank_live_nodes(blob.digest)[:COPYSET_SIZE]
 
-        return await self._run_hedged(
+        return await self._run_with_failover(
             names, run_attempt, f"blob {blob.digest}", list_fallback_names=list_fallback_names
         )
 
@@ -248,22 +252,22 @@ class StorageClient(StorageTransport):
         await asyncio.gather(*map(add_node, self.urls.keys() - self.health.down_names))
         return holders
 
-    async def _run_hedged(
+    async def _run_with_failover(
         self,
         names: Iterable[str],
-        run_attempt: Callable[[Attempt], Coroutine[Any, Any, ResultT]],
+        run_attempt: Callable[[NodeRequest], Coroutine[Any, Any, ResultT]],
         description: str,
-        stall_timeout_s: float = _STALL_TIMEOUT_S,
+        stall_timeout_s: float = STALL_TIMEOUT_S,
         list_fallback_names: Callable[[], list[str]] = list,
     ) -> ResultT:
-        policy = HedgePolicy(
+        policy = FailoverPolicy(
             stall_timeout_s,
-            max(HedgePolicy.abandon_timeout_s, 10 * stall_timeout_s),
+            max(FailoverPolicy.abandon_timeout_s, 10 * stall_timeout_s),
             self._retry_timeout_s,
             skips_not_found=True,
         )
         names = self.health.sort_nodes(names)
-        operation = HedgedOperation(names, run_attempt, policy, self.health, list_fallback_names)
+        operation = FailoverOperation(names, run_attempt, policy, self.health, list_fallback_names)
         return (await operation.collect_results(description))[0]
 
     def _choose_relays(self, blob: BlobRef) -> list[str]:
@@ -273,7 +277,7 @@ class StorageClient(StorageTransport):
         return self.sort_by_distance(leaves)[:_RELAY_ATTEMPT_COUNT]
 
     async def _read_body(
-        self, attempt: Attempt, response: aiohttp.ClientResponse, size: int
+        self, attempt: NodeRequest, response: aiohttp.ClientResponse, size: int
     ) -> bytes:
         if response.content_length != size:
             message = f"the response has {response.content_length} bytes, expected {size}"
@@ -286,7 +290,7 @@ class StorageClient(StorageTransport):
         return b"".join(chunks)
 
     async def _stream_blob(
-        self, attempt: Attempt, blob: BlobRef, part: SumPart | None, query: dict[str, str]
+        self, attempt: NodeRequest, blob: BlobRef, part: SumPart | None, query: dict[str, str]
     ) -> AsyncGenerator[bytes, None]:
         hasher, size, expected = blake3(), 0, part or blob
         path = f"/v1/blobs/{blob.digest}"
@@ -309,13 +313,15 @@ class StorageClient(StorageTransport):
     async def _upload_file(self, path: Path, route: str) -> BlobRef:
         blob = await asyncio.to_thread(compute_blob_ref, path)
 
-        async def run_attempt(attempt: Attempt) -> BlobRef:
+        async def run_attempt(attempt: NodeRequest) -> BlobRef:
             target = route.format(digest=blob.digest)
             return await self.put_chunks(attempt, target, read_file(path), blob.size, BlobRef)
 
         names = self.placement.rank_nodes(blob.digest)
         stall_timeout_s = 2 * _SUM_STALL_TIMEOUT_S + blob.size * _FILE_STALL_S_PER_BYTE
-        return await self._run_hedged(names, run_attempt, f"a record of {path}", stall_timeout_s)
+        return await self._run_with_failover(
+            names, run_attempt, f"a record of {path}", stall_timeout_s
+        )
 
 
 async def _collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:

@@ -16,8 +16,8 @@ import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.hedging import (
-    Attempt,
     NodeHealth,
+    NodeRequest,
 )
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.protocol.arithmetic.tensors import Buffer
@@ -151,7 +151,7 @@ class StorageTransport:
 
     async def put_chunks(
         self,
-        attempt: Attempt,
+        attempt: NodeRequest,
         path: str,
         chunks: AsyncGenerator[Buffer, None],
         size: int,

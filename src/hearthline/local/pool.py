@@ -90,7 +90,7 @@ class LocalPool(ProcessGroup):
 
     def start_storage(self, name: str, **options: object) -> None:
         """Start storage node `name`; `options` are keyword arguments of `run_storage`."""
-        self._start_server(name, "hearthline.storage.node:run_storage", options)
+        self._start_server(name, "hearthline.local.storage:run_storage_process", options)
 
     def start_validator(self, name: str, **options: object) -> None:
         """Start validator `name`; `options` are keyword arguments of `run_validator`."""

@@ -3,8 +3,13 @@
 import asyncio
 import multiprocessing
 from collections.abc import Sequence
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import Any
+
+import aiofastnet
+import uvloop
 
 from hearthline.local.signals import run_until_signal
 from hearthline.pool.directory import PoolDirectory
@@ -60,7 +65,29 @@ def run_storage_process(
                 raise HearthlineError(f"process {exited_names[0]} exited") from None
             raise
 
-    run_until_signal(run_node())
+    run_until_signal(run_node(), create_storage_loop)
+
+
+def create_storage_loop() -> asyncio.AbstractEventLoop:
+    """Return an event loop whose transports call OpenSSL without copying the bytes."""
+
+    def log_unexpected_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        # Any client can make its own connection or handshake fail.
+        if not ("transport" in context and isinstance(context.get("exception"), OSError)):
+            loop.default_exception_handler(context)
+
+    import os
+
+    if os.environ.get("L") == "asyncio":
+        return asyncio.new_event_loop()
+    if os.environ.get("L") == "uvloop":
+        return uvloop.new_event_loop()
+    loop = aiofastnet.loop_factory(uvloop.new_event_loop)()
+    # aiofastnet replaces every other method that creates a transport.
+    accept_socket = partial(aiofastnet.connect_accepted_socket, loop)
+    loop.connect_accepted_socket = accept_socket  # type: ignore[method-assign]
+    loop.set_exception_handler(log_unexpected_error)
+    return loop
 
 
 def _run_child(pool_path: Path, name: str, data_directory: Path | None) -> None:

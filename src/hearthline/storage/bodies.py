@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
 import numpy as np
@@ -25,7 +25,7 @@ def check_body_size(request: web.Request, expected_size: int) -> None:
         raise RefusedError(code, f"Content-Length is {size}, expected {expected_size}")
 
 
-async def read_chunks(request: web.Request, size: int) -> AsyncIterator[bytes]:
+async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
     """Yield the `size` bytes of a body.
 
     A sender is refused once it is `timing.BODY_TIMEOUT_S` behind the rate `MIN_BYTES_PER_S`.

@@ -108,7 +108,7 @@ class BlobSender:
         response.content_length = size
         if request.method == "HEAD" or (transport := request.transport) is None:
             return response
-        transport.set_write_buffer_limits(0)  # a write then ends only when the socket has it all
+        transport.set_write_buffer_limits(1)  # a write then ends only when the socket has it all
         chunks = self._transfers.pace_chunks(chunks, size, kind, transport.abort)
         try:
             async with contextlib.aclosing(chunks):

@@ -5,7 +5,12 @@ from collections.abc import AsyncGenerator
 
 from aiohttp import web
 
-from hearthline.client.hedging import Attempt, HedgedOperation, HedgePolicy
+from hearthline.client.hedging import (
+    STALL_TIMEOUT_S,
+    FailoverOperation,
+    FailoverPolicy,
+    NodeRequest,
+)
 from hearthline.client.storage_transport import read_file
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
@@ -17,7 +22,6 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferQueue
 
-_STALL_TIMEOUT_S = 0.6  # a new TLS connection between continents, or an fsync
 _ABANDON_STALL_COUNT = 20
 
 
@@ -81,7 +85,7 @@ class Replicator:
     ) -> list[str]:
         """Fsync the local `blob` on the first `count` of `names` that respond, and return them."""
 
-        async def run_attempt(attempt: Attempt) -> str:
+        async def run_attempt(attempt: NodeRequest) -> str:
             try:
                 if attempt.name == self._context.name:
                     await self._store_own_copy(blob, location, is_cached)
@@ -93,17 +97,17 @@ class Replicator:
                 raise RefusedError(ErrorCode.UNAVAILABLE, str(error)) from error
             return attempt.name
 
-        stall_timeout_s = _STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
+        stall_timeout_s = STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
         if min_count < count:  # a slow node must not reduce the number of copies
             stall_timeout_s += self._context.parameters.storage_timeout_ms / 1000
-        policy = HedgePolicy(
+        policy = FailoverPolicy(
             stall_timeout_s,
             _ABANDON_STALL_COUNT * stall_timeout_s,
             timing.COPY_RETRY_TIMEOUT_S,
             required_count=count,
             min_count=min_count,
         )
-        operation = HedgedOperation(names, run_attempt, policy, self._context.peers.health)
+        operation = FailoverOperation(names, run_attempt, policy, self._context.peers.health)
         return await operation.collect_results(f"{min_count} copies of blob {blob.digest}")
 
     async def receive_blob(self, request: web.Request, blob: BlobRef, location: Location) -> None:
@@ -137,7 +141,7 @@ class Replicator:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {blob.digest} is lost")
 
     async def _send_copy(
-        self, attempt: Attempt, blob: BlobRef, location: Location, is_cached: bool
+        self, attempt: NodeRequest, blob: BlobRef, location: Location, is_cached: bool
     ) -> None:
         peers = self._context.peers
         query = f"kind={location.kind.value}&round_number={location.round_number}"
