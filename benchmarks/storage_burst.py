@@ -9,6 +9,7 @@ share this machine's cores and disk. The defaults are a tenth of the last 30 s o
 
 import argparse
 import asyncio
+import contextlib
 import os
 import pickle
 import random
@@ -20,12 +21,15 @@ import numpy as np
 import psutil
 from msgspec.structs import replace
 
+from benchmarks.storage_throughput import build_suffix
 from devtools.faults.namespaces import enter_namespace, isolate_thread
 from devtools.faults.network import CLIENTS, VirtualNetwork
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.local.storage import run_storage_process
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import compute_digest
@@ -33,19 +37,19 @@ from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Phase
 from hearthline.service.connections import raise_open_file_limit
-from hearthline.storage.node import run_storage
 from tests.support.storage_cluster import PARAMETERS, enable_tls, run_cluster, wait_until
 
 
 def build_update(template, index):
-    """Return update `index`. All have the same values, and differ in their last declared gain."""
-    return b"".join([memoryview(template)[:-4], index.to_bytes(4, "little")])
+    """Return update `index`. Updates differ only in their last two values."""
+    suffix = build_suffix(index)
+    return b"".join([memoryview(template)[: -len(suffix)], suffix])
 
 
 def run_node(namespace_path, pool, name):
     with namespace_path.open() as namespace:
         enter_namespace(namespace.fileno())
-    return run_storage(pool, name)
+    run_storage_process(pool, name)
 
 
 def run_client_process(result_path, **arguments):
@@ -55,36 +59,38 @@ def run_client_process(result_path, **arguments):
 async def run_clients(pool, template, round_number, deadline_s, reveals, reader_count):
     """Return each worker's lead, acknowledgement latency, last read time and model time."""
     config, spec = pool.config, pool.genesis.model
-    async with create_session(config.ca_file) as session, create_session(config.ca_file) as workers:
-        workers.connector._force_close = True  # every worker has connections of its own
+    async with contextlib.AsyncExitStack() as stack:
+        session = await stack.enter_async_context(create_session(config.ca_file))
         coordinator = CoordinatorClient(config.coordinator_urls, session=session)
         reader = StorageClient(config.storage_nodes, session=session, timeout_s=None)
-        opening, base = await coordinator.get_opening(round_number), ModelFollower(reader, spec)
+        await reader.warm_connections()
+        info, opening = await coordinator.get_pool(), await coordinator.get_opening(round_number)
+        base = ModelFollower(HomeClient(info, coordinator, session), spec)
         await base.fetch_adapter(opening.model)
         header_task = asyncio.create_task(coordinator.get_header(round_number, wait=True))
 
         async def run_worker(index, message, lead_s):
-            client = StorageClient(config.storage_nodes, session=workers, timeout_s=None)
-            latency_s = read_s = np.nan
+            own_session = await stack.enter_async_context(create_session(config.ca_file))
+            home, latency_s, read_s = HomeClient(info, coordinator, own_session), np.nan, np.nan
+            await home.wait_for_commit_close(round_number)
             if message is not None:
                 await asyncio.sleep(deadline_s - lead_s - time.monotonic())
-                data, start_s = build_update(template, index), time.monotonic()
-                lead_s = deadline_s - start_s
+                upload = home.create_upload(message, build_update(template, index))
+                lead_s = deadline_s - (start_s := time.monotonic())
                 try:
-                    await client.upload_reveal(message, data)
-                    latency_s, blob = (
-                        time.monotonic() - start_s,
-                        BlobRef(message.body.digest, len(data)),
-                    )
-                    del data
+                    await home.run_upload(upload)
+                    latency_s = time.monotonic() - start_s
+                    holders = reader.placement.copysets[upload.receipt_node]
+                    blob = BlobRef(message.body.digest, message.body.size, holders)
+                    del upload
                     await asyncio.gather(
                         *(reader.read_blob(blob, discard_chunks) for _ in range(reader_count))
                     )
                     read_s = time.monotonic() - deadline_s
                 except RefusedError:
                     latency_s = np.inf
-            follower = ModelFollower(client, spec, base.held_model)
-            follower.start_prefetch(opening)
+            follower = ModelFollower(home, spec, base.held_model)
+            await follower.wait_for_mean(opening)
             header = await header_task
             await follower.fetch_adapter(header.model, header.step)
             return lead_s, latency_s, read_s, time.monotonic() - deadline_s
@@ -140,10 +146,12 @@ def start_clients(cluster, options, template, submissions, deadline_s, seed):
 
 
 async def run_round(cluster, options, seed):
-    processes, template = cluster.processes, cluster.build_update()
-    digests = (compute_digest(build_update(template, index)) for index in range(options.workers))
+    processes, template = cluster.processes, build_update(cluster.build_update(), 0)
+    indexes = {
+        compute_digest(build_update(template, index)): index for index in range(options.workers)
+    }
     submissions = await cluster.open_reveal_window(
-        [BlobRef(digest, len(template)) for digest in digests],
+        [BlobRef(digest, len(template)) for digest in indexes],
         commit_window_ms=8000,
         reveal_window_ms=int(1000 * options.burst_s) + 5000,
         storage_bytes_per_s=options.link_mbit_s * 100_000,
@@ -157,16 +165,16 @@ async def run_round(cluster, options, seed):
     await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
     seal_s = time.monotonic() - deadline_s
     nodes = [psutil.Process(processes.get_pid(name)) for name in cluster.names]
-    cpu_s = sum(
-        sum(item.cpu_times()[:2]) for node in nodes for item in (node, *node.children())
-    ) / len(nodes)
+    cpu_s = sum(sum(node.cpu_times()[:2]) for node in nodes) / len(nodes)
     values = decode_update(cluster.spec, PARAMETERS.training.shard_sequence_count, template)[0]
     compute_sum = cluster.compute_sum
 
     async def compute_sum_without_updates(task):
         if task.inputs[0].sequence_count is None:
             return await compute_sum(task)
-        return values.astype(np.int64) * sum(item.weight for item in task.inputs)
+        total = values.astype(np.int64) * sum(item.weight for item in task.inputs)
+        total[-2] = sum(item.weight * indexes[item.blob.digest] for item in task.inputs)
+        return total
 
     async def time_status(predicate):
         await cluster.wait_for_status(

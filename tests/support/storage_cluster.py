@@ -23,7 +23,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.local.pool import LocalPool
@@ -311,9 +311,12 @@ class StorageCluster:
 
     async def upload_reveals(self, submissions, client=None):
         client = client or self.client
-        return await asyncio.gather(
-            *(client.upload_reveal(item.reveal, item.data) for item in submissions)
-        )
+
+        def upload_reveal(item):  # in a known order, so that a test can fail the first nodes
+            names = client.placement.rank_nodes(item.blob.digest)
+            return RevealUpload(client, item.reveal, item.data, names).obtain_receipt()
+
+        return await asyncio.gather(*map(upload_reveal, submissions))
 
     async def put_message(self, name, path, message, data):
         """Send one upload request, without failover."""

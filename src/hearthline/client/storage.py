@@ -296,7 +296,8 @@ class StorageClient(StorageTransport):
         path = f"/v1/blobs/{blob.digest}"
         offset, end = (part.offset, part.offset + part.size) if part else (0, None)
         body = self._stream_body(attempt.name, path, query, offset, end)
-        async with contextlib.aclosing(body) as chunks:
+        slot = self.read_slots.get(attempt.name, contextlib.nullcontext())
+        async with slot, contextlib.aclosing(body) as chunks:
             async for chunk in chunks:
                 self.byte_count += len(chunk)
                 size += len(chunk)

@@ -49,6 +49,7 @@ class StorageTransport:
         self.peer_token = peer_token
         self.site: str | None = None  # the nearest one, once it is known
         self.warm_names: set[str] = set()  # to which connections are past TCP's slow start
+        self.read_slots: dict[str, asyncio.Semaphore] = {}  # one per warmed connection to a node
         self._session = session
         self._owns_session = session is None
         self.round_number = 0  # of the latest status

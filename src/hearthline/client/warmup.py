@@ -20,7 +20,8 @@ MAX_WARMUP_SIZE = 2**21
 
 _SMALL_WARMUP_SIZE = 2**18  # for the parts of sums, which any node may hold
 _MAX_CONNECTED_NODE_COUNT = 256  # in a larger pool, a reader connects only to one node per copyset
-_MIN_CONNECTION_COUNT = 8  # for a reader's concurrent downloads
+_CONNECTION_COUNT = 64  # in a small pool, for a reader's concurrent downloads
+_MAX_CONNECTIONS_PER_NODE = 8
 _CONCURRENT_NODE_COUNT = 32
 _SAMPLES_PER_SITE = 3
 _TIMEOUT_S = 10.0
@@ -41,9 +42,14 @@ async def warm_reader(transport: StorageTransport) -> None:
     copysets = set(transport.placement.copysets.values())
     names = {transport.sort_by_distance(copyset)[0] for copyset in copysets}
     transport.warm_names = names
-    warmups = [Warmup(name, math.ceil(_MIN_CONNECTION_COUNT / len(names))) for name in names]
+    count = min(_MAX_CONNECTIONS_PER_NODE, math.ceil(_CONNECTION_COUNT / len(transport.urls)))
+    warmups = [Warmup(name, count) for name in names]
     if len(transport.urls) <= _MAX_CONNECTED_NODE_COUNT:
-        warmups += [Warmup(name, size=_SMALL_WARMUP_SIZE) for name in transport.urls.keys() - names]
+        warmups += [
+            Warmup(name, count, _SMALL_WARMUP_SIZE) for name in transport.urls.keys() - names
+        ]
+    # Waiting for a warm connection is faster than opening another, and costs the node nothing.
+    transport.read_slots = {warmup.name: asyncio.Semaphore(count) for warmup in warmups}
     await run_warmups(transport, warmups)
 
 

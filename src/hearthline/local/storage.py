@@ -17,6 +17,8 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.service.logs import configure_logging
 from hearthline.storage.node import run_storage
 
+_TLS_BUFFER_SIZE = 4 * (2**14 + 64)  # four records; every inbound connection keeps two buffers
+
 
 def run_storage_processes(pool: PoolDirectory, name: str, data_directory: Path | None) -> None:
     """Run the node `name` until a signal. Its further processes use subdirectories."""
@@ -76,15 +78,14 @@ def create_storage_loop() -> asyncio.AbstractEventLoop:
         if not ("transport" in context and isinstance(context.get("exception"), OSError)):
             loop.default_exception_handler(context)
 
-    import os
-
-    if os.environ.get("L") == "asyncio":
-        return asyncio.new_event_loop()
-    if os.environ.get("L") == "uvloop":
-        return uvloop.new_event_loop()
     loop = aiofastnet.loop_factory(uvloop.new_event_loop)()
     # aiofastnet replaces every other method that creates a transport.
-    accept_socket = partial(aiofastnet.connect_accepted_socket, loop)
+    accept_socket = partial(
+        aiofastnet.connect_accepted_socket,
+        loop,
+        ssl_incoming_bio_size=_TLS_BUFFER_SIZE,
+        ssl_outgoing_bio_size=_TLS_BUFFER_SIZE,
+    )
     loop.connect_accepted_socket = accept_socket  # type: ignore[method-assign]
     loop.set_exception_handler(log_unexpected_error)
     return loop

@@ -25,7 +25,7 @@ class HeartbeatLogger:
 
     def __init__(self, context: NodeContext) -> None:
         self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal
-        self.read_until_ms = 0  # passes the deadline when no timely bytes wait in a socket
+        self.read_until_ms = math.inf  # up to the deadline while timely bytes may wait in a socket
         self._context = context
         self._sent_s = self._logged_s = -math.inf
         self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives

@@ -41,6 +41,7 @@ class Ingress:
         self.reveal_size = 0  # bytes read since the start
         self._context = context
         self._heartbeats = heartbeats
+        heartbeats.read_until_ms = 0
         self._bodies: set[_Body] = set()
         self._bytes_per_s = self._updated_s = 0.0  # a moving average of all bodies
         self._clock_sample = (0, math.inf)  # a pool time, and the monotonic time of its reading
@@ -57,7 +58,9 @@ class Ingress:
         """Return whether reveals could be late unless copies pause."""
         if not self._bodies or not (remaining_s := self.priority_s):
             return False
-        transfer_s = self._context.compute_transfer_s(sum(self._list_outstanding_sizes()))
+        transfer_s = self._context.compute_transfer_s(
+            sum(body.remaining_size for body in self._bodies)
+        )
         return _PRIORITY_TRANSFER_COUNT * transfer_s > remaining_s
 
     def check_capacity(self, size: int) -> None:

@@ -11,9 +11,9 @@ from collections.abc import Callable
 import aiohttp
 import msgspec
 
-from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s
+from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s, describe_error
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.placement import COPYSET_SIZE
 from hearthline.protocol.records import Phase
@@ -229,7 +229,10 @@ class Repairer:
                 random.shuffle(blobs)  # the other holders then copy different blobs
                 return await run_concurrently(copy_blob, blobs, concurrency)
             except REQUEST_ERRORS as error:
-                _logger.warning("cannot repair %s on %s: %r", location, name, error)
+                # A peer that has just started does not know the peer token yet.
+                if not (isinstance(error, RefusedError) and error.code is ErrorCode.UNAUTHORIZED):
+                    reason = describe_error(error)
+                    _logger.warning("cannot repair %s on %s: %s", location, name, reason)
                 return False
 
         return await run_concurrently(copy_to_node, blobs_by_node, _MAX_CONCURRENT_TARGETS)

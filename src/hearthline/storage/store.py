@@ -46,6 +46,10 @@ class Location(msgspec.Struct, frozen=True, order=True):
     round_number: Count = 0
     copyset: Copyset = ""  # that keeps its updates; empty: each blob's rendezvous nodes do
 
+    def __str__(self) -> str:
+        name = f"{self.kind.name.lower()}-{self.round_number}"
+        return f"{name}-{self.copyset}" if self.copyset else name
+
 
 PERMANENT = Location(BlobKind.PERMANENT)
 
@@ -192,8 +196,7 @@ class BlobStore:
         )
 
     def _get_directory(self, location: Location) -> Path:
-        name = f"{location.kind.name.lower()}-{location.round_number}"
-        return self._root / (f"{name}-{location.copyset}" if location.copyset else name)
+        return self._root / str(location)
 
     def _get_lock(self, digest: Digest) -> asyncio.Lock:
         return self._locks.setdefault(digest, asyncio.Lock())
