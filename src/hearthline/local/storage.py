@@ -74,8 +74,7 @@ def create_storage_loop() -> asyncio.AbstractEventLoop:
     """Return an event loop whose transports call OpenSSL without copying the bytes."""
 
     def log_unexpected_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        # Any client can make its own connection or handshake fail.
-        if not ("transport" in context and isinstance(context.get("exception"), OSError)):
+        if "transport" not in context:  # any client can make its own connection fail
             loop.default_exception_handler(context)
 
     loop = aiofastnet.loop_factory(uvloop.new_event_loop)()
