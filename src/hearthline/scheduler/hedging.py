@@ -32,7 +32,7 @@ def count_auditors(audit: Audit) -> int:
     registry, parameters = audit.registry, audit.registry.parameters
     if not audit.has_budget:
         return 0
-    idle_ms = parameters.task_timeout_ms + 2 * audit.question.work_ms
+    idle_ms = parameters.task_timeout_ms + 2 * audit.vote_spec.work_ms
     # An auditor that only answers other tasks is never idle.
     oldest_ms = registry.clock_ms - parameters.replays_per_validator * idle_ms
     absent = {
@@ -46,7 +46,7 @@ def count_auditors(audit: Audit) -> int:
 def count_voters(vote: Vote) -> int:
     """Return the further draws that `vote` needs."""
     parameters, is_gradient = vote.registry.parameters, isinstance(vote, GradientVote)
-    timeout_ms = parameters.task_timeout_ms + 2 * vote.question.work_ms
+    timeout_ms = parameters.task_timeout_ms + 2 * vote.vote_spec.work_ms
     if vote.answered_ms and 3 * len(vote.answered_ms) >= len(vote.assigned_ms):
         latencies_ms = (end_ms - vote.assigned_ms[v] for v, end_ms in vote.answered_ms.items())
         timeout_ms = min(

@@ -28,12 +28,12 @@ from hearthline.protocol.committees.votes import (
     MATCH_DISTANCE,
     SLASHING_DISTANCE,
     Comparator,
-    Question,
     Row,
     Vote,
+    VoteSpec,
     build_sketch_comparator,
     compute_median,
-    compute_suspension_lead,
+    compute_penalty_lead,
     split_sketches,
 )
 from hearthline.protocol.crypto import PublicKey, Seed
@@ -120,7 +120,7 @@ class Audit(Vote):
         tolerance = request.tolerance if request else None
         self._tolerance = registry.parameters.audit_tolerance if tolerance is None else tolerance
         token_count = count_replay_tokens(registry.spec, shard.sequence_count)
-        question = Question(
+        vote_spec = VoteSpec(
             description=f"the replay of worker {shard.worker} in round {self.round_number}",
             build_task=functools.partial(AuditTask, round_number=self.round_number, shard=shard),
             subject=compute_audit_subject(self.round_number, shard),
@@ -131,7 +131,7 @@ class Audit(Vote):
         progress = request.progress if request and request.progress else AuditProgress()
         indexes = registry.indexes
         auditors = {indexes[item.key]: item for item in progress.auditors if item.key in indexes}
-        super().__init__(registry, budget.iterate_auditors(set(auditors)), question)
+        super().__init__(registry, budget.iterate_auditors(set(auditors)), vote_spec)
         self.draw_count, self.is_carried = len(auditors), bool(auditors)
         for validator, auditor in auditors.items():
             self.assigned_ms[validator] = registry.clock_ms - auditor.age_ms
@@ -154,7 +154,7 @@ class Audit(Vote):
         registry = self.registry
         if not registry.opening.protocol_rules.defers_stalled_audits or not self.assigned_ms:
             return False
-        timeout_ms = registry.parameters.task_timeout_ms + MAX_QUEUE_LENGTH * self.question.work_ms
+        timeout_ms = registry.parameters.task_timeout_ms + MAX_QUEUE_LENGTH * self.vote_spec.work_ms
         is_overdue = registry.clock_ms - min(self.assigned_ms.values()) > timeout_ms
         has_new_report = len(self.rows) > self._carried_report_count
         return self.result is not None or (is_overdue and not has_new_report)
@@ -172,7 +172,7 @@ class Audit(Vote):
         parameters, rows = self.registry.parameters, [self.rows[item] for item in cluster]
         lead = compute_failure_lead(parameters)
         if self.has_dissent(cluster):
-            return max(lead, compute_suspension_lead(parameters.jury_size))
+            return max(lead, compute_penalty_lead(parameters.jury_size))
         if self.request is None:
             return lead
         rows += [compute_median(rows)] if rows else []

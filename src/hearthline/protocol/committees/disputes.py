@@ -6,10 +6,10 @@ from dataclasses import dataclass, replace
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.records import DisputeRecord, RepeatEvidence
 from hearthline.protocol.committees.registry import Penalty
-from hearthline.protocol.committees.reviews import Reviews, build_update_question
+from hearthline.protocol.committees.reviews import Reviews, build_update_vote_spec
 from hearthline.protocol.committees.votes import (
+    PENALTY_DISTANCE,
     SLASHING_DISTANCE,
-    SUSPENSION_DISTANCE,
     Comparator,
     Row,
     Vote,
@@ -125,17 +125,17 @@ class Disputes:
         if conflict.apply_result or self._registry.statistics[min(penalized)].is_slashable:
             return False
         first, second = conflict.rows.values()
-        return not conflict.is_close(first, second, SLASHING_DISTANCE + SUSPENSION_DISTANCE)
+        return not conflict.is_close(first, second, SLASHING_DISTANCE + PENALTY_DISTANCE)
 
     def _open_dispute(self, conflict: Conflict) -> None:
         context, index = self._context, len(self._disputes)
-        question = replace(
-            build_update_question(context, [conflict.update], conflict.checker),
+        vote_spec = replace(
+            build_update_vote_spec(context, [conflict.update], conflict.checker),
             is_close=conflict.is_close,
             penalty=Penalty.STAKE if conflict.checker is None else Penalty.NONE,
         )
         order = context.draws.iterate_dispute_voters(index)
-        dispute = _Dispute(index, conflict, open_majority_vote(self._registry, order, question))
+        dispute = _Dispute(index, conflict, open_majority_vote(self._registry, order, vote_spec))
         self._disputes.append(dispute)
         self._open_disputes.append(dispute)
         for party in conflict.rows:

@@ -12,11 +12,11 @@ from hearthline.protocol.committees.subjects import build_claim
 from hearthline.protocol.committees.sums import FileTerm, Sum, SumAssigner, SumLayout
 from hearthline.protocol.committees.tasks import GradientTask, SumInput
 from hearthline.protocol.committees.votes import (
-    Question,
     Row,
     Vote,
+    VoteSpec,
     build_sketch_comparator,
-    compute_suspension_lead,
+    compute_penalty_lead,
     join_sketches,
 )
 from hearthline.protocol.crypto import Signed
@@ -29,7 +29,7 @@ class GradientVote(Vote):
     def __init__(self, context: AttemptContext, batch_index: int) -> None:
         registry, batch = context.registry, context.score_batches[batch_index]
         compute_ms = registry.costs.estimate_compute_ms(count_gradient_tokens(registry.spec))
-        question = Question(
+        vote_spec = VoteSpec(
             description=f"the gradient of score batch {batch_index}",
             build_task=functools.partial(GradientTask, batch_index=batch_index, batch=batch),
             subject=context.subjects.compute_gradient_subject(batch),
@@ -38,19 +38,19 @@ class GradientVote(Vote):
             work_ms=compute_ms + context.download_ms,
         )
         order = context.draws.iterate_gradient_voters(batch_index, len(context.score_batches))
-        super().__init__(registry, order, question)
+        super().__init__(registry, order, vote_spec)
         self._task = GradientTask(self.task_id, batch_index, batch)
         self.draw_missing(len(registry.keys))
 
     def get_required_lead(self, cluster: list[int]) -> int:
         """Return `committee_size`, or more if the result would penalize a validator."""
         parameters = self.registry.parameters
-        lead = compute_suspension_lead(parameters.jury_size) if self.has_dissent(cluster) else 0
+        lead = compute_penalty_lead(parameters.jury_size) if self.has_dissent(cluster) else 0
         return max(parameters.committee_size, lead)
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept the claim of an int16 vector."""
-        spec, subject = self.registry.spec, self.question.subject
+        spec, subject = self.registry.spec, self.vote_spec.subject
         _, size = build_sum_header(spec.value_count, "<i2")
         return isinstance(answer, SumClaim) and answer == build_claim(
             spec, answer.round_number, self._task, subject, answer.digest, size

@@ -10,7 +10,7 @@ from hearthline.protocol.committees.records import Evidence, RepeatEvidence
 from hearthline.protocol.committees.reviews import get_tolerance
 from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.committees.votes import (
-    SUSPENSION_DISTANCE,
+    PENALTY_DISTANCE,
     Row,
     build_comparator,
     compute_median,
@@ -56,7 +56,7 @@ def _pay_rows(
     is_close = build_comparator(get_tolerance(rules, task.checker))
     for report in task.answers.reports:
         pairs = zip(_list_rows(rules, task, report), expected_rows, strict=True)
-        are_paid = (not item or is_close(row, item, SUSPENSION_DISTANCE) for row, item in pairs)
+        are_paid = (not item or is_close(row, item, PENALTY_DISTANCE) for row, item in pairs)
         yield [report], sum(itertools.compress(token_counts, are_paid))
 
 

@@ -22,12 +22,12 @@ from hearthline.protocol.committees.registry import Penalty
 from hearthline.protocol.committees.tasks import MeasureTask, RowTask
 from hearthline.protocol.committees.votes import (
     MATCH_DISTANCE,
-    Question,
     Row,
     Vote,
     VoteResult,
+    VoteSpec,
     build_comparator,
-    compute_suspension_lead,
+    compute_penalty_lead,
 )
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringRules
@@ -42,19 +42,19 @@ def get_tolerance(rules: ScoringRules, checker: int | None) -> Row:
 
 def compute_review_lead(parameters: Parameters, draw_count: int = 0) -> int:
     """Return the lead that decides a row of a review with `draw_count` draws."""
-    lead = max(parameters.committee_size, compute_suspension_lead(parameters.jury_size))
+    lead = max(parameters.committee_size, compute_penalty_lead(parameters.jury_size))
     return lead if draw_count < _DRAWS_PER_LEAD * lead else 1
 
 
-def build_update_question(
+def build_update_vote_spec(
     context: AttemptContext, updates: Sequence[RevealedUpdate], checker: int | None
-) -> Question:
+) -> VoteSpec:
     """Ask for the row checks of `updates` under the seeds of `checker`, or their measurements."""
     events = tuple(build_update_event(context.draws, update, checker) for update in updates)
     task_type: type[MeasureTask | RowTask] = MeasureTask if checker is None else RowTask
     name = "the measurement" if checker is None else "a row check"
     tolerance = get_tolerance(context.rules, checker) * len(updates)
-    return Question(
+    return VoteSpec(
         description=f"{name} of update {updates[0].update_index}",
         build_task=functools.partial(task_type, updates=events),
         subject=context.compute_subject(task_type, events),
@@ -81,7 +81,7 @@ class Review(Vote):
         self._clusters: list[list[int]] = []  # the largest of each row
         self._clustered_voters: list[int] = []
         order = draws.iterate_committee(draws.committee_indexes[self.update_indexes[0]])
-        super().__init__(context.registry, order, build_update_question(context, updates, checker))
+        super().__init__(context.registry, order, build_update_vote_spec(context, updates, checker))
         # A small review gets the measurements of a dispute, so that absence does not delay it.
         spare_count = parameters.jury_size // len(updates) if checker is None else 0
         self.extend_draws(max(compute_review_lead(parameters), spare_count))

@@ -6,8 +6,8 @@ from hearthline.protocol.committees.context import AttemptContext
 from hearthline.protocol.committees.registry import Penalty
 from hearthline.protocol.committees.tasks import EvaluationTask, StepTask
 from hearthline.protocol.committees.votes import (
-    Question,
     Vote,
+    VoteSpec,
     build_comparator,
     open_majority_vote,
 )
@@ -22,7 +22,7 @@ EVALUATION_VOTE_INDEX = -1
 def open_evaluation_vote(context: AttemptContext) -> Vote:
     """Open the vote on the loss on the fixed evaluation set. No round waits for it."""
     registry, token_count = context.registry, context.registry.spec.batch_token_count
-    question = Question(
+    vote_spec = VoteSpec(
         description="the loss on the evaluation set",
         build_task=EvaluationTask,
         subject=context.subjects.compute_evaluation_subject(),
@@ -34,7 +34,7 @@ def open_evaluation_vote(context: AttemptContext) -> Vote:
         penalty=Penalty.NONE,
     )
     order = context.draws.iterate_loss_voters(EVALUATION_VOTE_INDEX)
-    return open_majority_vote(registry, order, question)
+    return open_majority_vote(registry, order, vote_spec)
 
 
 def list_steps(opening: RoundOpening) -> list[int]:
@@ -109,7 +109,7 @@ class StepSearch:
         tolerance = compute_loss_tolerance(registry.opening.reference, token_count)
         mean = self._mean.digest if self._mean else None
         for index in range(count):
-            question = Question(
+            vote_spec = VoteSpec(
                 description=f"the loss at step {step} on part {index + 1} of {count}",
                 build_task=functools.partial(self._build_task, step, index),
                 subject=context.subjects.compute_step_subject(
@@ -121,4 +121,4 @@ class StepSearch:
                 penalty=Penalty.NONE,
             )
             order = context.draws.iterate_loss_voters(len(self.votes))
-            self.votes.append(open_majority_vote(registry, order, question))
+            self.votes.append(open_majority_vote(registry, order, vote_spec))

@@ -20,9 +20,9 @@ from hearthline.protocol.committees.tasks import Task
 from hearthline.protocol.crypto import Digest
 
 # Distances in tolerances. Honest answers are within 1/16 of each other, and hostile ones move a
-# result by at most twice MATCH_DISTANCE, so no honest answer is at SUSPENSION_DISTANCE from it.
+# result by at most twice MATCH_DISTANCE, so no honest answer is at PENALTY_DISTANCE from it.
 MATCH_DISTANCE = 1 / 8
-SUSPENSION_DISTANCE = 1 / 2
+PENALTY_DISTANCE = 1 / 2
 SLASHING_DISTANCE = 8
 EXPIRY_TIMEOUT_COUNT = 10  # task timeouts after which three quarters of the pool end a split vote
 
@@ -78,11 +78,11 @@ class VoteResult:
     is_conclusive: bool = True
 
     def penalize_if_deviating(self, registry: TaskRegistry, validator: int, row: Row) -> bool:
-        """Penalize `validator` if `row` is beyond SUSPENSION_DISTANCE; return whether it is.
+        """Penalize `validator` if `row` is beyond PENALTY_DISTANCE; return whether it is.
 
         Reports conflict when they differ by more than the tolerance, so one of them always is.
         """
-        if not self.is_conclusive or self.is_close(row, self.row, SUSPENSION_DISTANCE):
+        if not self.is_conclusive or self.is_close(row, self.row, PENALTY_DISTANCE):
             return False
         reason = (
             f"reported {list(row)} for {self.description}; the agreed values are {list(self.row)}"
@@ -98,7 +98,7 @@ class VoteResult:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class Question:
+class VoteSpec:
     """What a vote asks, and how its answers are compared."""
 
     description: str
@@ -113,9 +113,9 @@ class Question:
 class Vote(OpenTask):
     """A vote that needs a lead of 1: a majority of its assignees."""
 
-    def __init__(self, registry: TaskRegistry, order: Iterator[int], question: Question) -> None:
+    def __init__(self, registry: TaskRegistry, order: Iterator[int], vote_spec: VoteSpec) -> None:
         super().__init__(registry, order)
-        self.question = question
+        self.vote_spec = vote_spec
         self.result: VoteResult | None = None
         self.counted: list[int] = []  # the validators whose median is the result
         self.rows: dict[int, Row] = {}
@@ -174,26 +174,26 @@ class Vote(OpenTask):
             return False
         median, is_close = (
             compute_median(self.rows[item] for item in cluster),
-            self.question.is_close,
+            self.vote_spec.is_close,
         )
-        return any(not is_close(self.rows[item], median, SUSPENSION_DISTANCE) for item in others)
+        return any(not is_close(self.rows[item], median, PENALTY_DISTANCE) for item in others)
 
     def publish_assignment(self, validator: int) -> None:
-        """Publish the question's task."""
-        self.registry.publish_event([validator], self.question.build_task(self.task_id))
+        """Publish the task of `vote_spec`."""
+        self.registry.publish_event([validator], self.vote_spec.build_task(self.task_id))
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept a report of one row."""
         return (
             isinstance(answer, Report)
-            and answer.subject == self.question.subject
-            and decode_rows(answer.values, (1, self.question.value_count)) is not None
+            and answer.subject == self.vote_spec.subject
+            and decode_rows(answer.values, (1, self.vote_spec.value_count)) is not None
         )
 
     def decode_answer(self, entry: ReportEntry | SumEntry) -> Row:
         """Return the row of a valid answer."""
         assert isinstance(entry, ReportEntry)
-        rows = decode_rows(entry.message.body.values, (1, self.question.value_count))
+        rows = decode_rows(entry.message.body.values, (1, self.vote_spec.value_count))
         assert rows is not None
         return tuple(rows[0].tolist())
 
@@ -201,7 +201,7 @@ class Vote(OpenTask):
         """Record which earlier answers the new one matches."""
         row, matches = self.decode_answer(entry), {validator}
         for other, other_row in self.rows.items():
-            if self.question.is_close(row, other_row, MATCH_DISTANCE):
+            if self.vote_spec.is_close(row, other_row, MATCH_DISTANCE):
                 matches.add(other)
                 self._matches[other].add(validator)
         self.rows[validator], self.entries[validator], self._matches[validator] = (
@@ -213,7 +213,7 @@ class Vote(OpenTask):
     def describe_progress(self) -> str:
         """Return what the vote is waiting for."""
         return (
-            f"a majority of validators to agree on {self.question.description} "
+            f"a majority of validators to agree on {self.vote_spec.description} "
             f"({len(self.rows)} of {len(self.assigned_ms)} have answered)"
         )
 
@@ -245,22 +245,22 @@ class Vote(OpenTask):
             return False
         timeout_ms = EXPIRY_TIMEOUT_COUNT * registry.parameters.task_timeout_ms
         idle_ms = registry.clock_ms - max(self.answered_ms.values())
-        return idle_ms >= timeout_ms + self.question.work_ms
+        return idle_ms >= timeout_ms + self.vote_spec.work_ms
 
     def _set_result(self, voters: list[int], *, is_conclusive: bool) -> None:
-        question, median = self.question, compute_median(self.rows[item] for item in voters)
+        vote_spec, median = self.vote_spec, compute_median(self.rows[item] for item in voters)
         self.counted = voters
         self.result = VoteResult(
-            question.description, median, question.is_close, question.penalty, is_conclusive
+            vote_spec.description, median, vote_spec.is_close, vote_spec.penalty, is_conclusive
         )
         self.close_task()
         for validator, row in self.rows.items():
             self.result.penalize_if_deviating(self.registry, validator, row)
 
 
-def open_majority_vote(registry: TaskRegistry, order: Iterator[int], question: Question) -> Vote:
+def open_majority_vote(registry: TaskRegistry, order: Iterator[int], vote_spec: VoteSpec) -> Vote:
     """Open a vote among `jury_size` validators."""
-    vote = Vote(registry, order, question)
+    vote = Vote(registry, order, vote_spec)
     while len(vote.assigned_ms) < registry.parameters.jury_size:
         if vote.draw_count == len(registry.keys):
             break
@@ -268,6 +268,6 @@ def open_majority_vote(registry: TaskRegistry, order: Iterator[int], question: Q
     return vote
 
 
-def compute_suspension_lead(jury_size: int) -> int:
+def compute_penalty_lead(jury_size: int) -> int:
     """Return the lead that 15% colluders reach about as rarely as a majority of `jury_size`."""
     return jury_size // 4 + 1

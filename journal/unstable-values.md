@@ -1,0 +1,63 @@
+# Stake only for exact values
+
+**Problem.** A worker without stake crafted an update in 6-12 CPU-seconds that zeroed one token's residual stream.
+RMSNorm then amplified float32 rounding to 45-163 tolerances. A validator with two threads, and so other kernels,
+lost the dispute and half of its stake. Row checks no longer run the model on a worker's weights, but the slice and the
+step vote do, and a worker that alone supplies a round's mean chooses the next model.
+
+## Options
+
+Only the last was built. The figures of the others are calculated.
+
+| Option | Why not |
+|---|---|
+| Pin the kernels | It costs 1.5 times the CPU on the critical path, and covers neither GPUs nor ARM. |
+| Jurors test stability, in float64 or with perturbed weights | A heuristic: an attacker knows each kernel's rounding errors, and amplification compounds across layers. Each crafted update would also still cost a jury. |
+| Suspend, but do not slash | This was my first plan. Suspension voids reports, so a worker could remove the three honest members of a committee with four colluders: 1.2% of committees, against 1e-5. With over a third of the validators on other kernels, the round would restart forever. |
+| The same, with backups for each suspended member | Keeping the risk within 1.25 times needs three backups each, without precomputed gradients. Lying colluders would add 80% to the work. |
+| Zero every update with conflicting reports | One colluder could zero any update in 68% of the committees. |
+| **Penalties by the kind of value, and reviews** | Chosen. |
+
+An honest validator that measures a crafted update sends the same messages as a colluder that lies about an honest
+one. Any rule that silences the second therefore silences the first, so dissent on a divergence must always count.
+
+## The rule
+
+- Norm, gain, excess, spread and sums are integer functions of signed inputs. Only they suspend and slash.
+- Gradients, replays and row checks run on the published model. A contradicted answer costs the round's pay. The
+  validator's row checks are ignored from then on, because each false accusation costs six gradients. Its other answers
+  count, so no quorum changes.
+- Divergences and losses run on weights that workers choose. A contradicted one is merely unpaid.
+
+A review settles conflicting floats, with a lead of 11 along the committee's own order. Colluders reach that with
+probability 5e-9 per committee, however many reviews they cause. Rows are decided separately: with one decision for all
+rows, an unstable update would end the vote as split, and the median of 21 answers would set its neighbors.
+
+## What it costs
+
+A review takes about 16 measurements of an update, or about 44 if honest validators differ. A forged declaration already
+costs more tokens. But colluders are no longer ejected for false floats, so they can repeat them in every round, for
+their pay. `benchmarks.simulate_rounds` at full scale, with one seed:
+
+| 15% of the validators | Seconds to finality | Evaluations | GB per validator |
+|---|---|---|---|
+| Lie only with a quorum | 3.5 | 32.8 | 1.05 |
+| Falsify one divergence per leaf | 3.7 | 33.6 | 1.23 |
+| Use all other strategies at once | 4.3 | 32.5 | 0.99 |
+| Falsify every divergence (`force_reviews`) | 8.8 | 32.0 | 2.81 |
+
+No score changed. A lead of 7 would cut the added downloads by over half, and add a third to the risk per leaf.
+
+## Row checks and concentrated updates
+
+Two kernels' gradients differ by 1e-6, which flips a few int8 codes. On the stand-in, I put an update's whole norm on the
+coordinates with the largest gradients, and compared 240 checks on two kernels:
+
+| Value per coordinate | Largest difference, in tolerances | Bound for one flip |
+|---|---|---|
+| 32,767 | 0.33 | 0.95 |
+| 8,000 | 0.14 | 0.23 |
+| 2,000 | 0.07 | 0.06 |
+
+A conflict needs more than 1. That is a measured margin and no proof. Beyond it, or on an unstable published model,
+honest validators can lose a round's pay, and each causes at most one dispute.
