@@ -162,10 +162,8 @@ class HostedWorker:
         header = statement.header
         assert header is not None
         result_ms = self._watcher.measure_since_deadline_ms(opening)
-        durations_ms = await asyncio.gather(
-            self._fetch_model(models, opening, header) if models else asyncio.sleep(0),
-            self._fetch_next_opening(opening),
-        )
+        model_ms = await self._fetch_model(models, opening, header) if models else None
+        durations_ms = (model_ms, await self._fetch_next_opening(opening))
         for key in self._previous_keys:
             transfers = (await self.home.wait_for_statement(header.round_number, key)).transfers
             statement = msgspec.structs.replace(

@@ -4,7 +4,6 @@ The mean has half the bytes of the model, and exists before the step is chosen. 
 input: only the digest of the final model decides whether the result is used.
 """
 
-import asyncio
 import logging
 from typing import NamedTuple
 
@@ -86,7 +85,7 @@ class ModelFollower:
         """
         held_model, inputs, self._inputs = self.held_model, self._inputs, None
         if step and inputs is not None:
-            held_model = await asyncio.to_thread(_compute_model, self._spec, inputs, step)
+            held_model = _compute_model(self._spec, inputs, step)  # 4 ms per million values
         if held_model is None or held_model.digest != model.digest:
             _logger.debug("downloading model %s", model.digest)
             data = memoryview(await self._home.fetch_relayed_blob(model))

@@ -1,0 +1,31 @@
+# Using the commit window
+
+**Problem.** With SmolLM2-135M and a 120 s window, a worker trained 8 of 76 sequences and committed with 85 s left.
+Its timer took the preconditioner's setup for the longest step and planned 1.5 times that for the next. It also reserved
+time for the update file in proportion to the setup, although the file depends only on the trained rows.
+
+The timer now starts after the setup. The reserve is 1.25 times the previous round's ratio of file time to step time.
+Two consecutive rounds with the real model and default options on one thread, with CPU time as the clock, and without
+the wait for the draw (5% of the window, for a new key):
+
+| Round | Setup, s | Steps, s | File, s | Share of 120 s | Sequences of 100 |
+|---|---|---|---|---|---|
+| 1 | 35.2 | 32.6 | 31.1 | 82% | 20 |
+| 2 | 32.7 | 31.5 | 33.3 | 81% | 20 |
+
+**Wrong guess:** a factor of 1.15. In a live pool on a machine whose load rose sharply during the round, the commit was
+late, which loses the whole round. 1.25 is about the most that still uses 80% of the window; it would not survive every such rise.
+
+## Late commits in the benchmark
+
+The benchmark sized its window from the training time before round 1, which has no audits. With 30 keys and 14 validators
+on three cores (93f4bf7):
+
+| Round | Keys' CPU s in the commit phase | Validators' | Unused of 15.8 s |
+|---|---|---|---|
+| 1 | 12.8 | 0.7 | 10.6 |
+| 2 | 13.0 | 25.9 | 6.5 |
+| 3 | 12.4 | 28.4 | 5.7 |
+
+Replays nearly doubled the time to the last commit, against an allowance of 1.4. No key was late in this run, or in one with
+60 keys and 12 validators. A replay cost at least 0.56 of a key's work, so the allowance now grows by 0.6 for each replay per key.
