@@ -57,7 +57,8 @@ class DivergenceEstimator:
     def _measure_batch(self, updates: Sequence[NDArray[np.int16]]) -> list[float]:
         unit, count = 2.0**-self._network.spec.scale_exponent, len(updates)
         for moved, values in zip(self._buffer[:count], updates, strict=True):
-            torch.add(self._adapter, moved.copy_(torch.tensor(values)), alpha=unit, out=moved)
+            moved.copy_(torch.from_numpy(np.require(values, requirements="W")))
+            torch.add(self._adapter, moved, alpha=unit, out=moved)
         divergences, factors = [], self._factors_by_count[count]
         for rows, probabilities, entropies in self._passes:
             logits = self._network.compute_logits(factors, np.tile(rows, (count, 1)))

@@ -17,7 +17,7 @@ from hearthline.protocol.scoring.declarations import GROUP_LENGTH, build_row_gra
 RowGradients = NDArray[np.uint8]  # the bytes of one `build_row_gradient_dtype` item per row
 
 # Values that are converted at once. They fit the cache, and their sums are exact in float64.
-_BLOCK_LENGTH = 2**15
+_BLOCK_LENGTH = 2**16
 
 
 class Products(NamedTuple):

@@ -10,8 +10,8 @@ from hearthline.model.replay_test import check_replay_test
 from hearthline.model.self_test import check_self_test
 from hearthline.validator.context import ValidatorContext
 
-# A download shorter than this mostly measures latency, so it proves nothing about bandwidth.
-MIN_DOWNLOAD_TIME_S = 0.5
+# For a handshake, TCP's slow start and the node's own fetch, which say nothing about bandwidth.
+DOWNLOAD_SETUP_TIME_S = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +54,7 @@ async def run_preflight(context: ValidatorContext) -> bool:
     )
     if evaluation_ms > parameters.evaluation_time_ms:
         _logger.warning("evaluations are too slow for this pool; late reports earn nothing")
-    if download_s > MIN_DOWNLOAD_TIME_S and bytes_per_s < parameters.validator_bytes_per_s:
+    expected_s = genesis.initial_model.size / parameters.validator_bytes_per_s
+    if download_s > DOWNLOAD_SETUP_TIME_S + expected_s:
         _logger.warning("downloads are too slow for this pool; late reports earn nothing")
     return is_exact

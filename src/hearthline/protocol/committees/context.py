@@ -72,7 +72,7 @@ class AttemptContext:
         compute_ms = self.measure_ms
         if update.has_whole_row:
             compute_ms = self._slice_ms + self._row_ms
-        elif self.precomputation.is_precomputed(validator, update.update_index, self.backlog):
+        elif self.precomputation.record_arrival(validator, update.update_index, self.backlog):
             compute_ms = self._slice_ms
         self.backlog.add_work(validator, self.registry.clock_ms, self.read_ms, compute_ms)
 

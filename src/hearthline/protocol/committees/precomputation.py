@@ -1,5 +1,7 @@
 """Which row gradients each member computes between the commit deadline and the reveals."""
 
+import bisect
+from collections import defaultdict
 from collections.abc import Container, Sequence
 
 from hearthline.protocol.committees.costs import compute_row_gradients_size
@@ -52,6 +54,8 @@ class Precomputation:
         self._row_token_count = rules.row_tokens_per_update
         self._limit = compute_precomputation_limit(registry.spec, registry.parameters, rules)
         self._positions: dict[int, dict[int, int]] = {}  # by validator, then by update index
+        # Sorted, and by attempt, each of which has its own backlog.
+        self._skipped_positions: dict[tuple[Backlog, int], list[int]] = defaultdict(list)
         self._published_ms = 0
         self._is_new_key = [shard.worker not in established_workers for shard in shards]
         self._unpublished_indexes: dict[int, list[int]] = {}  # by validator
@@ -82,10 +86,17 @@ class Precomputation:
             self._published_ms = self._registry.clock_ms
             seed_count += len(commits)
 
-    def is_precomputed(self, validator: int, update_index: int, backlog: Backlog) -> bool:
-        """Return whether even the slowest supported validator has the update's gradients by now."""
+    def record_arrival(self, validator: int, update_index: int, backlog: Backlog) -> bool:
+        """Return whether even the slowest supported validator has the update's gradients by now.
+
+        If not, they are work on arrival, and no longer delay the later commitments.
+        """
         position = self._positions.get(validator, {}).get(update_index)
-        return position is not None and self._has_computed(validator, position + 1, backlog)
+        if position is None:
+            return False
+        if not (is_computed := self._has_computed(validator, position + 1, backlog)):
+            bisect.insort(self._skipped_positions[backlog, validator], position)
+        return is_computed
 
     def may_be_running(self, validator: int, backlog: Backlog) -> bool:
         """Return whether an arrival may still have to wait for one commitment's gradients."""
@@ -96,10 +107,11 @@ class Precomputation:
         """The work starts after the pooled gradient and the evaluation, and yields to arrivals."""
         if backlog.start_ms is None:
             return False
-        registry, token_count = (
-            self._registry,
-            _SLOWDOWN_FACTOR * commit_count * self._row_token_count,
+        commit_count -= bisect.bisect_left(
+            self._skipped_positions[backlog, validator], commit_count
         )
+        registry = self._registry
+        token_count = _SLOWDOWN_FACTOR * commit_count * self._row_token_count
         work_ms = registry.costs.estimate_compute_ms(registry.spec.batch_token_count + token_count)
         start_ms = max(backlog.start_ms, self._published_ms)
         return registry.clock_ms >= start_ms + work_ms + backlog.total_compute_ms[validator]
