@@ -28,13 +28,14 @@ STRATEGIES = {
     "false-rows": (0.1, 1),
     "cheats-new-keys": (0.03, 1),
 }
+NEWCOMER_COUNT = 16
 NEWCOMER_INTERVAL_ROUNDS = 4
 
 
 def draw_workers(arguments, round_number, vested_keys, rng):
     """Yield the key, the strategy and the update's content of each worker of a round."""
     newcomer_count = (round_number - arguments.newcomer_round) // NEWCOMER_INTERVAL_ROUNDS + 1
-    for key in world.build_keys("newcomer", max(0, newcomer_count)):
+    for key in world.build_keys("newcomer", min(NEWCOMER_COUNT, max(0, newcomer_count))):
         yield key, "honest-newcomers", "update"
     scale = (1 - arguments.honest) / (1 - STRATEGIES["honest"][0])
     for name, (default_share, probability) in STRATEGIES.items():

@@ -23,8 +23,10 @@ def plan_simulated_pool(pool, worker_count):
     return compute_plan(deployment)
 
 
-def test_default_deployment_meets_the_limits_of_risk_and_vesting():
-    plan = invoke_json("plan")
+@pytest.mark.parametrize(("update_mb", "has_previews"), [(2.2, False), (40, True)])
+def test_default_deployment_meets_the_limits_of_risk_and_vesting(update_mb, has_previews):
+    plan = invoke_json("plan", "--update-mb", update_mb)
+    assert plan["has_previews"] == has_previews
     assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
     assert plan["newcomer_vesting_rounds"] <= 30
     assert 2 * plan["evaluations_per_validator"] <= plan["busy_s_per_validator"] <= 0.8 * 540
@@ -41,7 +43,7 @@ def test_default_deployment_meets_the_limits_of_risk_and_vesting():
         ("--storage-disk-tb=30", "fill --storage-disk-tb 30 after .* days; set retention_rounds"),
         ("--validator-mbit=500", "a validator's link"),
         ("--validator-cores=1 --update-mb=200", "a validator's processor"),
-        ("--set=replays_per_validator=8", "s of work in a round"),
+        ("--set=replays_per_validator=10", "s of work in a round"),
         ("--workers=4 --storage-mbit=1", "cannot receive one update"),
     ],
 )

@@ -77,11 +77,6 @@ def plan_deployment(
         validator_bytes_per_s=validator_mbit * 125_000,
         storage_bytes_per_s=storage_mbit * 125_000,
     )
-    shard_size = estimate_shard_size(
-        override_parameters(parameters, assignments or []), batch_sequence_count
-    )
-    assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
-    chosen = override_parameters(parameters, assignments)
     deployment = Deployment(
         worker_count=workers,
         validator_count=validators,
@@ -97,6 +92,11 @@ def plan_deployment(
         sequence_length=sequence_length,
         batch_sequence_count=batch_sequence_count,
     )
+    shard_size = estimate_shard_size(
+        deployment.spec, override_parameters(parameters, assignments or [])
+    )
+    assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
+    chosen = override_parameters(parameters, assignments)
     parameters = fit_replay_count(chosen, batch_sequence_count, chosen.evaluation_time_ms)
     parameters = fit_full_reward_count(parameters, validators)
     parameters = fit_validator_percent(deployment.spec, parameters, validators, workers)

@@ -14,6 +14,7 @@ from hearthline.operations.plan_loads import (
     plan_workers,
 )
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
+from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
 from hearthline.protocol.committees.audits import compute_audits_per_round, compute_failure_lead
 from hearthline.protocol.committees.costs import (
     count_replay_tokens,
@@ -21,6 +22,7 @@ from hearthline.protocol.committees.costs import (
 from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.ledger.vesting import FIRST_AUDIT_SPEEDUP
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
@@ -64,10 +66,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     exceeded_limits: list[str]
 
 
-def estimate_shard_size(parameters: Parameters, batch_sequence_count: int) -> int:
+def estimate_shard_size(spec: ModelSpec, parameters: Parameters) -> int:
     """Return the shard size that `init` chooses on a machine with `evaluation_time_ms`."""
     batch_ms = GRADIENT_PASS_COST * parameters.evaluation_time_ms
-    return math.ceil(TRAINING_SHARE * parameters.commit_window_ms / batch_ms * batch_sequence_count)
+    batch_count = TRAINING_SHARE * parameters.commit_window_ms / batch_ms
+    size = math.ceil(batch_count * spec.batch_sequence_count)
+    if 2 * spec.value_count < parameters.min_preview_update_size:
+        return size
+    return max(1, min(size, compute_max_previewed_shard(spec.value_count)))
 
 
 def compute_plan(deployment: Deployment) -> Plan:

@@ -8,6 +8,7 @@ import msgspec
 from hearthline.operations import plan_rates as rates
 from hearthline.protocol.arithmetic.previews import compute_preview_size, has_previews
 from hearthline.protocol.committees.costs import compute_read_size, compute_updates_per_validator
+from hearthline.protocol.committees.precomputation import MAX_PRECOMPUTED_SIZE
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.declarations import build_row_gradient_dtype
@@ -90,8 +91,8 @@ class ValidatorLoad:
         read_size = count * compute_read_size(parameters, size)
         self.upload_size, self.download_size = uploads * size, read_size + downloads * size
         row_count = count * evidence.row_check_percent // 100
-        gradient_size = build_row_gradient_dtype(spec.value_count).itemsize
-        self._buffer_size = read_size + row_count * gradient_size
+        gradients_size = row_count * build_row_gradient_dtype(spec.value_count).itemsize
+        self._buffer_size = read_size + min(gradients_size, MAX_PRECOMPUTED_SIZE)
         slice_tokens = count * evidence.slice_sequence_count * evidence.slice_length
         self._pass_s = slice_tokens / spec.batch_token_count * parameters.evaluation_time_ms / 1000
         self._cpu_s = count * (
