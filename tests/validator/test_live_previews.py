@@ -2,14 +2,17 @@
 
 import asyncio
 
+import pytest
+
 from hearthline.model.adapter import compute_update_norm
+from hearthline.protocol.arithmetic.previews import compute_preview_size
 from hearthline.worker.connection import connect_pool
 from tests.support.live_pool import start_live_pool
 from tests.support.operations import invoke_command
 from tests.support.scripted_round import ScriptedRound
 
 
-async def run_round(live_pool):
+async def run_round(live_pool, loses_previews):
     async with connect_pool(live_pool.urls) as connection:
         round_ = await ScriptedRound(live_pool, connection).prepare_training()
         values = round_.add_worker("honest")
@@ -20,16 +23,26 @@ async def run_round(live_pool):
         status = await connection.coordinator.get_status()
         while status.phase == "commit" or status.round_number < round_.number:
             status = await connection.coordinator.get_status(status.version)
+        paused_names = live_pool.pool.list_node_names("validator") if loses_previews else []
+        for name in paused_names:
+            live_pool.pause_node(name)
         await asyncio.gather(*map(round_.send_reveal, round_.files))
+        if loses_previews:
+            size = compute_preview_size(live_pool.pool.genesis.model, 16)
+            paths = live_pool.pool.path.glob("nodes/*/blobs-v1/sum-*/*")
+            assert [path.unlink() for path in paths if path.stat().st_size == size]
+        for name in paused_names:
+            live_pool.resume_node(name)
         await round_.wait_for_record()
         return round_, values
 
 
-def test_previews_alone_separate_honest_work_from_copies(tmp_path):
+@pytest.mark.parametrize("loses_previews", [False, True])
+def test_previews_alone_separate_honest_work_from_copies(tmp_path, loses_previews):
     options = {"rank": 320, "shard_sequence_count": 16, "batch_sequence_count": 16}
     parameters = {"min_preview_update_size": 1, "replays_per_validator": 1}
     with start_live_pool(tmp_path / "pool", options, **parameters) as live_pool:
-        round_, values = asyncio.run(run_round(live_pool))
+        round_, values = asyncio.run(run_round(live_pool, loses_previews))
         invoke_command("verify", live_pool.urls[0])
     honest, copier, liar = map(round_.get_result, round_.files)
     assert not round_.record.body.audits

@@ -137,6 +137,20 @@ class StorageClient(StorageTransport):
         relay_names = self._choose_relays(blob) if is_popular else []
         return await self.read_blob(blob, _collect_chunks, relay_names)
 
+    async def fetch_preview(self, blob: BlobRef) -> Buffer | None:
+        """Return the verified preview `blob`, or None once each of its holders has failed."""
+
+        async def run_attempt(attempt: NodeRequest) -> Buffer:
+            async with contextlib.aclosing(self._stream_blob(attempt, blob, None, {})) as chunks:
+                return await _collect_chunks(chunks)
+
+        names = self.sort_by_distance(blob.holders)
+        policy = FailoverPolicy(STALL_TIMEOUT_S, skips_not_found=True)
+        operation = FailoverOperation(names, run_attempt, policy, self.health)
+        with contextlib.suppress(RefusedError):
+            return (await operation.collect_results(f"preview {blob.digest}"))[0]
+        return None
+
     async def fetch_final_update(self, reveal: Reveal) -> Buffer:
         """Return the verified update of a final round, whose record does not name its holders."""
         async with self._listing_lock:

@@ -65,6 +65,7 @@ class _BlobQuery(msgspec.Struct, frozen=True):
     kind: BlobKind = BlobKind.PERMANENT
     round_number: Count = 0
     copyset: Copyset = ""
+    is_synced: bool = True
     worker: PublicKey | None = None
 
     @property
@@ -289,8 +290,9 @@ class StorageServer:
         self._require_peer(request)
         query = service.read_parameters(request, _BlobQuery)
         blob = BlobRef(query.digest, request.content_length or 0)
-        await self._replicator.receive_blob(request, blob, query.location)
-        await self._context.store.sync_blob(blob.digest)
+        await self._replicator.receive_blob(request, blob, query.location, query.is_synced)
+        if query.is_synced:
+            await self._context.store.sync_blob(blob.digest)
         return service.encode_response(None)
 
     async def _retain_replica(self, request: web.Request) -> web.Response:

@@ -74,6 +74,18 @@ class Replicator:
             self.incomplete_locations.add(location)
         return BlobRef(blob.digest, blob.size, tuple(sorted(holders, key=names.index)))
 
+    async def store_preview(self, blob: BlobRef, location: Location) -> BlobRef:
+        """Send the local `blob` to one more host, in another site if there is one, without fsync.
+
+        Validators recompute a lost preview from its update.
+        """
+        context, holders = self._context, [self._context.name]
+        names = self.list_targets(blob.digest, location, holders if context.is_member else [])
+        names = [name for name in names[: context.parameters.replica_count] if name != context.name]
+        with contextlib.suppress(RefusedError):
+            holders += await self.copy_blob(blob, location, names, is_cached=False, is_synced=False)
+        return BlobRef(blob.digest, blob.size, tuple(holders))
+
     async def copy_blob(
         self,
         blob: BlobRef,
@@ -82,15 +94,16 @@ class Replicator:
         count: int = 1,
         min_count: int = 1,
         is_cached: bool = True,
+        is_synced: bool = True,
     ) -> list[str]:
-        """Fsync the local `blob` on the first `count` of `names` that respond, and return them."""
+        """Store the local `blob` on the first `count` of `names` that respond, and return them."""
 
         async def run_attempt(attempt: NodeRequest) -> str:
             try:
                 if attempt.name == self._context.name:
                     await self._store_own_copy(blob, location, is_cached)
                 else:
-                    await self._send_copy(attempt, blob, location, is_cached)
+                    await self._send_copy(attempt, blob, location, is_cached, is_synced)
             except RefusedError as error:
                 if error.code is ErrorCode.MALFORMED:
                     self._context.store.add_suspect(blob.digest)
@@ -110,11 +123,13 @@ class Replicator:
         operation = FailoverOperation(names, run_attempt, policy, self._context.peers.health)
         return await operation.collect_results(f"{min_count} copies of blob {blob.digest}")
 
-    async def receive_blob(self, request: web.Request, blob: BlobRef, location: Location) -> None:
-        """Store the body of `request`, which must match `blob`, without fsync."""
+    async def receive_blob(
+        self, request: web.Request, blob: BlobRef, location: Location, is_synced: bool = True
+    ) -> None:
+        """Store the body of `request`, which must match `blob`. `is_synced`: an fsync follows."""
         check_body_size(request, blob.size)
         store = self._context.store
-        with store.disk.create_partial_file(blob.size) as file:
+        with store.disk.create_partial_file(blob.size if is_synced else 0) as file:
             async with contextlib.aclosing(
                 self._transfers.read_chunks(request, blob.size)
             ) as chunks:
@@ -141,11 +156,17 @@ class Replicator:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {blob.digest} is lost")
 
     async def _send_copy(
-        self, attempt: NodeRequest, blob: BlobRef, location: Location, is_cached: bool
+        self,
+        attempt: NodeRequest,
+        blob: BlobRef,
+        location: Location,
+        is_cached: bool,
+        is_synced: bool,
     ) -> None:
         peers = self._context.peers
         query = f"kind={location.kind.value}&round_number={location.round_number}"
-        route = f"/internal/v1/replicas/{blob.digest}?{query}&copyset={location.copyset}"
+        query += f"&copyset={location.copyset}&is_synced={is_synced:d}"
+        route = f"/internal/v1/replicas/{blob.digest}?{query}"
         if is_cached and await peers.send_request(attempt.name, "POST", route, bool):
             return
         path = self._context.store.get_whole_file(blob.digest)

@@ -218,7 +218,7 @@ class RevealReceiver:
     async def _describe_upload(
         self, upload: Upload, seeds: RoundSeeds
     ) -> tuple[UpdateDescription, BlobRef | None]:
-        """Return the description of `upload`, and its durable preview if the pool has previews."""
+        """Return the description of `upload`, and its stored preview if the pool has previews."""
         context, store = self._context, self._context.store
         if not has_previews(context.parameters, context.genesis.model.value_count):
             return await upload.describe_file(seeds, None), None
@@ -226,7 +226,7 @@ class RevealReceiver:
         with store.disk.create_partial_file(0) as file:
             description = await upload.describe_file(seeds, file)
             preview = await store.add_file(file, location)
-        return description, await self._replicator.store_copies(preview, location)
+        return description, await self._replicator.store_preview(preview, location)
 
 
 def _is_sealed(status: Status, round_number: int) -> bool:

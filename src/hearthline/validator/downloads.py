@@ -37,12 +37,25 @@ class Downloads:
         """Download `part` of the sum `blob`."""
         return await _repeat_fetch(blob, lambda: self._storage.fetch_part(blob, part))
 
-    async def fetch_update(self, blob: BlobRef, *, is_high_priority: bool = False) -> Buffer:
-        """Return the update `blob`, downloading it unless it is kept."""
+    async def fetch_update(
+        self,
+        blob: BlobRef,
+        *,
+        is_high_priority: bool = False,
+        compute_preview: Callable[[], Awaitable[Buffer]] | None = None,
+    ) -> Buffer:
+        """Return the update `blob`, downloading it unless it is kept.
+
+        With `compute_preview`, `blob` is a preview, which storage nodes may lose.
+        """
         if (kept := self._buffers.get_buffer(blob.digest)) is not None:
             return kept
         async with contextlib.nullcontext() if is_high_priority else self._semaphore:
-            return await self._buffers.add_buffer(blob.digest, await self.fetch_blob(blob))
+            if compute_preview is None:
+                data = await self.fetch_blob(blob)
+            else:
+                data = await self._storage.fetch_preview(blob) or await compute_preview()
+            return await self._buffers.add_buffer(blob.digest, data)
 
 
 async def _repeat_fetch(blob: BlobRef, fetch: Callable[[], Awaitable[Buffer]]) -> Buffer:

@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 
 from hearthline.model.scorer import ScoringRequest, UpdateScorer
+from hearthline.protocol.arithmetic.previews import encode_preview
+from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
 from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
 from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
 from hearthline.protocol.committees.votes import Row
@@ -140,7 +142,7 @@ class Measurer:
         """Return the measurement of `update`, ahead of the backlog."""
         if row := self._rows_by_file.get((update.shard, update.measured_blob.digest)):
             return row[: len(Measurement._fields)]
-        data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
+        data = await self._fetch_file(update, is_high_priority=True)
         requests = [ScoringRequest(update.shard, np.frombuffer(data, np.uint8))]
         create_scorer, _ = await asyncio.shield(self._scorer)
         async with self._context.threads.reserve_executor(Priority.VOTE) as executor:
@@ -158,8 +160,23 @@ class Measurer:
                 create_scorer, UpdateScorer.check_update, request
             )
 
+    async def _fetch_file(self, update: UpdateRevealed, is_high_priority: bool = False) -> Buffer:
+        context = self._context
+
+        async def compute_preview() -> bytes:
+            seed = (await context.coordinator.get_challenge(self._opening.round_number)).seed
+            data = await self._downloads.fetch_blob(update.blob)
+            arrays = decode_update(context.pool.genesis.model, update.shard.sequence_count, data)
+            return await asyncio.to_thread(b"".join, encode_preview(seed, *arrays))
+
+        return await self._downloads.fetch_update(
+            update.measured_blob,
+            is_high_priority=is_high_priority,
+            compute_preview=compute_preview if update.preview else None,
+        )
+
     async def _prepare_request(self, update: UpdateRevealed, priority: Priority) -> ScoringRequest:
-        data = await self._downloads.fetch_update(update.measured_blob, is_high_priority=True)
+        data = await self._fetch_file(update, is_high_priority=True)
         check = await self._row_checks.prepare_check(update, data, priority)
         return ScoringRequest(update.shard, np.frombuffer(data, np.uint8), check)
 
@@ -169,7 +186,7 @@ class Measurer:
         )
         if key not in self._saved_rows:
             with self._context.threads.pause_replays():
-                await self._downloads.fetch_update(update.measured_blob)
+                await self._fetch_file(update)
         _, file = await asyncio.shield(self._scorer)
         if key in self._saved_rows:
             return self._saved_rows[key]
