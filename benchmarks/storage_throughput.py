@@ -9,6 +9,7 @@ download it on open connections. The figures are medians of the phases that foll
 import argparse
 import asyncio
 import http.client
+import os
 import ssl
 import statistics
 import tempfile
@@ -79,6 +80,8 @@ async def measure_phases(directory, options):
         clients = [Client(node.listen, context, prefix, options.readers) for node in nodes]
         processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names]
         processes += [child for process in processes for child in process.children()]
+        for thread in (thread for process in processes for thread in process.threads()):
+            os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[: options.cores])
         jobs = enumerate(submissions)
 
         def run_phase():
@@ -100,6 +103,7 @@ def main():
     parser.add_argument("directory", help="a directory for the nodes' data")
     parser.add_argument("--update-mb", type=float, default=2.2)
     parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--cores", type=int, help="that the processes share; default: all")
     parser.add_argument("--copies", type=int, default=3)
     parser.add_argument("--readers", type=int, default=7, help="of each whole update")
     parser.add_argument("--previews", action="store_true", help="also store a preview")
