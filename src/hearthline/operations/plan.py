@@ -146,7 +146,7 @@ def compute_plan(deployment: Deployment) -> Plan:
         stored_bytes_per_storage_node=storage.round_size // storage.machine_count,
         stored_bytes_per_day=round(storage.round_size * rounds_per_day),
         retained_bytes=storage.retained_size,
-        peak_disk_bytes_per_s_per_storage_node=round(storage.write_rate / storage.machine_count),
+        peak_disk_bytes_per_s_per_storage_node=round(storage.sync_rate / storage.machine_count),
         storage_node_counts_by_limit=storage.required_counts,
         has_previews=deployment.has_previews,
         roles=roles,

@@ -21,6 +21,7 @@ SECONDS_PER_DAY = 86_400
 # A validator's mean (upload, download) of sums per round, in update sizes, under `range_merge`.
 _SUM_TRANSFERS = (9, 23)
 _PREVIEW_SUM_TRANSFERS = (7, 9)
+_PREVIEW_COPY_COUNT = 2
 _FINAL_TRANSFER_COUNT = 10  # update sizes that cross a link in sequence, from the last score on
 
 
@@ -158,15 +159,17 @@ class StorageLoad:
         written_size, copied_size = self.round_size + upload_size, self.round_size - revealed_size
         if deployment.has_previews:
             preview_size = deployment.worker_count * compute_preview_size(deployment.spec, 0)
-            written_size += copy_count * preview_size
-            copied_size += (copy_count - 1) * preview_size
+            copies_size = (min(copy_count, _PREVIEW_COPY_COUNT) - 1) * preview_size
+            written_size += preview_size + copies_size
+            copied_size += copies_size
             cpu_s += revealed_size * rates.PREVIEW_CPU_S_PER_BYTE
         cpu_s += written_size * rates.STORAGE_CPU_S_PER_WRITTEN_BYTE
         read_rate = min(validator.download_size * peak_share, parameters.validator_bytes_per_s)
         read_rate *= deployment.validator_count
         receive_rate = (revealed_size + upload_size) * peak_share
         factor = rates.BUSIEST_NODE_FACTOR
-        self.write_rate = factor * written_size * peak_share
+        self._written_size = written_size
+        self.sync_rate = factor * self.round_size * peak_share  # previews and sums get no fsync
         self._link_rate = factor * (copied_size * peak_share + max(receive_rate, read_rate))
         self._cores = factor * (cpu_s * peak_share + read_rate * rates.STORAGE_CPU_S_PER_READ_BYTE)
         # By option: the load of all machines, and the capacity of one, in the option's unit.
@@ -174,7 +177,7 @@ class StorageLoad:
             "--storage-mbit": (self._link_rate / 125e3, parameters.storage_bytes_per_s / 125e3),
             "--storage-cores": (self._cores, deployment.storage_core_count),
             "--storage-disk-mb-s": (
-                self.write_rate / 1e6,
+                self.sync_rate / 1e6,
                 deployment.storage_disk_bytes_per_s / 1e6,
             ),
         }
@@ -196,8 +199,8 @@ class StorageLoad:
         return RolePlan(
             machine_count=count,
             peak_core_count=self._cores / count,
-            memory_bytes=round(memory + share * self.round_size),  # the page cache serves reads
-            disk_bytes=round(share * (self.retained_size or self.round_size)),
+            memory_bytes=round(memory + share * self._written_size),  # with the page cache
+            disk_bytes=round(share * ((self.retained_size or 0) + self._written_size)),
             disk_bytes_per_day=round(share * daily_size),
             peak_bytes_per_s=round(self._link_rate / count),
         )
