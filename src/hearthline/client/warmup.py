@@ -19,7 +19,7 @@ PEER_WARMUP_PATH = "/internal/v1/warmup"
 MAX_WARMUP_SIZE = 2**21
 
 _SMALL_WARMUP_SIZE = 2**18  # for the parts of sums, which any node may hold
-_MAX_CONNECTED_NODE_COUNT = 256  # in a larger pool, a reader connects only to one node per copyset
+MAX_CONNECTED_NODE_COUNT = 256  # in a larger pool, a reader connects only to one node per copyset
 _CONNECTION_COUNT = 64  # in a small pool, for a reader's concurrent downloads
 _MAX_CONNECTIONS_PER_NODE = 8
 _CONCURRENT_NODE_COUNT = 32
@@ -44,7 +44,7 @@ async def warm_reader(transport: StorageTransport) -> None:
     transport.warm_names = names
     count = min(_MAX_CONNECTIONS_PER_NODE, math.ceil(_CONNECTION_COUNT / len(transport.urls)))
     warmups = [Warmup(name, count) for name in names]
-    if len(transport.urls) <= _MAX_CONNECTED_NODE_COUNT:
+    if len(transport.urls) <= MAX_CONNECTED_NODE_COUNT:
         warmups += [
             Warmup(name, count, _SMALL_WARMUP_SIZE) for name in transport.urls.keys() - names
         ]

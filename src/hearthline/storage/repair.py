@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 
 from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.warmup import MAX_CONNECTED_NODE_COUNT
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -64,6 +65,7 @@ class Repairer:
         self._is_repairing = False
         self._is_archiving = False
         self._idle_from_s = 0.0
+        self._notice_slots = asyncio.Semaphore(MAX_CONNECTED_NODE_COUNT)
         self._unsent_notices: set[tuple[str, LossNotice]] = set()
 
     def count_pending_repairs(self) -> int:
@@ -174,11 +176,13 @@ class Repairer:
     async def _deliver_notice(self, name: str, notice: LossNotice) -> None:
         peers, body, retry_count = self._context.peers, msgspec.json.encode(notice), 0
         while name in peers.urls and self._context.is_member:
+            headers = {"Connection": "close"} if len(peers.urls) > MAX_CONNECTED_NODE_COUNT else {}
+            options = {"data": body, "headers": headers, "timeout": _REQUEST_TIMEOUT}
             with contextlib.suppress(*REQUEST_ERRORS):
-                path = "/internal/v1/losses"
-                await peers.send_request(
-                    name, "POST", path, type(None), data=body, timeout=_REQUEST_TIMEOUT
-                )
+                async with self._notice_slots:
+                    await peers.send_request(
+                        name, "POST", "/internal/v1/losses", type(None), **options
+                    )
                 break
             await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
         self._unsent_notices.discard((name, notice))
