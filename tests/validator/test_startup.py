@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from hearthline.client import hedging
+from hearthline.client import failover
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.errors import HearthlineError
@@ -14,7 +14,7 @@ from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 
 
 async def test_validator_logs_why_it_cannot_reach_the_pool(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(hedging, "_WARNING_INTERVAL_S", 0.2)
+    monkeypatch.setattr(failover, "_WARNING_INTERVAL_S", 0.2)
     url = f"http://127.0.0.1:{find_free_ports(1)[0]}"
     validator = asyncio.create_task(run_validator([url], tmp_path))
     try:

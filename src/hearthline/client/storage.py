@@ -21,7 +21,7 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
-from hearthline.client.hedging import (
+from hearthline.client.failover import (
     REQUEST_ERRORS,
     STALL_TIMEOUT_S,
     FailoverOperation,

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
-from hearthline.client.hedging import (
+from hearthline.client.failover import (
     REQUEST_ERRORS,
     cancel_task,
     compute_backoff_s,

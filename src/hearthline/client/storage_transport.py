@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.hedging import (
+from hearthline.client.failover import (
     NodeHealth,
     NodeRequest,
 )

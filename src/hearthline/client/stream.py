@@ -17,7 +17,7 @@ from contextlib import suppress
 import aiohttp
 import msgspec
 
-from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
 from hearthline.client.wire import (
     FRAME_SIZE,
     MAX_CALLS_PER_FRAME,

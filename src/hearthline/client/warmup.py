@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from hearthline.client.hedging import REQUEST_ERRORS
+from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage_transport import StorageTransport
 
 WARMUP_PATH = "/v1/warmup"

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import aiohttp
 
-from hearthline.client.hedging import describe_error
+from hearthline.client.failover import describe_error
 from hearthline.client.sessions import read_response
 from hearthline.protocol.errors import RefusedError
 

@@ -17,7 +17,7 @@ from aiohttp import web
 from msgspec import Meta, Raw
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.failover import compute_backoff_s
 from hearthline.client.wire import (
     MAX_WAIT_MS,
     Publication,

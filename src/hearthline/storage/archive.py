@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 
-from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.failover import compute_backoff_s
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef

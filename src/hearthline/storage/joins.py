@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.failover import compute_backoff_s
 from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import compute_mean
 from hearthline.protocol.arithmetic.tensors import build_mean_header, find_sum_dtype

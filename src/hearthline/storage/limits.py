@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator
 from typing import TypeVar
 
-from hearthline.client.hedging import cancel_task
+from hearthline.client.failover import cancel_task
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.storage import timing
 

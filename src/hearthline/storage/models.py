@@ -11,7 +11,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.failover import compute_backoff_s
 from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH

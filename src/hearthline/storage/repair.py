@@ -11,7 +11,7 @@ from collections.abc import Callable
 import aiohttp
 import msgspec
 
-from hearthline.client.hedging import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
 from hearthline.client.warmup import MAX_CONNECTED_NODE_COUNT
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError

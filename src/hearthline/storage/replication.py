@@ -5,7 +5,7 @@ from collections.abc import AsyncGenerator
 
 from aiohttp import web
 
-from hearthline.client.hedging import (
+from hearthline.client.failover import (
     STALL_TIMEOUT_S,
     FailoverOperation,
     FailoverPolicy,

@@ -6,7 +6,7 @@ import itertools
 import logging
 from collections.abc import Awaitable, Callable
 
-from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.failover import compute_backoff_s
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.entries import SumPart

@@ -17,7 +17,7 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from hearthline.client.assets import AssetCache
-from hearthline.client.hedging import compute_backoff_s
+from hearthline.client.failover import compute_backoff_s
 from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
 from hearthline.model.adapter import build_lora_config

@@ -5,7 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable
 
-from hearthline.client.hedging import cancel_task
+from hearthline.client.failover import cancel_task
 from hearthline.client.models import ModelFollower
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import Signed, is_signature_valid

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from hearthline.client.hedging import FailoverOperation, FailoverPolicy, NodeHealth, NodeRequest
+from hearthline.client.failover import FailoverOperation, FailoverPolicy, NodeHealth, NodeRequest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 
