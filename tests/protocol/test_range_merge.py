@@ -19,6 +19,7 @@ from tests.support.committees import (
     finish_round,
     list_events,
     predict_draws,
+    run_round,
     run_until,
 )
 from tests.support.simulation import apply_entry, build_parameters, create_pool
@@ -176,3 +177,13 @@ def test_idle_batches_and_plans_do_not_examine_every_open_leaf(monkeypatch):
     unlocked_count = pool.machine.committees.attempt.waves.unlocked_count
     assert unlocked_count >= 20 and counts["advance_leaf"] == 0
     assert counts["count_backups"] <= 3 * unlocked_count  # in 20 plans
+
+
+def test_slow_links_do_not_multiply_the_sums():
+    def count_bytes(bytes_per_ms):
+        parameters = build_parameters(reveal_window_ms=60_000)
+        pool = SimulatedPool(40, parameters, timing=Timing(bytes_per_ms=bytes_per_ms))
+        run_round(pool, 400)
+        return sum(validator.link.unit_count for validator in pool.validators.values())
+
+    assert count_bytes(5000) <= 1.1 * count_bytes(100_000)

@@ -83,6 +83,7 @@ def _compute_late_ms(task: Sum) -> int:
     if hedge_count > 1 or len(cohort.latencies_ms) < 3 * cohort.open_count:
         timeout_ms = parameters.task_timeout_ms // 3 + work_ms
         timeout_ms *= (hedge_count + 1) * cohort.open_count.bit_length()
+        timeout_ms += max(0, task.assigner.progress_ms - start_ms)  # the pool is slow, not stuck
     else:
         timeout_ms = cohort.latencies_ms[len(cohort.latencies_ms) * 9 // 10]
         timeout_ms += parameters.hedge_delay_ms + min(timeout_ms, parameters.task_timeout_ms) // 4
