@@ -234,7 +234,7 @@ def parse_options():
     run.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True)
     for name, default, description in (
         ("machine-index", 0, "of this machine in --hosts"),
-        ("base-port", 17_400, "with several hosts, the first of consecutive ports"),
+        ("base-port", 7400, "with several hosts, the first of consecutive ports"),
         ("processes", 8, "per machine for storage nodes and validators, and as many for workers"),
         ("coordinators", 5, "count"),
         ("storage-nodes", 201, "count"),

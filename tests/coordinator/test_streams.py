@@ -172,3 +172,14 @@ async def test_validator_stream_passes_the_configured_http_proxy(cluster, monkey
         await wait_for_streams(client)
         assert (await client.get_status()).round_number == 0
     assert await count_connections(cluster, cluster.urls) == direct_count
+
+
+async def test_reveal_that_a_failover_repeats_is_logged_once(cluster):
+    (submission,), _ = await cluster.commit_round(1)
+    entry_count = await cluster.read_metric("hearthline_log_entries_total")
+    async with connect_storage_node(cluster) as client:
+        results = await asyncio.gather(
+            *(client.append_entries([submission.build_entry()]) for _ in range(2000))
+        )
+    assert len({outcome.receipt.signature for (outcome,) in results}) == 1
+    assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 1

@@ -57,7 +57,7 @@ class Outcome(msgspec.Struct, frozen=True):
 
     receipt: Signed[Receipt] | None = None
     refusal: Refusal | None = None
-    time_ms: int | None = None  # the log's timestamp of an entry
+    time_ms: int | None = None  # the log's timestamp of an entry, other than a single upload
 
     def raise_refusal(self) -> None:
         """Raise `refusal`, if it is set."""

@@ -32,9 +32,10 @@ from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 
 KEEPALIVE_INTERVAL_S = 0.2  # of silence on a stream that is in use
 IDLE_INTERVAL_S = 5.0  # the same on an idle stream; also bounds a handshake and its backoff
-STALL_TIMEOUT_S = 0.6  # of silence, plus one round trip; about as long as an election
+STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay; about as long as an election
 NEAR_MARGIN_S = 0.02  # coordinators whose round trips differ by less share the clients
 
+_DELAY_DECAY = 0.8  # per keepalive
 _CHECK_INTERVAL_S = KEEPALIVE_INTERVAL_S / 2
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_receive=STREAM_TIMEOUT_S, ws_close=0)
 _FRAME_DECODER = msgspec.msgpack.Decoder(ReplyFrame)
@@ -50,6 +51,7 @@ class _Stream:
         self.calls: dict[int, Call] = {}  # unanswered, by ID
         self.received_s = self.refused_s = -math.inf
         self.round_trip_s = IDLE_INTERVAL_S  # the least observed
+        self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
         self.tiebreaker = random.SystemRandom().random()
         self._keepalive_s: float | None = None  # when the unanswered keepalive was sent
         self._unsent_calls: deque[Call] = deque()
@@ -57,7 +59,7 @@ class _Stream:
 
     def is_responsive(self, now_s: float) -> bool:
         """Return whether the coordinator has just reported a quorum."""
-        timeout_s = STALL_TIMEOUT_S + self.round_trip_s
+        timeout_s = STALL_TIMEOUT_S + self._delay_s
         return self.failure is None and now_s - self.received_s < timeout_s
 
     def is_healthy(self, now_s: float) -> bool:
@@ -81,7 +83,9 @@ class _Stream:
         """Update the coordinator's health."""
         self.failure, self.received_s = frame.failure, time.monotonic()
         if frame.is_keepalive and self._keepalive_s is not None:
-            self.round_trip_s = min(self.round_trip_s, self.received_s - self._keepalive_s)
+            delay_s = self.received_s - self._keepalive_s
+            self.round_trip_s = min(self.round_trip_s, delay_s)
+            self._delay_s = min(max(delay_s, _DELAY_DECAY * self._delay_s), IDLE_INTERVAL_S / 4)
             self._keepalive_s = None
 
     def record_close(self, reason: str) -> None:

@@ -38,10 +38,13 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.version import PROTOCOL_VERSION
 
+# Further messages wait here. A longer queue at the writer would delay heartbeats, hold duplicates,
+# and be forwarded again in each takeover that its own delay causes.
+MAX_PROPOSED_MESSAGES = 1024
 WORKER_MESSAGES_PER_ITERATION = 64  # all workers reserve at once, which must not delay heartbeats
 
 _WorkerEntry = ReservationEntry | CommitEntry
-_SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry
+_SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry | RevealEntry | SumEntry
 
 
 class SubmissionHandler:
@@ -58,6 +61,7 @@ class SubmissionHandler:
         self._reader = reader
         self._writer = writer
         self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
+        self._proposal_slots = asyncio.Semaphore(MAX_PROPOSED_MESSAGES)
         self._worker_queue = AdmissionQueue(WORKER_MESSAGES_PER_ITERATION)
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
@@ -139,7 +143,12 @@ class SubmissionHandler:
         for entry in entries:
             if isinstance(entry, SumEntry):
                 self._require_signature(entry.message)
-        outcomes, time_ms = await self._writer.propose_entries(list(entries), idempotency_key)
+        match entries:
+            case [RevealEntry() | SumEntry() as upload] if idempotency_key is None:
+                outcomes, time_ms = [await self._submit_entry(upload)], None
+            case _:
+                applied = self._writer.propose_entries(list(entries), idempotency_key)
+                outcomes, time_ms = await applied
         if len(outcomes) != len(entries):
             raise RefusedError(ErrorCode.MALFORMED, "idempotency_key was used for other entries")
         for index, (entry, outcome) in enumerate(zip(entries, outcomes, strict=True)):
@@ -154,12 +163,16 @@ class SubmissionHandler:
         """
         subject = _get_subject(entry.message)
         while (outcome := (await self._precheck_messages([entry.message]))[0]) is None:
-            if subject not in self._in_flight:
-                self._in_flight[subject] = self._writer.propose_entries([entry])
-                try:
-                    return (await self._in_flight[subject]).outcomes[0]
-                finally:
-                    del self._in_flight[subject]
+            may_be_obsolete = self._proposal_slots.locked()
+            async with self._proposal_slots:
+                if may_be_obsolete and self._replica.machine.check_message(entry.message):
+                    continue
+                if subject not in self._in_flight:
+                    self._in_flight[subject] = self._writer.propose_entries([entry])
+                    try:
+                        return (await self._in_flight[subject]).outcomes[0]
+                    finally:
+                        del self._in_flight[subject]
             await asyncio.wait([self._in_flight[subject]])
         return outcome
 
@@ -228,4 +241,4 @@ def _raise_refusal(outcome: Outcome) -> None:
 
 def _get_subject(message: Signed[Any]) -> Hashable:
     body = message.body
-    return message.key, body.task_id if isinstance(body, Report) else body.domain
+    return message.key, body.task_id if isinstance(body, Report | SumClaim) else body.domain

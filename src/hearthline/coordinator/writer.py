@@ -35,7 +35,7 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.scheduler import Scheduler
 
 MAX_PROPOSAL_SIZE = 2**20
-MAX_BATCH_SIZE = 2**18  # a batch ends with the proposal that reaches this size
+MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
 BATCHES_UNTIL_DEADLINE = 100  # between its bounds, the batch interval shrinks as a deadline nears
 
 _logger = logging.getLogger(__name__)
