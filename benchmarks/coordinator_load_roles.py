@@ -6,6 +6,7 @@ heartbeats and home service. Nothing runs a model or moves an update's bytes.
 
 import asyncio
 import gc
+import itertools
 import json
 import random
 import time
@@ -36,6 +37,7 @@ from tests.support import synthetic_pool as synthetic
 
 BURST_SHARE = 0.7  # of the reveals, at a rising rate in the last quarter of the window
 LAST_SEND_LEAD_S = 1.0
+JOINING_NODE_COUNT = 14  # storage nodes that log the mean and the model
 COPY_DURATION_S = 0.25  # stands for the replication of an update
 
 
@@ -72,10 +74,9 @@ async def run_storage(pool, context):
         return service.encode_response(outcome.receipt)
 
     async def log_models():
-        while True:
-            if (status := context.status).recipe and context.name in ("storage-1", "storage-2"):
-                await context.append_entry(world.build_model(status.round_number, status.recipe))
-            await context.wait_for_change(status.version)
+        for number in itertools.count(1):
+            await context.wait_for_seeds(number)
+            await synthetic.store_model(coordinator, number)
 
     application = service.create_application("storage")
     application.router.add_post("/reveals", log_reveal)
@@ -88,7 +89,8 @@ async def run_storage(pool, context):
         tasks.create_task(context.follow_status())
         await context.wait_for_status()
         tasks.create_task(heartbeats.send_heartbeats())
-        tasks.create_task(log_models())
+        if context.name in [node.name for node in pool.config.storage[:JOINING_NODE_COUNT]]:
+            tasks.create_task(log_models())
 
 
 async def run_validator(pool, index, contexts):
