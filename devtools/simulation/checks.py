@@ -61,7 +61,7 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
         ),
         "a key has two results": len({u.commit.key for u in body.updates}) < len(body.updates),
         "an honest validator was suspended": any(
-            result.conviction and result.key not in colluders for result in body.validators
+            result.suspension_reason and result.key not in colluders for result in body.validators
         ),
         "a colluder caused more than two disputes": header.jury_count > 2 * len(colluders),
         "a true row was found false": any(

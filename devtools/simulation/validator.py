@@ -10,8 +10,8 @@ from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.arithmetic.tensors import build_sum_header
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry, SumPart
+from hearthline.protocol.committees.input_digests import FeedState, InputDigests, build_claim
 from hearthline.protocol.committees.messages import Report, encode_rows
-from hearthline.protocol.committees.subjects import FeedState, Subjects, build_claim
 from hearthline.protocol.committees.votes import Row
 from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged
 from hearthline.protocol.genesis import BlobRef, ModelSpec
@@ -42,7 +42,7 @@ class ScriptedValidator:
         self._spec = spec
         coalition = Coalition("mixed", frozenset(), frozenset())
         self._view = view or CoalitionView(coalition, opening, opening.public_seed)
-        self._subjects: Subjects | None = None
+        self._input_digests: InputDigests | None = None
         self._rng = random.Random(key + opening.public_seed)
 
     def read_events(self, events: list[tasks.Event]) -> list[tasks.Task]:
@@ -61,11 +61,11 @@ class ScriptedValidator:
         self, task: tasks.Task, challenge: RoundChallenge | None, action: Action = HONEST
     ) -> AnswerEntry:
         """Return the entry that answers `task`. An audit needs no `challenge`."""
-        if challenge and not self._subjects:
-            self._subjects = Subjects(self._opening, challenge)
-        subject = self.feed.compute_subject(self._subjects, task)
+        if challenge and not self._input_digests:
+            self._input_digests = InputDigests(self._opening, challenge)
+        input_digest = self.feed.compute_input_digest(self._input_digests, task)
         if isinstance(task, tasks.UploadTask):
-            return self._build_upload(task, subject, int(action.error))
+            return self._build_upload(task, input_digest, int(action.error))
         if isinstance(task, tasks.UpdateTask):
             assert challenge is not None
             rows = self._compute_rows(task, challenge, action)
@@ -73,7 +73,9 @@ class ScriptedValidator:
             rows = [self._compute_replay(task, action)]
         else:
             rows = [(distort_loss(action, world.compute_true_loss(task)),)]
-        report = Report(self._opening.round_number, task.task_id, subject, encode_rows(rows), 0)
+        report = Report(
+            self._opening.round_number, task.task_id, input_digest, encode_rows(rows), 0
+        )
         return ReportEntry(world.sign_body(self._pool_id, self._key, report))
 
     def _compute_rows(
@@ -103,10 +105,10 @@ class ScriptedValidator:
         digest = world.compute_update_digest(number, worker, "copy" if is_copy else "update")
         return self._view.guess_replay(action, task.shard, world.compute_update_sketch(digest))
 
-    def _build_upload(self, task: tasks.UploadTask, subject: Digest, error: int) -> SumEntry:
+    def _build_upload(self, task: tasks.UploadTask, input_digest: Digest, error: int) -> SumEntry:
         part_checksums: list[int] = []
         if isinstance(task, tasks.GradientTask):
-            checksum = world.get_checksum(hash_tagged("gradient", subject, error))
+            checksum = world.get_checksum(hash_tagged("gradient", input_digest, error))
             size = stored_size = build_sum_header(self._spec.value_count, "<i2")[1]
         else:
             terms = [(world.get_checksum((i.part or i.blob).digest), i.weight) for i in task.inputs]
@@ -118,7 +120,9 @@ class ScriptedValidator:
                 factors.append(1 - sum(factors))
                 part_checksums = [combine_checksums([(checksum, item)]) for item in factors]
         digest = f"{checksum:064x}"
-        claim = build_claim(self._spec, self._opening.round_number, task, subject, digest, size)
+        claim = build_claim(
+            self._spec, self._opening.round_number, task, input_digest, digest, size
+        )
         return SumEntry(
             world.sign_body(self._pool_id, self._key, claim),
             BlobRef(digest, stored_size, (self._rng.choice(self.storage_names),)),

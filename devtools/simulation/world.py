@@ -16,7 +16,7 @@ from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.arithmetic.previews import compute_preview_size
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.committees.entries import MeanEntry
-from hearthline.protocol.committees.subjects import compute_mean_digest
+from hearthline.protocol.committees.input_digests import compute_mean_digest
 from hearthline.protocol.committees.tasks import (
     EvaluationTask,
     MeanInputs,
@@ -46,7 +46,7 @@ from hearthline.protocol.genesis import (
 )
 from hearthline.protocol.messages import Commit, Reservation, Reveal, compute_commitment
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import ModelRecipe, RoundOpening
+from hearthline.protocol.records import ModelBuildInputs, RoundOpening
 from hearthline.protocol.rounds.admission import solve_ticket
 from hearthline.protocol.scoring.measurements import Measurement, Reference, RowCheck, ScoringRules
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
@@ -255,7 +255,7 @@ def build_mean(round_number: int, inputs: MeanInputs, holder: str = "storage-0")
     return MeanEntry(round_number, compute_mean_digest(inputs), mean)
 
 
-def build_model(round_number: int, recipe: ModelRecipe) -> entries.ModelEntry:
+def build_model(round_number: int, recipe: ModelBuildInputs) -> entries.ModelEntry:
     """Return the entry of the model that storage nodes build from `recipe`."""
     inputs, size = (recipe.mean.digest, recipe.velocity, recipe.momentum), 4 * SPEC.value_count
     model = BlobRef(hash_tagged("model", recipe.model.digest, recipe.step, inputs), size)

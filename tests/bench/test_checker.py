@@ -57,7 +57,7 @@ def test_valid_history_has_no_violation():
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "noise"}),
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "stolen-commitment"}),
         ("P6/attacker-vested", events.CommitAttempt, {"worker_index": 0}, {"label": "backdoor"}),
-        ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"conviction": "lied"}),
+        ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"suspension_reason": "lied"}),
         ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"slashed": 1}),
         ("disputes/wrong-measurement", events.Recomputation, {}, {"errors": ["score differs"]}),
         ("run/incomplete", events.BalanceRead, {"worker_index": 0}, None),

@@ -70,7 +70,7 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
     outcomes = await cluster.client.append_entries([item.build_entry() for item in submissions])
     number = outcomes[0].receipt.body.round_number
     fields = dict.fromkeys(SumClaim.__struct_fields__, 1) | {
-        "subject": "0" * 64,
+        "input_digest": "0" * 64,
         "digest": "0" * 64,
     }
     claim = sign_message(key, pool.pool_id, SumClaim(**fields))

@@ -62,7 +62,7 @@ def test_abandoned_round_pays_nobody_and_the_next_round_extends_it(lost_entry):
     assert last.header.accepted_count and last.body.score_batches[0] > record.body.step_batch
 
 
-def test_convictions_of_an_abandoned_round_are_listed_but_not_slashed():
+def test_suspensions_of_an_abandoned_round_are_listed_but_not_slashed():
     pool = create_pool(4)
     sums = []
     pool.is_entry_lost = lambda entry: (
@@ -76,7 +76,7 @@ def test_convictions_of_an_abandoned_round_are_listed_but_not_slashed():
     wrong_sum = replace(sums[-1], checksum=sums[-1].checksum + 1)
     apply_entry(pool.machine, wrong_sum)
     results = abandon_round(pool.machine, 1).record.body.validators
-    assert [result.key for result in results if result.conviction] == [wrong_sum.message.key]
+    assert [result.key for result in results if result.suspension_reason] == [wrong_sum.message.key]
     assert pool.machine.pool.stakes == stakes and not any(result.slashed for result in results)
 
 

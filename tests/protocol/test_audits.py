@@ -68,7 +68,9 @@ def test_auditors_that_guess_lose_their_pay_and_change_no_result(strategy):
     pool = create_pool(20)
     run_hostile_round(pool, strategy)
     record = run_hostile_round(pool, strategy)
-    assert all(item.conviction and not item.reward for item in split_results(pool, record)[0])
+    assert all(
+        item.suspension_reason and not item.reward for item in split_results(pool, record)[0]
+    )
     audits = record.body.audits + run_round(pool, 0).body.audits
     assert {(item.is_passed, is_honest_target(item.target)) for item in audits} == {
         (True, True),

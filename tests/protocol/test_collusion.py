@@ -60,7 +60,7 @@ def test_absence_costs_pay_but_no_stake():
     pool = create_pool(40)
     results = run_hostile_round(pool, "mixed", 200).body.validators
     absent = [result for result in results if result.key in pool.offline]
-    assert {(item.reward, item.slashed, item.missed_seat_count > 0) for item in absent} == {
+    assert {(item.reward, item.slashed, item.missed_task_count > 0) for item in absent} == {
         (0, 0, True)
     }
 
@@ -108,7 +108,9 @@ def test_small_error_in_one_leaf_does_not_protect_a_gross_lie_in_another(lie):
     for entry in validators.answer_tasks(pool.validator_keys[::-1]):
         pool.propose_entry(entry)
     result = finish_round(pool).body.validators[0]
-    assert result.conviction and not result.reward and bool(result.slashed) == bool(lie.error)
+    assert (
+        result.suspension_reason and not result.reward and bool(result.slashed) == bool(lie.error)
+    )
 
 
 def test_wrong_gradient_costs_the_pay_and_is_not_pooled():
@@ -181,7 +183,7 @@ def test_mass_suspension_delays_the_round_and_slashes_nobody(monkeypatch):
     run_until(pool, lambda: "a new attempt" in (pool.machine.get_status().waiting_for or ""))
     assert not pool.machine.committees.registry.open_tasks
     monkeypatch.setitem(STRATEGIES, "lie_always", lambda assignment: HONEST)
-    assert not any(result.conviction for result in finish_round(pool).body.validators)
+    assert not any(result.suspension_reason for result in finish_round(pool).body.validators)
 
 
 def test_wrong_sums_are_rejected_even_if_every_validator_colludes():

@@ -91,7 +91,7 @@ def test_leaf_does_not_wait_for_backups_that_its_quorum_does_not_need():
     pool.offline = set()
     body = finish_round(pool).body
     assert body.evidence.leaves[0].answers.draw_count == 30
-    assert not any(result.missed_seat_count for result in body.validators)
+    assert not any(result.missed_task_count for result in body.validators)
 
 
 def test_backups_do_not_shorten_the_grace_period_of_members():

@@ -127,7 +127,7 @@ def test_answer_to_an_invented_task_is_refused_and_suspends_nobody():
     assert len({type(entry) for entry in answers}) == 2
     for entry in answers:
         assert pool.machine.check_message(entry.message) is None
-        invented = change_value(entry, "message.body.subject", lambda _: "0" * 64)
+        invented = change_value(entry, "message.body.input_digest", lambda _: "0" * 64)
         assert pool.machine.committees.process_entry(invented).code is ErrorCode.MALFORMED
     assert not pool.machine.committees.registry.suspended
 

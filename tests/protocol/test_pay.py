@@ -15,7 +15,7 @@ from hearthline.operations.record_checks import StoredRecord, find_stored_proble
 from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import ReportEntry
-from hearthline.protocol.committees.subjects import compute_audit_subject
+from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -178,9 +178,9 @@ def test_unanswerable_audits_do_not_block_others_and_end_once_they_are_answered(
     study, keys = create_study(validator_count), SYBILS[:unanswerable_count]
     reward = study.run_round(dict.fromkeys(keys, HONEST_WORK)).header.worker_reward
     targets = study.pool.machine.pool.vesting.list_samples()
-    subjects = {compute_audit_subject(1, target.shard) for target in targets}
+    input_digests = {compute_audit_input_digest(1, target.shard) for target in targets}
     study.pool.is_entry_lost = lambda entry: (
-        isinstance(entry, ReportEntry) and entry.message.body.subject in subjects
+        isinstance(entry, ReportEntry) and entry.message.body.input_digest in input_digests
     )
     works = dict.fromkeys(world.build_keys("later", 20), HONEST_WORK)
     later_reward = study.run_round(works).header.worker_reward

@@ -65,7 +65,7 @@ def test_unstable_divergence_penalizes_nobody(monkeypatch, kernels, validator_co
     pool = create_pool(validator_count, quorum_size=4)
     pool.start_round(world.build_keys("worker", 30))
     record = finish_verified_round(pool)
-    assert not any(result.conviction or result.slashed for result in record.body.validators)
+    assert not any(result.suspension_reason or result.slashed for result in record.body.validators)
     reviewed = [index for item in record.body.evidence.reviews for index in item.update_indexes]
     assert record.header.jury_count == 0 and len(reviewed) == len(set(reviewed))
 
@@ -87,7 +87,7 @@ def test_unstable_updates_do_not_let_six_colluders_lock_their_leaves(monkeypatch
     pool.start_round(world.build_keys("worker", worker_count))
     record = finish_verified_round(pool)
     assert count_wrong_scores(select_updates(record, range(0, worker_count, 2))) == 0
-    assert not any(result.conviction for result in split_results(pool, record)[1])
+    assert not any(result.suspension_reason for result in split_results(pool, record)[1])
 
 
 def test_exact_lie_about_an_unstable_update_is_slashed(monkeypatch):
@@ -96,7 +96,7 @@ def test_exact_lie_about_an_unstable_update_is_slashed(monkeypatch):
     start_hostile_round(pool, "lie_once", worker_count=30, colluding_share=0.15, paused_share=0)
     colluders, honest = split_results(pool, finish_verified_round(pool))
     assert all(result.slashed for result in colluders)
-    assert not any(result.conviction for result in honest)
+    assert not any(result.suspension_reason for result in honest)
 
 
 @pytest.mark.parametrize("column", [-2, -1], ids=["error", "witness"])

@@ -73,8 +73,8 @@ def generate_round(header):
     yield events.Recomputation(number, 4, 0.01, [])
     yield events.FaultInjected(number, "pause", "validator-2", 1900)
     for index in range(8):
-        conviction, reward = ("gross error", 0) if index == 7 else (None, 10)
-        yield events.ValidatorOutcome(number, index, conviction, 0, reward)
+        reason, reward = ("gross error", 0) if index == 7 else (None, 10)
+        yield events.ValidatorOutcome(number, index, reason, 0, reward)
     for index in range(7):
         yield events.ValidatorUsage(number, index, 30.0 + index, 1000 - index, 1.5)
     for index in range(-3, 4):

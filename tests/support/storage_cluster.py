@@ -34,7 +34,7 @@ from hearthline.protocol import entries
 from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.arithmetic.merge import compute_weighted_sum
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.subjects import build_claim, compute_sum_subject
+from hearthline.protocol.committees.input_digests import build_claim, compute_sum_input_digest
 from hearthline.protocol.crypto import Signed, compute_digest, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, TensorSpec
@@ -354,9 +354,9 @@ class StorageCluster:
         await wait_until(has_prefix)
         return reader, writer
 
-    def sign_sum(self, task, data, subject=None):
-        subject, digest = subject or compute_sum_subject(task), compute_digest(data)
-        claim = build_claim(self.spec, self.round_number, task, subject, digest, len(data))
+    def sign_sum(self, task, data, input_digest=None):
+        input_digest, digest = input_digest or compute_sum_input_digest(task), compute_digest(data)
+        claim = build_claim(self.spec, self.round_number, task, input_digest, digest, len(data))
         return world.sign_body(self.pool.pool_id, VALIDATOR, claim)
 
     async def compute_sum(self, task):
@@ -384,15 +384,15 @@ class StorageCluster:
                     await client.submit_reports([message])
                 elif isinstance(task, tasks.GradientTask):
                     values = np.ones(self.spec.value_count, np.int16)
-                    await self.upload_sum(task, values, message.body.subject)
+                    await self.upload_sum(task, values, message.body.input_digest)
                 elif not (task.divisor or task.part_length):
                     yield task
                 else:
                     await self.upload_sum(task, await self.compute_sum(task))
 
-    async def upload_sum(self, task, values, subject=None):
+    async def upload_sum(self, task, values, input_digest=None):
         data = tensors.encode_sum(values)
-        await self.client.upload_sum(self.sign_sum(task, data, subject), data)
+        await self.client.upload_sum(self.sign_sum(task, data, input_digest), data)
 
     async def finish_round(self):
         """Answer all tasks correctly and return the round's header."""

@@ -264,7 +264,7 @@ def test_extreme_update_does_not_disturb_validators(round_):
     """One update with extreme values hung the validator, and with it everyone's scores."""
     assert round_.get_result("saturated").zero_reason == "invalid"
     assert round_.record.header.jury_count == 0
-    assert not any(result.conviction for result in round_.record.body.validators)
+    assert not any(result.suspension_reason for result in round_.record.body.validators)
 
 
 @pytest.mark.parametrize("name", ["wrong-shape", "wrong-name"])

@@ -156,8 +156,8 @@ def _check_disputes(history: History, final: FinalRound) -> Iterator[Violation]:
     """Honest validators are never convicted, and each jury costs a colluder its pay or stake."""
     for outcome in history.select_events(ValidatorOutcome, final.header.round_number):
         is_honest = outcome.validator_index < history.plan.honest_validator_count
-        if is_honest and (outcome.conviction or outcome.slashed):
-            message = f"honest validator {outcome.validator_index}: {outcome.conviction}"
+        if is_honest and (outcome.suspension_reason or outcome.slashed):
+            message = f"honest validator {outcome.validator_index}: {outcome.suspension_reason}"
             yield Violation("disputes/honest-convicted", message)
     colluder_count = history.plan.scenario.colluder_count
     if final.header.jury_count > 2 * colluder_count:

@@ -137,7 +137,7 @@ class ValidatorOutcome(_Event, frozen=True):
 
     round_number: int
     validator_index: int
-    conviction: str | None
+    suspension_reason: str | None = msgspec.field(name="conviction")
     slashed: int
     reward: int
 

@@ -30,7 +30,7 @@ async def run_verifier(context: MachineContext, round_number: int) -> None:
     async with watch_pool(context) as watcher:
         record = await watcher.coordinator.get_record(round_number)
         for result in record.body.validators:
-            statement = (result.conviction, result.slashed, result.reward)
+            statement = (result.suspension_reason, result.slashed, result.reward)
             recorder.record_event(
                 ValidatorOutcome(round_number, keys.index(result.key), *statement)
             )

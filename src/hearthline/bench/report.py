@@ -214,7 +214,7 @@ def _summarize_validators(history: History, round_number: int) -> Report:
         is_colluder = outcome.validator_index >= plan.honest_validator_count
         groups["colluding" if is_colluder else "paused" if is_paused else "honest"].append(outcome)
     convicted = {
-        name: sum(outcome.conviction is not None for outcome in group)
+        name: sum(outcome.suspension_reason is not None for outcome in group)
         for name, group in groups.items()
     }
     usages = history.select_events(ValidatorUsage, round_number)

@@ -108,11 +108,11 @@ def _print_validator_rounds(statement: "Statement[ValidatorResult]") -> None:
         (
             number,
             result.valid_report_count,
-            result.missed_seat_count,
+            result.missed_task_count,
             result.dispute_count,
             result.reward,
             result.slashed,
-            result.conviction,
+            result.suspension_reason,
         )
         if result
         else (number, None, None, None, 0, 0, _describe_absence(statement, number, "not drawn"))

@@ -208,7 +208,7 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
     min_slashed = parameters.minimum_stake * parameters.slash_percent // 100
     for result, reward in zip(body.validators, rewards.validators, strict=True):
         yield from compare_values(f"validator {result.key}: reward", result.reward, reward)
-        if result.slashed and not (result.is_slashable and result.conviction):
+        if result.slashed and not (result.is_slashable and result.suspension_reason):
             yield f"validator {result.key} is slashed without a slashable error"
         if result.is_slashable and result.slashed < min_slashed:
             yield f"validator {result.key} lost {result.slashed}, less than slash_percent"

@@ -40,8 +40,8 @@ async def abandon_round(connection: Connection, round_number: int) -> Abandonmen
     results = record.body.validators if record.body.step_batch else []  # if it was scored
     return Abandonment(
         record.header,
-        [result.key for result in results if not (result.token_count or result.conviction)],
-        [result.key for result in results if result.conviction],
+        [result.key for result in results if not (result.token_count or result.suspension_reason)],
+        [result.key for result in results if result.suspension_reason],
     )
 
 

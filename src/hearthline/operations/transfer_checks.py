@@ -26,7 +26,7 @@ def recompute_rewards(body: RoundBody) -> Rewards:
         body.opening,
         body.challenge.rules,
         compute_paid_credits(body.opening, shards, credits, _decode_audited_keys(body)),
-        [0 if result.conviction else result.pay_units for result in body.validators],
+        [0 if result.suspension_reason else result.pay_units for result in body.validators],
     )
 
 

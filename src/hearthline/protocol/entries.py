@@ -10,7 +10,7 @@ from hearthline.protocol.genesis import BlobRef, Configuration, DataSegment, Row
 from hearthline.protocol.log_entry import LogEntry
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Reservation, Reveal
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import ModelRecipe
+from hearthline.protocol.records import ModelBuildInputs
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 MAX_REASON_LENGTH = 500
@@ -44,7 +44,7 @@ class ModelEntry(LogEntry, frozen=True):
     """A storage node's statement that the outputs of `recipe` are fsynced on a write quorum."""
 
     round_number: Count
-    recipe: ModelRecipe
+    recipe: ModelBuildInputs
     model: BlobRef
     velocity: BlobRef | None = None  # None if `recipe.momentum` is 0
 

@@ -149,7 +149,7 @@ class HeldOutBatch(msgspec.Struct, frozen=True):
     proof: tuple[Digest, ...]
 
 
-class ModelRecipe(msgspec.Struct, frozen=True):
+class ModelBuildInputs(msgspec.Struct, frozen=True):
     """The inputs from which storage nodes build the round's model and velocity."""
 
     model: BlobRef
@@ -176,7 +176,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     commit_count: int
     reveal_count: int
     ticket_bits: int
-    recipe: ModelRecipe | None
+    recipe: ModelBuildInputs | None
     storage_version: int  # grows when the list of storage nodes changes
     down_storage_nodes: tuple[str, ...]
     is_paused: bool
@@ -298,9 +298,9 @@ class Stake(msgspec.Struct, frozen=True):
     is_ejected: bool = False
 
 
-def build_recipe(opening: RoundOpening, mean: BlobRef, step: int) -> ModelRecipe:
+def build_recipe(opening: RoundOpening, mean: BlobRef, step: int) -> ModelBuildInputs:
     """Return the recipe of the round of `opening`."""
-    return ModelRecipe(opening.model, mean, step, opening.velocity, opening.procedure.momentum)
+    return ModelBuildInputs(opening.model, mean, step, opening.velocity, opening.procedure.momentum)
 
 
 def derive_challenge_seed(round_seed: Seed) -> Seed:

@@ -15,15 +15,15 @@ from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import compute_mean
 from hearthline.protocol.arithmetic.tensors import build_mean_header, find_sum_dtype
 from hearthline.protocol.committees.entries import MeanEntry
+from hearthline.protocol.committees.input_digests import compute_mean_digest
 from hearthline.protocol.committees.messages import PART_ALIGNMENT
-from hearthline.protocol.committees.subjects import compute_mean_digest
 from hearthline.protocol.committees.tasks import MeanInputs
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Phase, Status
 from hearthline.storage.context import NodeContext
-from hearthline.storage.models import SUBSTITUTE_DELAY_S
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.timing import SUBSTITUTE_DELAY_S
 from hearthline.storage.vectors import iterate_blocks
 
 _BLOCKS_PER_STEP = 8  # of the thread that adds the sums

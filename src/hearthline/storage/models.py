@@ -23,15 +23,15 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.records import ModelRecipe, Phase, RoundOpening, Status, build_recipe
+from hearthline.protocol.records import ModelBuildInputs, Phase, RoundOpening, Status, build_recipe
 from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.storage.timing import SUBSTITUTE_DELAY_S
 from hearthline.storage.vectors import iterate_blocks
 
 EARLY_CANDIDATE_COUNT = 2  # the largest steps, whose models are stored before the vote ends
-SUBSTITUTE_DELAY_S = 1.0  # four log cycles, after which a further node logs a missing result
 
 _VALUES_PER_READ = 2 * BLOCK_LENGTH
 
@@ -59,7 +59,7 @@ class ModelBuilder:
     async def _serve_round(self, opening: RoundOpening) -> None:
         """Serve the models that may win until the round is over, and then delete the others."""
         context, number = self._context, opening.round_number
-        tasks: dict[ModelRecipe, asyncio.Task[None]] = {}
+        tasks: dict[ModelBuildInputs, asyncio.Task[None]] = {}
         new_digests: set[Digest] = set()
         while (status := context.status).final_round_number < number:
             recipes = _list_recipes(opening, status)
@@ -79,7 +79,7 @@ class ModelBuilder:
             await self._context.store.remove_blob(digest, PERMANENT)
 
     async def _serve_recipe(
-        self, round_number: int, recipe: ModelRecipe, new_digests: set[Digest]
+        self, round_number: int, recipe: ModelBuildInputs, new_digests: set[Digest]
     ) -> None:
         """Build and log the outputs. Add those to `new_digests` that no earlier round stored."""
 
@@ -105,7 +105,9 @@ class ModelBuilder:
                 _logger.warning("cannot build the model of round %d: %s", round_number, error)
                 await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
-    async def _build_from_inputs(self, round_number: int, recipe: ModelRecipe) -> list[BlobRef]:
+    async def _build_from_inputs(
+        self, round_number: int, recipe: ModelBuildInputs
+    ) -> list[BlobRef]:
         inputs = list(filter(None, (recipe.mean, recipe.model, recipe.velocity)))
         for blob in inputs:
             await self._relay.cache_blob(blob)
@@ -125,14 +127,14 @@ class ModelBuilder:
         return max(0, rank + 1 - JOIN_NODE_COUNT) * SUBSTITUTE_DELAY_S
 
     async def _publish_outputs(
-        self, round_number: int, recipe: ModelRecipe, blobs: list[BlobRef]
+        self, round_number: int, recipe: ModelBuildInputs, blobs: list[BlobRef]
     ) -> None:
         model, *velocities = await asyncio.gather(
             *(self._replicator.store_copies(blob, PERMANENT, is_cached=True) for blob in blobs)
         )
         await self._context.append_entry(ModelEntry(round_number, recipe, model, *velocities))
 
-    async def _build_outputs(self, round_number: int, recipe: ModelRecipe) -> list[BlobRef]:
+    async def _build_outputs(self, round_number: int, recipe: ModelBuildInputs) -> list[BlobRef]:
         """Cache and return the model and, with momentum, the velocity."""
         store, spec = self._context.store, self._context.genesis.model
         with (
@@ -150,7 +152,7 @@ class ModelBuilder:
             files = [model_file, velocity_file] if recipe.momentum else [model_file]
             return [await store.add_file(file, location) for file in files]
 
-    def _iterate_outputs(self, recipe: ModelRecipe) -> Iterator[tuple[bytes, bytes]]:
+    def _iterate_outputs(self, recipe: ModelBuildInputs) -> Iterator[tuple[bytes, bytes]]:
         """Return the aligned chunks of the model and of the velocity. Each step blocks."""
         store, spec = self._context.store, self._context.genesis.model
 
@@ -169,7 +171,7 @@ class ModelBuilder:
         return map(compute_chunks, adapters, means)
 
 
-def _list_recipes(opening: RoundOpening, status: Status) -> list[ModelRecipe]:
+def _list_recipes(opening: RoundOpening, status: Status) -> list[ModelBuildInputs]:
     """Return the recipes that may become the round's, the likeliest first."""
     if status.recipe is not None or status.mean is None:
         return [status.recipe] if status.recipe else []

@@ -9,6 +9,7 @@ UNREAD_CHUNK_TIMEOUT_S = 3.0  # while responses wait, one that is read below 0.7
 BODY_TIMEOUT_S = 10.0  # by which a sender may fall behind the least accepted rate
 REQUEST_TIMEOUT_S = 10.0  # of a small request to a coordinator or a peer; exceeds an election
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
+SUBSTITUTE_DELAY_S = 1.0  # four log cycles, after which another node logs a missing mean or model
 
 # Background work
 BACKGROUND_POLL_S = 0.5  # of repairs, scrubs, the archive and the disk's health

@@ -21,8 +21,8 @@ from hearthline.protocol.committees.costs import (
     compute_row_gradients_size,
     compute_updates_per_validator,
 )
+from hearthline.protocol.committees.input_digests import FeedState, InputDigests, build_claim
 from hearthline.protocol.committees.messages import Report, encode_rows
-from hearthline.protocol.committees.subjects import FeedState, Subjects, build_claim
 from hearthline.protocol.committees.votes import Row
 from hearthline.protocol.crypto import Digest, compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
@@ -148,8 +148,8 @@ class ValidatorRound:
     async def build_report(self, task: tasks.ReportTask, rows: Sequence[Row]) -> Report:
         """Return `rows` as the answer to `task`."""
         token_count = self.context.threads.token_count - self._initial_token_count
-        subject, values = await self._compute_subject(task), encode_rows(rows)
-        return Report(self.opening.round_number, task.task_id, subject, values, token_count)
+        input_digest, values = await self._compute_input_digest(task), encode_rows(rows)
+        return Report(self.opening.round_number, task.task_id, input_digest, values, token_count)
 
     async def submit_report(self, report: Report) -> None:
         """Sign and submit `report`."""
@@ -159,9 +159,11 @@ class ValidatorRound:
 
     async def submit_upload(self, task: tasks.UploadTask, values: SumValues) -> None:
         """Sign and upload `values` as the answer to `task`."""
-        context, subject = self.context, await self._compute_subject(task)
+        context, input_digest = self.context, await self._compute_input_digest(task)
         data, digest = await asyncio.to_thread(_encode_upload, values)
-        claim = build_claim(self.spec, self.opening.round_number, task, subject, digest, len(data))
+        claim = build_claim(
+            self.spec, self.opening.round_number, task, input_digest, digest, len(data)
+        )
         message = sign_message(context.signing_key, context.pool.pool_id, claim)
         names = list_sum_nodes(context.storage, self.spec, claim.round_number, task)
         await _log_refusal(task.task_id, context.storage.upload_sum(message, data, names))
@@ -183,13 +185,13 @@ class ValidatorRound:
         result: ResultT = await asyncio.shield(self._shared_calls[key])
         return result
 
-    async def _compute_subject(self, task: tasks.Task) -> Digest:
+    async def _compute_input_digest(self, task: tasks.Task) -> Digest:
         is_audit = isinstance(task, tasks.AuditTask)
-        subjects = None if is_audit else await self._call_once(self._build_subjects)
-        return self.feed.compute_subject(subjects, task)
+        input_digests = None if is_audit else await self._call_once(self._build_input_digests)
+        return self.feed.compute_input_digest(input_digests, task)
 
-    async def _build_subjects(self) -> Subjects:
-        return Subjects(self.opening, await self.fetch_challenge())
+    async def _build_input_digests(self) -> InputDigests:
+        return InputDigests(self.opening, await self.fetch_challenge())
 
     async def _fetch_model(self) -> tuple[Adapter, NDArray[np.int32] | None]:
         assets, opening = self.context.assets, self.opening
@@ -265,7 +267,7 @@ class ValidatorRound:
         if previous is None:  # any earlier, and it would compete with the pooled gradient
             self._group.create_task(self.context.storage.warm_connections())
         elif (previous.gradient.digest, previous.batch) != (event.gradient.digest, event.batch):
-            # No answer may combine rows from the old inputs with the subject of the new ones.
+            # No answer may combine rows from the old inputs with the input digest of the new ones.
             for task, _ in list(self._tasks.values()):
                 if isinstance(task, tasks.UpdateTask):
                     self._cancel_task(task.task_id)

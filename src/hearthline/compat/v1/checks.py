@@ -147,9 +147,9 @@ def _check_rewards(body: RoundBody) -> Iterator[str]:
     if (total := sum(result.reward for result in body.validators)) > validator_pool:
         yield f"validators are paid {total}, more than their share of {validator_pool}"
     for result in body.validators:
-        if result.reward < 0 or (result.conviction and result.reward):
+        if result.reward < 0 or (result.suspension_reason and result.reward):
             yield f"validator {result.key} must not have the reward {result.reward}"
-        if result.slashed and not result.conviction:
+        if result.slashed and not result.suspension_reason:
             yield f"validator {result.key} is slashed without a conviction"
 
 

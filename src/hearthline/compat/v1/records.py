@@ -142,10 +142,10 @@ class ValidatorResult(msgspec.Struct, frozen=True):
 
     key: PublicKey
     valid_report_count: int
-    missed_seat_count: int
+    missed_task_count: int = msgspec.field(name="missed_seat_count")
     dispute_count: int
     token_count: int
-    conviction: str | None
+    suspension_reason: str | None = msgspec.field(name="conviction")
     slashed: int
     reward: int
 

@@ -92,8 +92,8 @@ class Agreement(OpenTask):
         return self._is_quorum(self.reports.keys())
 
     @abstractmethod
-    def get_subject(self, validator: int) -> Digest | None:
-        """Return the subject of `validator`'s report, or None while none is due."""
+    def get_input_digest(self, validator: int) -> Digest | None:
+        """Return the input digest of `validator`'s report, or None while none is due."""
 
     def count_missing(self, absent: Set[int]) -> int:
         """Return the backups that complete the quorum, which grows with their number."""
@@ -110,7 +110,7 @@ class Agreement(OpenTask):
         """Accept a report of one row per update."""
         return (
             isinstance(answer, Report)
-            and answer.subject == self.get_subject(validator)
+            and answer.input_digest == self.get_input_digest(validator)
             and decode_rows(answer.values, (len(self.updates), self.column_count)) is not None
         )
 

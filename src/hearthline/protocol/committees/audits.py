@@ -13,6 +13,7 @@ from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.committees.draws import BalancedDraw
 from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.committees.records import (
     AuditEvidence,
     Auditor,
@@ -22,7 +23,6 @@ from hearthline.protocol.committees.records import (
     AuditTarget,
 )
 from hearthline.protocol.committees.registry import TaskRegistry
-from hearthline.protocol.committees.subjects import compute_audit_subject
 from hearthline.protocol.committees.tasks import AuditTask
 from hearthline.protocol.committees.votes import (
     MATCH_DISTANCE,
@@ -123,7 +123,7 @@ class Audit(Vote):
         vote_spec = VoteSpec(
             description=f"the replay of worker {shard.worker} in round {self.round_number}",
             build_task=functools.partial(AuditTask, round_number=self.round_number, shard=shard),
-            subject=compute_audit_subject(self.round_number, shard),
+            input_digest=compute_audit_input_digest(self.round_number, shard),
             value_count=AUDIT_VALUE_COUNT,
             is_close=build_replay_comparator(self._tolerance),
             work_ms=registry.costs.estimate_compute_ms(token_count),

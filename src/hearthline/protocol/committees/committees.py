@@ -314,11 +314,11 @@ class Committees:
                 ValidatorResult(
                     key=key,
                     valid_report_count=answer_counts[key],
-                    missed_seat_count=statistics.missed_count,
+                    missed_task_count=statistics.missed_count,
                     dispute_count=statistics.dispute_count,
                     token_count=statistics.token_count,
                     pay_units=0 if reason else pay_units[key],
-                    conviction=reason,
+                    suspension_reason=reason,
                     is_slashable=is_slashable,
                 )
             )

@@ -6,9 +6,9 @@ from typing import NamedTuple
 from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS, count_replay_tokens
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.grace import Backlog
+from hearthline.protocol.committees.input_digests import InputDigests
 from hearthline.protocol.committees.precomputation import Precomputation
 from hearthline.protocol.committees.registry import TaskRegistry
-from hearthline.protocol.committees.subjects import Subjects
 from hearthline.protocol.committees.tasks import UpdateRevealed, UpdateTask
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef
@@ -55,7 +55,7 @@ class AttemptContext:
         self.rules = challenge.rules
         self.score_batches = score_batches
         self.precomputation = precomputation
-        self.subjects = Subjects(registry.opening, challenge)
+        self.input_digests = InputDigests(registry.opening, challenge)
         self.backlog = Backlog(len(registry.keys))
         self.gradient: BlobRef | None = None
         self.reviewed_leaf_indexes: set[int] = set()  # which the end of any review may lock
@@ -84,9 +84,9 @@ class AttemptContext:
             deferred_ms += self.measure_ms
         return max(self.registry.clock_ms, self.backlog.end_ms[validator]) + deferred_ms
 
-    def compute_subject(
+    def compute_input_digest(
         self, task_type: type[UpdateTask], updates: Iterable[UpdateRevealed]
     ) -> Digest:
-        """Return the subject of a task on `updates`."""
+        """Return the input digest of a task on `updates`."""
         gradient, batch = self.gradient.digest if self.gradient else None, self.score_batches[0]
-        return self.subjects.compute_update_subject(task_type, gradient, batch, updates)
+        return self.input_digests.compute_update_input_digest(task_type, gradient, batch, updates)

@@ -12,6 +12,7 @@ from hearthline.protocol.committees.agreement import Rows, compute_medians
 from hearthline.protocol.committees.committees import compute_max_suspended_count
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
 from hearthline.protocol.committees.draws import Draws
+from hearthline.protocol.committees.input_digests import InputDigests, compute_audit_input_digest
 from hearthline.protocol.committees.leaves import (
     MEASUREMENT_WIDTH,
     ROW_CHECK_WIDTH,
@@ -27,7 +28,6 @@ from hearthline.protocol.committees.records import (
     LeafEvidence,
     RepeatEvidence,
 )
-from hearthline.protocol.committees.subjects import Subjects, compute_audit_subject
 from hearthline.protocol.committees.tasks import MeasureTask, RowTask, ScoreTask, UpdateTask
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid
 from hearthline.protocol.genesis import BlobRef, ModelSpec
@@ -74,9 +74,9 @@ class _EvidenceChecker:
         keys = self._opening.validators
         self._indexes = {key: index for index, key in enumerate(keys)}
         self._draws = Draws(self._body.seed, self._parameters, len(keys), len(self._body.updates))
-        self._subjects = Subjects(self._opening, self._body.challenge)
+        self._input_digests = InputDigests(self._opening, self._body.challenge)
         results = list(enumerate(self._body.validators))
-        self._suspended = {index for index, item in results if item.conviction}
+        self._suspended = {index for index, item in results if item.suspension_reason}
         self._void_checkers: set[int] = set()  # whose failed row checks a leaf may have ignored
         if self._opening.protocol_rules.slashes_only_exact_errors:
             self._void_checkers = self._suspended
@@ -125,7 +125,10 @@ class _EvidenceChecker:
                 yield f"evidence of {name} {index}: {error}"
 
     def _check_signers(
-        self, answers: Sequence[SignedAnswer], drawn: set[int], get_subject: Callable[[int], Digest]
+        self,
+        answers: Sequence[SignedAnswer],
+        drawn: set[int],
+        get_input_digest: Callable[[int], Digest],
     ) -> list[int]:
         """Return the signer of each of `answers`."""
         signers = [self._indexes.get(answer.key, -1) for answer in answers]
@@ -133,7 +136,8 @@ class _EvidenceChecker:
         for signer, answer in zip(signers, answers, strict=True):
             _require(signer in drawn, f"{answer.key} was not drawn for the task")
             _require(
-                answer.body.subject == get_subject(signer), f"{answer.key} signed other inputs"
+                answer.body.input_digest == get_input_digest(signer),
+                f"{answer.key} signed other inputs",
             )
         return signers
 
@@ -141,11 +145,11 @@ class _EvidenceChecker:
         self,
         answers: Answers,
         drawn: Iterable[int],
-        get_subject: Callable[[int], Digest],
+        get_input_digest: Callable[[int], Digest],
         shape: tuple[int, int],
     ) -> dict[int, Rows]:
         """Return the rows of each signer."""
-        signers = self._check_signers(answers.reports, set(drawn), get_subject)
+        signers = self._check_signers(answers.reports, set(drawn), get_input_digest)
         return {
             signer: _decode_report(report, shape)
             for signer, report in zip(signers, answers.reports, strict=True)
@@ -156,11 +160,11 @@ class _EvidenceChecker:
         return list(itertools.islice(order, count))
 
     def _decode_vote(
-        self, answers: Answers, order: Iterator[int], subject: Digest, shape: tuple[int, int]
+        self, answers: Answers, order: Iterator[int], input_digest: Digest, shape: tuple[int, int]
     ) -> Rows:
         """Return the medians of a majority vote."""
         drawn = self._list_draws(answers, order, self._parameters.jury_size)
-        reports = self._decode_reports(answers, drawn, lambda _: subject, shape)
+        reports = self._decode_reports(answers, drawn, lambda _: input_digest, shape)
         count = len(set(drawn) - self._suspended) // 2 + 1
         _require(len(reports) >= count, f"{len(reports)} validators signed, expected {count}")
         return compute_medians(reports.values())
@@ -198,12 +202,12 @@ class _EvidenceChecker:
             updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview, has_whole_row))
         return updates
 
-    def _compute_subject(
+    def _compute_input_digest(
         self, task_type: type[UpdateTask], updates: list[RevealedUpdate], checker: int | None
     ) -> Digest:
         events = (build_update_event(self._draws, update, checker) for update in updates)
         gradient, batch = self._evidence.gradient, self._body.score_batches[0]
-        return self._subjects.compute_update_subject(task_type, gradient, batch, events)
+        return self._input_digests.compute_update_input_digest(task_type, gradient, batch, events)
 
     def _list_committee(self, task: LeafEvidence | RepeatEvidence, min_count: int = 0) -> list[int]:
         indexes = {self._draws.committee_indexes[index] for index in task.update_indexes}
@@ -217,23 +221,23 @@ class _EvidenceChecker:
         is_row = dispute.checker is not None
         updates = self._list_updates(dispute.update_indexes)
         _require(len(updates) == 1, "it has several updates")
-        subject = self._compute_subject(
+        input_digest = self._compute_input_digest(
             RowTask if is_row else MeasureTask, updates, dispute.checker
         )
         shape = (1, ROW_CHECK_WIDTH if is_row else MEASUREMENT_WIDTH)
         order = self._draws.iterate_dispute_voters(index)
-        medians = self._decode_vote(dispute.answers, order, subject, shape)
+        medians = self._decode_vote(dispute.answers, order, input_digest, shape)
         self._dispute_rows[index] = (dispute, medians[0].tolist())
 
     def _check_review(self, review: RepeatEvidence) -> None:
         _require(self._opening.protocol_rules.slashes_only_exact_errors, "version 2 has none")
         indexes, checker = review.update_indexes, review.checker
         task_type = MeasureTask if checker is None else RowTask
-        subject = self._compute_subject(task_type, self._list_updates(indexes), checker)
+        input_digest = self._compute_input_digest(task_type, self._list_updates(indexes), checker)
         lead = reviews.compute_review_lead(self._parameters, review.answers.draw_count)
         drawn = self._list_committee(review, reviews.compute_review_lead(self._parameters))
         shape = (len(indexes), len(reviews.get_tolerance(self._rules, checker)))
-        reports = self._decode_reports(review.answers, drawn, lambda _: subject, shape)
+        reports = self._decode_reports(review.answers, drawn, lambda _: input_digest, shape)
         count = min(self._majority, (len(set(drawn) - self._suspended) + lead + 1) // 2)
         _require(len(reports) >= count, f"{len(reports)} validators signed, expected {count}")
         for index, row in zip(indexes, compute_medians(reports.values()).tolist(), strict=True):
@@ -254,9 +258,9 @@ class _EvidenceChecker:
 
     def _check_confirmation(self, confirmation: RepeatEvidence) -> None:
         indexes, checker = confirmation.update_indexes, confirmation.checker
-        subject = self._compute_subject(RowTask, self._list_updates(indexes), checker)
+        input_digest = self._compute_input_digest(RowTask, self._list_updates(indexes), checker)
         drawn, shape = self._list_committee(confirmation), (len(indexes), ROW_CHECK_WIDTH)
-        reports = self._decode_reports(confirmation.answers, drawn, lambda _: subject, shape)
+        reports = self._decode_reports(confirmation.answers, drawn, lambda _: input_digest, shape)
         self._check_lock(drawn, [item for item in drawn if item in reports or item == checker])
         _require(checker not in reports, "the checker confirms its own rows")
         overrides = self._list_overrides(confirmation, checker)
@@ -284,7 +288,7 @@ class _EvidenceChecker:
         reports = self._decode_reports(
             leaf.answers,
             drawn,
-            lambda signer: self._compute_subject(ScoreTask, updates, signer),
+            lambda signer: self._compute_input_digest(ScoreTask, updates, signer),
             (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
         )
         _require(reports, "no validator signed")
@@ -329,8 +333,10 @@ class _EvidenceChecker:
         _require(index < len(batches), "it has no score batch")
         if not claims and self._evidence.gradient is None:
             return
-        subject = self._subjects.compute_gradient_subject(batches[index])
-        signers = set(self._check_signers(claims, set(self._indexes.values()), lambda _: subject))
+        input_digest = self._input_digests.compute_gradient_input_digest(batches[index])
+        signers = set(
+            self._check_signers(claims, set(self._indexes.values()), lambda _: input_digest)
+        )
         order = self._draws.iterate_gradient_voters(index, len(batches))
         changes = (1 if item in signers else -(item not in self._suspended) for item in order)
         # An inconclusive vote ends with a majority of `jury_size` draws.
@@ -341,12 +347,12 @@ class _EvidenceChecker:
         _require(is_decided, "too few of the drawn validators signed an upload")
 
     def _check_replays(self, audit: AuditEvidence) -> None:
-        key, subject = (
+        key, input_digest = (
             (audit.round_number, audit.shard),
-            compute_audit_subject(audit.round_number, audit.shard),
+            compute_audit_input_digest(audit.round_number, audit.shard),
         )
         _require(audit.reports and key not in self._replays, "it is empty or repeated")
-        self._check_signers(audit.reports, set(self._indexes.values()), lambda _: subject)
+        self._check_signers(audit.reports, set(self._indexes.values()), lambda _: input_digest)
         rows = [_decode_report(item, (1, audits.AUDIT_VALUE_COUNT)) for item in audit.reports]
         self._replays[key] = (len(rows), compute_medians(rows)[0].tolist())
 
@@ -380,9 +386,9 @@ class _EvidenceChecker:
             is_passed = audits.is_replay_matching(tolerance, tuple(row), target.sketch)
             _require(is_passed == result.is_passed, f"{name} contradicts its signed replays")
 
-    def _decode_loss(self, answers: Answers, vote_index: int, subject: Digest) -> int:
+    def _decode_loss(self, answers: Answers, vote_index: int, input_digest: Digest) -> int:
         order = self._draws.iterate_loss_voters(vote_index)
-        return int(self._decode_vote(answers, order, subject, (1, 1))[0, 0])
+        return int(self._decode_vote(answers, order, input_digest, (1, 1))[0, 0])
 
     def _check_step_losses(self) -> None:
         evidence, steps = self._evidence, step_search.list_steps(self._opening)
@@ -394,18 +400,18 @@ class _EvidenceChecker:
         losses = []
         for index, answers in enumerate(evidence.steps):
             step, part = steps[index // part_count], (index % part_count, part_count)
-            subject = self._subjects.compute_step_subject(
+            input_digest = self._input_digests.compute_step_input_digest(
                 self._body.step_batch, evidence.mean, step, part
             )
-            losses.append(self._decode_loss(answers, index, subject))
+            losses.append(self._decode_loss(answers, index, input_digest))
         expected = step_search.compute_step_losses(steps, losses) if losses else ()
         _require(self._header.step_losses == expected, f"the signed step losses are {expected}")
 
     def _check_evaluation_loss(self) -> None:
         loss = None
         if answers := self._evidence.evaluation:
-            subject = self._subjects.compute_evaluation_subject()
-            loss = self._decode_loss(answers, step_search.EVALUATION_VOTE_INDEX, subject)
+            input_digest = self._input_digests.compute_evaluation_input_digest()
+            loss = self._decode_loss(answers, step_search.EVALUATION_VOTE_INDEX, input_digest)
         _require(self._header.evaluation_loss == loss, f"the signed evaluation loss is {loss}")
 
     def _check_pay(self, pool_id: Digest) -> None:
@@ -425,7 +431,7 @@ class _EvidenceChecker:
             seen.add(identity)
             pay_units[answer.key] += units
         for result in self._body.validators:
-            expected = 0 if result.conviction else pay_units[result.key]
+            expected = 0 if result.suspension_reason else pay_units[result.key]
             _require(result.pay_units == expected, f"{result.key} has earned {expected} pay units")
         limit = compute_max_suspended_count(len(self._indexes))
         _require(len(self._suspended) <= limit, f"more than {limit} validators are suspended")

@@ -7,8 +7,8 @@ from hearthline.protocol.arithmetic.tensors import build_sum_header
 from hearthline.protocol.committees.context import AttemptContext
 from hearthline.protocol.committees.costs import count_gradient_tokens
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
+from hearthline.protocol.committees.input_digests import build_claim
 from hearthline.protocol.committees.messages import Report, SumClaim
-from hearthline.protocol.committees.subjects import build_claim
 from hearthline.protocol.committees.sums import FileTerm, Sum, SumAssigner, SumLayout
 from hearthline.protocol.committees.tasks import GradientTask, SumInput
 from hearthline.protocol.committees.votes import (
@@ -32,7 +32,7 @@ class GradientVote(Vote):
         vote_spec = VoteSpec(
             description=f"the gradient of score batch {batch_index}",
             build_task=functools.partial(GradientTask, batch_index=batch_index, batch=batch),
-            subject=context.subjects.compute_gradient_subject(batch),
+            input_digest=context.input_digests.compute_gradient_input_digest(batch),
             value_count=SKETCH_VALUE_COUNT,
             is_close=build_sketch_comparator(context.rules.gradient_tolerance),
             work_ms=compute_ms + context.download_ms,
@@ -50,10 +50,10 @@ class GradientVote(Vote):
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept the claim of an int16 vector."""
-        spec, subject = self.registry.spec, self.vote_spec.subject
+        spec, input_digest = self.registry.spec, self.vote_spec.input_digest
         _, size = build_sum_header(spec.value_count, "<i2")
         return isinstance(answer, SumClaim) and answer == build_claim(
-            spec, answer.round_number, self._task, subject, answer.digest, size
+            spec, answer.round_number, self._task, input_digest, answer.digest, size
         )
 
     def decode_answer(self, entry: ReportEntry | SumEntry) -> Row:

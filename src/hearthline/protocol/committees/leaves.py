@@ -60,14 +60,14 @@ class Confirmation(Agreement):
         events = tuple(build_update_event(context.draws, item, checker) for item in self.updates)
         self._leaf = leaf
         self._task = RowTask(self.task_id, events)
-        self._subject = context.compute_subject(RowTask, events)
+        self._input_digest = context.compute_input_digest(RowTask, events)
         self.answered_ms[checker] = self.registry.clock_ms
         self.add_rows(checker, leaf.reports[checker][row_indexes, MEASUREMENT_WIDTH:])
         self.extend_draws(leaf.draw_count)
 
-    def get_subject(self, validator: int) -> Digest:
-        """Return the subject, which all assignees share."""
-        return self._subject
+    def get_input_digest(self, validator: int) -> Digest:
+        """Return the input digest, which all assignees share."""
+        return self._input_digest
 
     def publish_assignment(self, validator: int) -> None:
         """Publish the task to everyone but the checker."""
@@ -116,7 +116,7 @@ class Leaf(Agreement):
         self.confirmations: list[Confirmation] = []
         self.results: list[MeasuredUpdate] = []
         self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
-        self._subjects: dict[int, Digest] = {}
+        self._input_digests: dict[int, Digest] = {}
         self._uncounted_members = set(context.draws.committees[committee_index])
         self._failed_rows: dict[int, set[int]] = {}  # by reporter
         self._shared_rows: dict[tuple[int, int], list[int]] = {}  # by (member, seed owner)
@@ -209,12 +209,12 @@ class Leaf(Agreement):
                     confirmation.draw_missing(len(registry.keys))
         return not any(item.is_open for item in self.confirmations)
 
-    def get_subject(self, validator: int) -> Digest | None:
-        """Return the subject, which covers `validator`'s own check seeds."""
-        if validator not in self._subjects and validator in self.due_ms:
+    def get_input_digest(self, validator: int) -> Digest | None:
+        """Return the input digest, which covers `validator`'s own check seeds."""
+        if validator not in self._input_digests and validator in self.due_ms:
             events = self._events.pop(validator)
-            self._subjects[validator] = self._context.compute_subject(ScoreTask, events)
-        return self._subjects.get(validator)
+            self._input_digests[validator] = self._context.compute_input_digest(ScoreTask, events)
+        return self._input_digests.get(validator)
 
     def publish_assignment(self, validator: int) -> None:
         """Publish the updates so far, and the task if the wave has closed."""

@@ -12,8 +12,8 @@ from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.arithmetic.sketch import CHECKSUM_MODULUS
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
+from hearthline.protocol.committees.input_digests import compute_mean_digest
 from hearthline.protocol.committees.messages import PART_ALIGNMENT
-from hearthline.protocol.committees.subjects import compute_mean_digest
 from hearthline.protocol.committees.sums import (
     Cohort,
     FileTerm,

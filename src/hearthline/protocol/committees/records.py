@@ -12,11 +12,11 @@ class ValidatorResult(msgspec.Struct, frozen=True, kw_only=True):
 
     key: PublicKey
     valid_report_count: int
-    missed_seat_count: int
+    missed_task_count: int = msgspec.field(name="missed_seat_count")
     dispute_count: int
     token_count: int  # self-reported
     pay_units: int  # the tokens of its counted answers; 0 if penalized
-    conviction: str | None  # why the validator was penalized
+    suspension_reason: str | None = msgspec.field(name="conviction")
     is_slashable: bool
     slashed: int = 0
     reward: int = 0

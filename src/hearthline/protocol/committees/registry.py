@@ -108,7 +108,7 @@ class TaskRegistry:
         if not task.is_answer_valid(validator, message.body):
             return Refusal(
                 ErrorCode.MALFORMED,
-                f"the answer's type, subject, size or range differs from that of task {task_id}, "
+                f"the answer's type, input digest, size or range differs from task {task_id}, "
                 "or a value exceeds 2^53 in magnitude",
             )
         return None
@@ -179,7 +179,7 @@ class OpenTask(ABC):
 
     @abstractmethod
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
-        """Return whether `answer` has the type, subject and shape that the task asks for."""
+        """Return whether `answer` has the type, input digest and shape that the task asks for."""
 
     @abstractmethod
     def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:

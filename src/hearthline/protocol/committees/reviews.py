@@ -57,7 +57,7 @@ def build_update_vote_spec(
     return VoteSpec(
         description=f"{name} of update {updates[0].update_index}",
         build_task=functools.partial(task_type, updates=events),
-        subject=context.compute_subject(task_type, events),
+        input_digest=context.compute_input_digest(task_type, events),
         value_count=len(tolerance),
         is_close=build_comparator(tolerance),
         work_ms=len(updates) * (context.download_ms + context.measure_ms),

@@ -25,7 +25,7 @@ def open_evaluation_vote(context: AttemptContext) -> Vote:
     vote_spec = VoteSpec(
         description="the loss on the evaluation set",
         build_task=EvaluationTask,
-        subject=context.subjects.compute_evaluation_subject(),
+        input_digest=context.input_digests.compute_evaluation_input_digest(),
         value_count=1,
         is_close=build_comparator(
             [compute_loss_tolerance(registry.opening.reference, token_count)]
@@ -112,7 +112,7 @@ class StepSearch:
             vote_spec = VoteSpec(
                 description=f"the loss at step {step} on part {index + 1} of {count}",
                 build_task=functools.partial(self._build_task, step, index),
-                subject=context.subjects.compute_step_subject(
+                input_digest=context.input_digests.compute_step_input_digest(
                     self._batch, mean, step, (index, count)
                 ),
                 value_count=1,

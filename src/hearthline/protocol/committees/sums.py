@@ -11,9 +11,9 @@ from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
+from hearthline.protocol.committees.input_digests import build_claim, compute_sum_input_digest
 from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
-from hearthline.protocol.committees.subjects import build_claim, compute_sum_subject
 from hearthline.protocol.committees.tasks import SumInput, SumInputAnnounced, SumTask
 
 
@@ -234,7 +234,7 @@ class Sum(OpenTask):
             self.registry.spec,
             answer.round_number,
             self.task,
-            self._subject,
+            self._input_digest,
             answer.digest,
             answer.size,
         )
@@ -256,4 +256,4 @@ class Sum(OpenTask):
     def _build_task(self) -> None:
         inputs = tuple(term.build_input() for term in self.terms)
         self.task = SumTask(self.task_id, inputs, *self.layout, self._index)
-        self._subject = compute_sum_subject(self.task)
+        self._input_digest = compute_sum_input_digest(self.task)

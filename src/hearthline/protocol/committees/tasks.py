@@ -10,7 +10,7 @@ from hearthline.protocol.shards import Shard
 
 
 class _Event(msgspec.Struct, frozen=True, tag=True, gc=False):
-    """Events are tagged with their class name. Signed subjects hash the literal tags."""
+    """Events are tagged with their class name. Signed input digests hash the literal tags."""
 
 
 class AssignedCommit(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -103,7 +103,7 @@ class VoteSpec:
 
     description: str
     build_task: Callable[[int], Task]  # from the task ID
-    subject: Digest
+    input_digest: Digest
     value_count: int
     is_close: Comparator
     work_ms: int  # of the slowest supported validator
@@ -186,7 +186,7 @@ class Vote(OpenTask):
         """Accept a report of one row."""
         return (
             isinstance(answer, Report)
-            and answer.subject == self.vote_spec.subject
+            and answer.input_digest == self.vote_spec.input_digest
             and decode_rows(answer.values, (1, self.vote_spec.value_count)) is not None
         )
 

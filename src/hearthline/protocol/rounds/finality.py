@@ -41,7 +41,9 @@ def finalize_round(
     _advance_pool(pool, round_, header, body)
     statement = HeaderStatement(round_.number, pool.previous_digest)
     signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
-    token_counts = [result.token_count for result in body.validators if not result.conviction]
+    token_counts = [
+        result.token_count for result in body.validators if not result.suspension_reason
+    ]
     diagnostics = RoundDiagnostics(
         timeline_ms=round_.timeline_ms | {"final": pool.time_ms},
         reveals_per_second=round_.reveals_per_second,

@@ -19,7 +19,7 @@ from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     DisclosedBatches,
     ExtensionCause,
-    ModelRecipe,
+    ModelBuildInputs,
     Phase,
     RoundChallenge,
     RoundOpening,
@@ -115,7 +115,7 @@ class Round:
         return deadlines.commit_deadline_ms if is_draw_closed else deadlines.draw_deadline_ms
 
     @property
-    def recipe(self) -> ModelRecipe | None:
+    def recipe(self) -> ModelBuildInputs | None:
         """What storage nodes must build, once a step other than 0 has been chosen."""
         if (mean := self.committees.mean) is None:
             return None

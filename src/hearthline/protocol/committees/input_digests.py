@@ -14,13 +14,13 @@ from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
 
-def compute_audit_subject(round_number: int, shard: Shard) -> Digest:
-    """Return the subject of an audit, which is the same in every round that it lasts."""
+def compute_audit_input_digest(round_number: int, shard: Shard) -> Digest:
+    """Return the input digest of an audit, which is the same in every round that it lasts."""
     return hash_tagged("audit-subject", round_number, shard)
 
 
-def compute_sum_subject(task: tasks.SumTask) -> Digest:
-    """Return the subject of a sum, which does not depend on the holders of its inputs."""
+def compute_sum_input_digest(task: tasks.SumTask) -> Digest:
+    """Return the input digest of a sum, which does not depend on the holders of its inputs."""
     inputs = [
         (item.blob.digest, item.start, item.value_count, item.weight, item.part)
         for item in task.inputs
@@ -38,7 +38,7 @@ def build_claim(
     spec: ModelSpec,
     round_number: int,
     task: tasks.UploadTask,
-    subject: Digest,
+    input_digest: Digest,
     digest: Digest,
     size: int,
 ) -> SumClaim:
@@ -46,27 +46,27 @@ def build_claim(
     layout = (0, spec.value_count, 0, 0)
     if isinstance(task, tasks.SumTask):
         layout = (task.start, task.value_count, task.part_length, task.divisor)
-    return SumClaim(round_number, task.task_id, subject, digest, size, *layout)
+    return SumClaim(round_number, task.task_id, input_digest, digest, size, *layout)
 
 
-class Subjects:
-    """Computes the subjects that depend on a round's model, data and rules."""
+class InputDigests:
+    """Computes the input digests that depend on a round's model, data and rules."""
 
     def __init__(self, opening: RoundOpening, challenge: RoundChallenge) -> None:
         self._context = hash_tagged("round-context", opening, challenge)
 
-    def compute_gradient_subject(self, batch: BatchId) -> Digest:
-        """Return the subject of a `GradientTask`."""
+    def compute_gradient_input_digest(self, batch: BatchId) -> Digest:
+        """Return the input digest of a `GradientTask`."""
         return hash_tagged("gradient-subject", self._context, batch)
 
-    def compute_update_subject(
+    def compute_update_input_digest(
         self,
         task_type: type[tasks.UpdateTask],
         gradient: Digest | None,
         batch: BatchId,
         updates: Iterable[tasks.UpdateRevealed],
     ) -> Digest:
-        """Return the subject of a task of `task_type` on `updates`."""
+        """Return the input digest of a task of `task_type` on `updates`."""
         inputs = [
             (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
             + (("whole-row",) if item.has_whole_row else ())
@@ -75,19 +75,19 @@ class Subjects:
         name = task_type.__struct_config__.tag
         return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)
 
-    def compute_step_subject(
+    def compute_step_input_digest(
         self, batch: BatchId | None, mean: Digest | None, step: int, part: tuple[int, int]
     ) -> Digest:
-        """Return the subject of a `StepTask`; `part` is (part_index, part_count)."""
+        """Return the input digest of a `StepTask`; `part` is (part_index, part_count)."""
         return hash_tagged("step-subject", self._context, batch, mean if step else None, step, part)
 
-    def compute_evaluation_subject(self) -> Digest:
-        """Return the subject of the `EvaluationTask`."""
+    def compute_evaluation_input_digest(self) -> Digest:
+        """Return the input digest of the `EvaluationTask`."""
         return hash_tagged("evaluation-subject", self._context)
 
 
 class FeedState:
-    """What a validator has read from its feed, from which it derives the subject of each task."""
+    """What a validator has read from its feed, from which it derives each input digest."""
 
     def __init__(self) -> None:
         self.scoring: tasks.ScoringStarted | None = None
@@ -106,22 +106,24 @@ class FeedState:
             return [self.updates[index] for index in task.update_indexes]
         return list(task.updates)
 
-    def compute_subject(self, subjects: Subjects | None, task: tasks.Task) -> Digest:
-        """Return the subject of `task`. Audits and sums need no `subjects`."""
+    def compute_input_digest(self, input_digests: InputDigests | None, task: tasks.Task) -> Digest:
+        """Return the input digest of `task`. Audits and sums need no `input_digests`."""
         if isinstance(task, tasks.AuditTask):
-            return compute_audit_subject(task.round_number, task.shard)
+            return compute_audit_input_digest(task.round_number, task.shard)
         if isinstance(task, tasks.SumTask):
-            return compute_sum_subject(task)
-        assert subjects is not None
+            return compute_sum_input_digest(task)
+        assert input_digests is not None
         match task:
             case tasks.GradientTask():
-                return subjects.compute_gradient_subject(task.batch)
+                return input_digests.compute_gradient_input_digest(task.batch)
             case tasks.EvaluationTask():
-                return subjects.compute_evaluation_subject()
+                return input_digests.compute_evaluation_input_digest()
             case tasks.StepTask():
                 mean = task.mean.digest if task.mean else None
                 part = (task.part_index, task.part_count)
-                return subjects.compute_step_subject(task.batch, mean, task.step, part)
+                return input_digests.compute_step_input_digest(task.batch, mean, task.step, part)
         assert self.scoring is not None
         gradient, batch = self.scoring.gradient.digest, self.scoring.batch
-        return subjects.compute_update_subject(type(task), gradient, batch, self.list_updates(task))
+        return input_digests.compute_update_input_digest(
+            type(task), gradient, batch, self.list_updates(task)
+        )
