@@ -1,0 +1,72 @@
+# From the last reveal to the stored model
+
+## Problem
+
+In version 2, five seconds of sequential steps followed the last score: leaf sums, merges, a root sum, the mean's relay, the step
+vote and the model. With 40 MB updates, scoring ended at 17 s and the leaf sums at 36 s, because a validator fetched whole
+updates only after their leaf had locked.
+
+## Small updates
+
+`benchmarks/simulate_rounds.py` runs 20,000 workers and 400 validators with 15% colluders, 5% paused, a log cycle of 0.25 s, and the
+loss of the leader and a storage node at -2 s. It models validators' links and processors. Storage has fixed delays and no load.
+
+| Seconds after the deadline | Bound | Three seeds that tuned nothing |
+|---|---|---|
+| Wave closed | 0.35 | 0.30 |
+| Leaves locked | 1.8 | 1.91-2.37 |
+| Ranges summed | 2.25 | 2.35-2.63 |
+| Mean logged | 2.6, on all nodes | 2.71-2.99 |
+| Step chosen, and final | 3.05 | 3.60-3.89 |
+
+Version 2 took 7.0 s in a similar simulation. Each change by itself, as the time that three other seeds lose without it:
+
+| Change | Gain, s |
+|---|---|
+| Close the wave without a silent storage node; only finality waits for the seal | 1.22, 0.59, 1.04 |
+| Store the two largest candidates during the step vote | 0.50, 0.50, 0.49 |
+| Range assignees download each leaf sum when it is logged | 0.33, 0.31, 0.30 |
+| Sum a leaf at its quorum, and again if a weight changes | 0.29, 0.28, 0.29 |
+| Two assignees per leaf sum and four per range sum, instead of one and two | 0 against the default colluders |
+| Three sets of range sums instead of one | 0; an assignee makes 152 requests instead of 457, which the simulation does not price |
+
+The redundancy is for colluders that answer until the deadline and then ignore their sums; with it, they delay the leaf sums by 0.5 s.
+Colluders that report late or not at all in the last wave make a round take 5.2 s.
+
+On 24 real machines with a tenth of the load, the first run was final at 3.3 s. Its range sums took 0.9 s, where the simulation has
+0.26. The likely cause is the storage node that holds the most leaf sums by chance, so they now rotate over the nodes.
+
+| Not built | Why |
+|---|---|
+| A member derives provisional weights from its own report | It saves a log cycle that grace hides, and misses the rows that other members find false. |
+| Range sums that accumulate over all waves | A replacement would read the whole round. Storage adds the waves instead. |
+| Vote on the mean before its digest is logged | It saves 0.25 s, but voters could not verify their download. |
+| Measure only the largest step if it lowers the loss | The limit on overshoot needs every loss. |
+| Store candidates as cache, and promote the winner | A pool that is down for the next round could lose its model. Deleting the loser can only leak a file. |
+| Add updates in cache-sized blocks | 395-872 ms against 519 for 22 updates of 40 MB, on a busy machine. |
+
+My first version gave a range to four consecutive validators. A test with nine absent neighbors stalled two ranges, and colluders
+could have chosen such keys. The order is now secret. A bookkeeping error once declared an empty list of sums complete, so the
+state machine now also compares the sums' total checksum with that of the weighted updates.
+
+## 40 MB updates
+
+With previews, nobody holds a leaf's updates, so sums need not follow leaves. Each update goes on arrival to the next reliable validator,
+which downloads it behind its previews. With 1,000 workers and 20 validators at 118 MB/s, the links are full from about -15 s to +18 s.
+
+Three seeds that tuned nothing are final at 23.7-28.8 s, and a validator reads at most 7.2 GB. Colluders that ignore their sums only after the
+deadline make that 26.8-31.6 s. The step vote takes 5 s of it, since each of 20 validators measures every step.
+
+| Change, by itself | Gain, s |
+|---|---|
+| Download updates and sums as they are announced | 8.0, 6.3, 5.8 |
+| Move a suspended validator's updates to the others' sums, instead of opening six new ones | 4.4, 3.8, 1.4 |
+| One assignee per range before the deadline and two after it, instead of four | 2.0, 3.7, 6.6 |
+| Store candidates during the vote | 1.25 |
+| Choose the downloader with a model of each link (commit 9c6d891, removed) | -0.3, -0.6, 0 |
+
+Timeouts were the hard part. An honest validator's updates wait behind its previews for 15 s. Treating that as a stall split five
+sums, marked their validators unreliable, and cost 4-7 s. A downloader's time now starts with its last answer to any task.
+
+Grace follows the declared speed. Members that fall silent in the last wave cost 46-49 s with an `evaluation_time_ms` of 2.5 times the
+slowest validator's, and 27-29 s with the true one.
