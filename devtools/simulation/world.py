@@ -174,7 +174,7 @@ def build_messages(
     """Return the matching commit and reveal of `worker`."""
     number, count = opening.round_number, opening.procedure.shard_sequence_count
     digest = compute_update_digest(number, worker, content)
-    gains_digest = compute_digest(b"declarations")
+    gains_digest = compute_digest(bytes(4 * min(count, 2**16)))  # zeros; tests use huge counts
     reveal = Reveal(number, digest, build_update_header(spec, count)[1], "0" * 64, gains_digest)
     commitment = compute_commitment(pool_id, opening.model.digest, worker, reveal)
     return Commit(number, commitment, count, gains_digest), reveal
