@@ -27,7 +27,8 @@ T = TypeVar("T")
 
 # Each expiry of a long poll corrects the pool time.
 _HTTP_WAIT_MS = 500  # a paused coordinator is noticed only after this wait
-_STREAM_WAIT_MS = 2000
+_STREAM_WAIT_MS = 8000
+_PUBLICATION_WAIT_MS = 2000  # workers read its counts, which do not change its version
 
 # `msgspec.json.decode` analyzes a type other than a Struct again in every call.
 create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
@@ -124,7 +125,7 @@ class StatusClient:
         With `after_version`, wait briefly for a greater version first, and return no lower one.
         """
         while True:
-            wait_ms = 0 if after_version is None else self.choose_wait_ms()
+            wait_ms = min(self.choose_wait_ms(), _PUBLICATION_WAIT_MS) * (after_version is not None)
             path = f"/v1/publication?after_version={after_version or 0}&wait_ms={wait_ms}"
             send_ms = get_monotonic_ms()
             response = await self.send_request(

@@ -2,7 +2,7 @@
 
 A client has one stream to every coordinator, so that no failover needs a handshake. Its calls use
 one of the nearest, and the others stay idle. A slow call never closes a stream or starts a second
-attempt: calls move only if keepalives go unanswered while another coordinator answers them.
+attempt: calls move only if keepalives stop while another coordinator answers a ping.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ import msgspec
 from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
 from hearthline.client.wire import (
     FRAME_SIZE,
+    KEEPALIVE_INTERVAL_S,
     MAX_CALLS_PER_FRAME,
     STREAM_PATH,
     STREAM_TIMEOUT_S,
@@ -30,13 +31,12 @@ from hearthline.client.wire import (
 )
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 
-KEEPALIVE_INTERVAL_S = 0.2  # of silence on a stream that is in use
-IDLE_INTERVAL_S = 5.0  # the same on an idle stream; also bounds a handshake and its backoff
+IDLE_INTERVAL_S = 5.0  # bounds a handshake and its backoff; an idle stream is pinged after two
 STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay; about as long as an election
 NEAR_MARGIN_S = 0.02  # coordinators whose round trips differ by less share the clients
 
-_DELAY_DECAY = 0.8  # per keepalive
-_CHECK_INTERVAL_S = KEEPALIVE_INTERVAL_S / 2
+_DELAY_DECAY = 0.5  # per ping
+_CHECK_INTERVAL_S = 0.4 * KEEPALIVE_INTERVAL_S
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_receive=STREAM_TIMEOUT_S, ws_close=0)
 _FRAME_DECODER = msgspec.msgpack.Decoder(ReplyFrame)
 
@@ -49,11 +49,11 @@ class _Stream:
         self.is_open = False
         self.failure: str | None = "not connected"  # None while the coordinator has a quorum
         self.calls: dict[int, Call] = {}  # unanswered, by ID
-        self.received_s = self.refused_s = -math.inf
+        self.received_s = self.refused_s = self.ping_s = -math.inf
         self.round_trip_s = IDLE_INTERVAL_S  # the least observed
         self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
         self.tiebreaker = random.SystemRandom().random()
-        self._keepalive_s: float | None = None  # when the unanswered keepalive was sent
+        self._is_ping_due = self._is_ping_unanswered = False
         self._unsent_calls: deque[Call] = deque()
         self._is_frame_due = asyncio.Event()
 
@@ -73,37 +73,35 @@ class _Stream:
             self._unsent_calls.append(call)
             self._is_frame_due.set()
 
-    def send_keepalive(self) -> None:
+    def send_ping(self) -> None:
         """Ask for a frame, unless such a request is unanswered."""
-        if self.is_open and self._keepalive_s is None:
-            self._keepalive_s = time.monotonic()
+        if not self._is_ping_unanswered:
+            self._is_ping_due = self._is_ping_unanswered = True
+            self.ping_s = time.monotonic()
             self._is_frame_due.set()
 
     def record_frame(self, frame: ReplyFrame) -> None:
         """Update the coordinator's health."""
         self.failure, self.received_s = frame.failure, time.monotonic()
-        if frame.is_keepalive and self._keepalive_s is not None:
-            delay_s = self.received_s - self._keepalive_s
+        if frame.answers_ping:
+            delay_s = self.received_s - self.ping_s
             self.round_trip_s = min(self.round_trip_s, delay_s)
             self._delay_s = min(max(delay_s, _DELAY_DECAY * self._delay_s), IDLE_INTERVAL_S / 4)
-            self._keepalive_s = None
+            self._is_ping_unanswered = False
 
     def record_close(self, reason: str) -> None:
         """Forget the state of the lost connection, except its `calls`."""
-        self.is_open, self.failure, self._keepalive_s = False, reason, None
+        self.is_open, self.failure, self._is_ping_unanswered = False, reason, False
         self._unsent_calls.clear()
 
     async def send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         """Write to `socket` until it closes."""
-        sent_keepalive_s = None
         with suppress(*REQUEST_ERRORS):
             while True:
                 if not self._unsent_calls:
                     await self._is_frame_due.wait()
                 self._is_frame_due.clear()
-                is_keepalive = self._keepalive_s not in (None, sent_keepalive_s)
-                sent_keepalive_s = self._keepalive_s
-                frame = CallFrame(self._take_calls(), is_keepalive)
+                frame, self._is_ping_due = CallFrame(self._take_calls(), self._is_ping_due), False
                 await socket.send_bytes(msgspec.msgpack.encode(frame))
 
     def _take_calls(self) -> list[Call]:
@@ -131,7 +129,7 @@ class StreamGroup:
 
     @property
     def is_connected(self) -> bool:
-        """Whether a coordinator with a quorum answers keepalives."""
+        """Whether a coordinator with a quorum sends keepalives."""
         return self._active.is_responsive(time.monotonic() - IDLE_INTERVAL_S / 2)
 
     def add_coordinator(self, urls: Sequence[str]) -> None:
@@ -167,7 +165,7 @@ class StreamGroup:
             await asyncio.sleep(_CHECK_INTERVAL_S)
 
     def _check_streams(self) -> None:
-        """Choose the active stream, repeat stalled calls on it, and send the due keepalives."""
+        """Choose the active stream, repeat stalled calls on it, and send the due pings."""
         now_s = time.monotonic()
         if not (streams := [stream for stream in self._streams.values() if stream.is_open]):
             return
@@ -187,8 +185,9 @@ class StreamGroup:
             if active.is_responsive(now_s) and not stream.is_responsive(now_s):
                 self._repeat_calls(stream)
             is_used = stream in candidates or stream.calls
-            if now_s - stream.received_s >= (KEEPALIVE_INTERVAL_S if is_used else IDLE_INTERVAL_S):
-                stream.send_keepalive()
+            is_silent = now_s - stream.received_s > 1.5 * KEEPALIVE_INTERVAL_S
+            if (is_used and is_silent) or now_s - stream.ping_s > 2 * IDLE_INTERVAL_S:
+                stream.send_ping()
 
     def _repeat_calls(self, stream: _Stream) -> None:
         """Send the calls of `stream` on the active one too. The first reply counts."""
@@ -226,7 +225,7 @@ class StreamGroup:
             )
         sender = asyncio.create_task(stream.send_frames(socket))
         stream.is_open = True
-        stream.send_keepalive()
+        stream.send_ping()
         try:
             while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
                 self._process_frame(stream, _FRAME_DECODER.decode(message.data))

@@ -21,6 +21,7 @@ SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
 STREAM_PATH = "/v1/stream"
 STREAM_TIMEOUT_S = 30.0  # of silence, after which either side closes a stream
+KEEPALIVE_INTERVAL_S = 0.25  # between the frames on a stream with unanswered calls
 FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size
 MAX_CALLS_PER_FRAME = 256
 MAX_PAGE_SIZE = 1000
@@ -57,17 +58,17 @@ class Reply(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class CallFrame(msgspec.Struct, frozen=True, array_like=True):
-    """One MessagePack message from a client. `is_keepalive` asks for an immediate frame."""
+    """One MessagePack message from a client. `is_ping` asks for an immediate frame."""
 
     calls: Annotated[list[Call], msgspec.Meta(max_length=MAX_CALLS_PER_FRAME)]
-    is_keepalive: bool
+    is_ping: bool
 
 
 class ReplyFrame(msgspec.Struct, frozen=True, array_like=True):
-    """One MessagePack message from a coordinator."""
+    """One MessagePack message from a coordinator. An empty one is a keepalive."""
 
     replies: list[Reply]
-    is_keepalive: bool  # it answers a keepalive
+    answers_ping: bool
     failure: str | None  # why the coordinator is unavailable, such as a lost quorum
 
 

@@ -257,9 +257,9 @@ async def get_feed(
     elif opening := replica.machine.get_opening():
         # Each reveal wakes a whole committee. Collect several per response, until the deadline.
         status = replica.get_status()
-        interval_s = min(timeout_s, len(opening.validators) / REVEAL_FEEDS_PER_S)
+        interval_s = len(opening.validators) / REVEAL_FEEDS_PER_S
         remaining_s = (status.reveal_deadline_ms - status.now_ms) / 1000
-        delay_s = min(arrival_time + interval_s - time.monotonic(), remaining_s / 2)
+        delay_s = min(-time.monotonic() % interval_s, remaining_s / 2, timeout_s)
         if status.phase is Phase.REVEAL and delay_s > 0:
             await asyncio.sleep(delay_s)
     return replica.machine.get_feed(number, key, parameters.cursor)

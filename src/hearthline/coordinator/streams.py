@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
+import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from urllib.parse import parse_qsl
@@ -15,6 +16,7 @@ from aiohttp import WSMsgType, web
 from hearthline.client.wire import (
     CREDENTIAL_HEADER,
     FRAME_SIZE,
+    KEEPALIVE_INTERVAL_S,
     STREAM_TIMEOUT_S,
     Call,
     CallFrame,
@@ -53,11 +55,25 @@ class StreamServer:
     ) -> None:
         self._coordinator = coordinator
         self._endpoints = endpoints
+        self.sessions: set[_StreamSession] = set()
         self._stream_counts: Counter[str] = Counter()  # by key or principal
         self._find_endpoint = lru_cache(maxsize=2**14)(self._match_path)
         self._accepted_streams = prometheus_client.Counter(
             "hearthline_accepted_streams", "Accepted streams.", ["role"], registry=registry
         )
+
+    async def run_keepalives(self, application: web.Application) -> AsyncIterator[None]:
+        """Send keepalives while `application` runs. One timer for all costs few wakeups."""
+
+        async def send_keepalives() -> None:
+            while True:
+                await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+                for session in self.sessions:
+                    session.send_keepalive()
+
+        task = asyncio.create_task(send_keepalives())
+        yield
+        task.cancel()
 
     async def serve_stream(
         self, coordinator: Coordinator, request: web.Request, principal: str | None
@@ -67,7 +83,7 @@ class StreamServer:
         role = {None: "validator", OPERATOR: "coordinator"}.get(principal, "storage")
         socket = web.WebSocketResponse(
             timeout=0,
-            receive_timeout=STREAM_TIMEOUT_S,
+            heartbeat=STREAM_TIMEOUT_S / 1.5,  # aiohttp waits another half for the pong
             compress=False,
             max_msg_size=MAX_RECORD_SIZE + 2 * FRAME_SIZE,
         )
@@ -143,19 +159,26 @@ class _StreamSession:
         self._slots = asyncio.Semaphore(max_calls)  # held until the reply is written
         self._tasks: set[asyncio.Task[None]] = set()
         self._replies: list[Reply] = []
-        self._is_keepalive_due = False
+        self._has_ping = False
+        self._sent_s = 0.0
         self._is_frame_due = asyncio.Event()
+
+    def send_keepalive(self) -> None:
+        """Send a frame if the client waits for a reply and has not just got one."""
+        if self._tasks and time.monotonic() - self._sent_s > KEEPALIVE_INTERVAL_S / 3:
+            self._is_frame_due.set()
 
     async def read_frames(self) -> None:
         """Start calls until the socket closes or its token is revoked."""
         sender = asyncio.create_task(self._send_frames())
+        self._server.sessions.add(self)
         try:
             while (message := await self._socket.receive()).type is WSMsgType.BINARY:
                 if self._coordinator.tokens.find_principal(self._handshake) != self._principal:
                     return
                 frame = _FRAME_DECODER.decode(message.data)
-                if frame.is_keepalive:
-                    self._is_keepalive_due = True
+                if frame.is_ping:
+                    self._has_ping = True
                     self._is_frame_due.set()
                 for call in frame.calls:
                     await self._slots.acquire()
@@ -166,6 +189,7 @@ class _StreamSession:
                 if not frame.calls:
                     await asyncio.sleep(0)
         finally:
+            self._server.sessions.remove(self)
             sender.cancel()
 
     async def _answer_call(self, call: Call) -> None:
@@ -177,8 +201,8 @@ class _StreamSession:
         while await self._is_frame_due.wait():
             self._is_frame_due.clear()
             failure = self._coordinator.reader.failure
-            frame = ReplyFrame(self._replies, self._is_keepalive_due, failure)
-            self._replies, self._is_keepalive_due = [], False
+            frame = ReplyFrame(self._replies, self._has_ping, failure)
+            self._replies, self._has_ping, self._sent_s = [], False, time.monotonic()
             with suppress(ConnectionError):
                 await self._socket.send_bytes(msgspec.msgpack.encode(frame))
             for _ in frame.replies:
