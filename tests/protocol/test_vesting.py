@@ -194,9 +194,9 @@ def test_operator_can_waive_the_audits_of_a_round_that_cannot_be_replayed():
 
 @pytest.mark.parametrize(
     ("version", "newcomer_age", "is_newcomer_first"),
-    [(3, 21, True), (3, 19, False), (2, 39, False)],
+    [(3, 16, True), (3, 15, False), (2, 39, False)],
 )
-def test_key_without_held_pay_is_audited_at_half_the_age(version, newcomer_age, is_newcomer_first):
+def test_key_without_held_pay_is_audited_at_a_lower_age(version, newcomer_age, is_newcomer_first):
     ledger, newcomer = VestingLedger(), WORKERS[1]
     add_awards(ledger, {1: 100, 2: 100})
     run_audit(ledger, 3)

@@ -23,7 +23,7 @@ from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.ledger.vesting import FIRST_AUDIT_SPEEDUP
+from hearthline.protocol.ledger.vesting import FIRST_AUDIT_PRIORITY_FACTOR
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.scoring.rewards import compute_reward_pools
@@ -101,9 +101,9 @@ def compute_plan(deployment: Deployment) -> Plan:
     token_count += replay_count * count_replay_tokens(spec, procedure.shard_sequence_count)
     evaluation_count = token_count / spec.batch_token_count + math.ceil(loss_count * jury_share)
 
-    def count_vesting_rounds(audit_size: int, speedup: int = 1) -> int:
+    def count_vesting_rounds(audit_size: int, priority_factor: int = 1) -> int:
         audit_count = compute_audits_per_round(parameters, count, audit_size)
-        return math.ceil(worker_count / (audit_count * speedup))
+        return math.ceil(worker_count / (audit_count * math.cbrt(priority_factor)))
 
     validator = ValidatorLoad(deployment, evidence)
     storage = StorageLoad(deployment, validator)
@@ -137,7 +137,9 @@ def compute_plan(deployment: Deployment) -> Plan:
         tokens_per_update=evidence.tokens_per_update,
         shard_sequence_count=procedure.shard_sequence_count,
         held_out_batch_count=evidence.gradient_batch_count + 1,
-        newcomer_vesting_rounds=count_vesting_rounds(parameters.audit_size, FIRST_AUDIT_SPEEDUP),
+        newcomer_vesting_rounds=count_vesting_rounds(
+            parameters.audit_size, FIRST_AUDIT_PRIORITY_FACTOR
+        ),
         launch_vesting_rounds=count_vesting_rounds(parameters.first_audit_size),
         bytes_per_validator=validator.download_size,
         peak_bytes_per_s_per_validator=roles["validator"].peak_bytes_per_s,

@@ -23,7 +23,7 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     samples_held_amounts: bool  # a held amount takes part in the draw of its key's next audit
     keeps_audit_tolerances: bool  # an audit has the `audit_tolerance` of the audited round
     defers_stalled_audits: bool  # an audit that nobody answers is retried with a backoff
-    prioritizes_first_audits: bool  # a key without held pay waits half as long for its audit
+    prioritizes_first_audits: bool  # a key without held pay is audited sooner
     pays_partial_shards_by_median: bool  # of the full shards' credits
     renews_only_vested_slots: bool  # in a full round
     counts_lost_payouts: bool  # exports of rounds that a restore lost count as spent

@@ -28,7 +28,9 @@ SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
 # 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
 MAX_COLLATERAL_RATIO = 4
-FIRST_AUDIT_SPEEDUP = 2  # an active key without held pay is audited this many times sooner
+# For a key without held pay. An active key's priority grows with the cube of its age, so it waits
+# 40% as long. With more, keys that always fail delay the others further (journal/audit-order.md).
+FIRST_AUDIT_PRIORITY_FACTOR = 16
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
 
 
@@ -99,7 +101,7 @@ class VestingLedger(msgspec.Struct):
             tranche = account.next_tranche
             priority = tranche.amount * (round_number - tranche.first_round) ** 2
             if rules.prioritizes_first_audits and account.held is None:
-                priority *= FIRST_AUDIT_SPEEDUP**3  # an active key's amount grows with its age too
+                priority *= FIRST_AUDIT_PRIORITY_FACTOR
             deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
             return account.in_audit is not None, priority >> 2 * deferred_count
 
