@@ -145,11 +145,14 @@ class HomeClient(HomeTransport):
             )
         return b"".join(pages)
 
-    async def fetch_relayed_blob(self, blob: BlobRef) -> Buffer:
-        """Return a verified model or velocity: from the home, or else from any node."""
+    async def fetch_relayed_blob(self, blob: BlobRef, *, is_optional: bool = False) -> Buffer:
+        """Return a verified model or velocity: from the home or, unless optional, any node."""
         home = StorageClient(self.list_nodes()[:1], session=self._session, timeout_s=0)
-        with contextlib.suppress(RefusedError):
+        try:
             return await home.fetch_blob(BlobRef(blob.digest, blob.size), is_popular=True)
+        except RefusedError:
+            if is_optional:
+                raise
         return await self.storage.fetch_blob(blob, is_popular=True)
 
     async def _post_message(

@@ -57,14 +57,17 @@ class ModelFollower:
         self._inputs: _ModelInputs | None = None
 
     async def fetch_velocity(self, opening: RoundOpening) -> HeldModel | None:
-        """Return the model and the velocity of `opening`, or None if that model is not held."""
+        """Return the model and the velocity of `opening`, or None if either is unavailable."""
         model = self.held_model
         if model is None or model.digest != opening.model.digest:
             return None
         if opening.velocity is None:
             self.held_model = model._replace(velocity=None)
         elif model.velocity is None:
-            data = await self._home.fetch_relayed_blob(opening.velocity)
+            try:
+                data = await self._home.fetch_relayed_blob(opening.velocity, is_optional=True)
+            except RefusedError:
+                return None
             self.held_model = model._replace(velocity=decode_velocity(self._spec, data))
         return self.held_model
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import random
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterable
@@ -53,7 +52,7 @@ class _Transfer:
 class RevealUpload:
     """Sends `data` to the first of `names`, and to the next if that one would fail or be late.
 
-    `names` defaults to all nodes in random order. Both times are on `time.monotonic()`.
+    `names` defaults to all nodes in rendezvous order. Both times are on `time.monotonic()`.
     """
 
     def __init__(
@@ -70,7 +69,10 @@ class RevealUpload:
         self._transport = transport
         self._message = message
         self._data = memoryview(data)
-        self._names = deque(names or _shuffle_nodes(transport))
+        self._names = deque(
+            names
+            or transport.health.sort_nodes(transport.placement.rank_nodes(message.body.digest))
+        )
         self._send_by_s = send_by_s
         self._deadline_s = deadline_s
         self._transfers: dict[asyncio.Task[Signed[Receipt]], _Transfer] = {}
@@ -213,8 +215,3 @@ class RevealUpload:
         return await self._transport.send_request(
             transfer.name, "PUT", path, Signed[Receipt], headers=headers, data=generate_body()
         )
-
-
-def _shuffle_nodes(transport: StorageTransport) -> list[str]:
-    names = list(transport.urls)
-    return transport.health.sort_nodes(random.Random().sample(names, len(names)))
