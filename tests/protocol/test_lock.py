@@ -5,8 +5,10 @@ import itertools
 import pytest
 
 from devtools.simulation.checks import is_captured
+from devtools.simulation.pool import SimulatedPool, start_hostile_round
+from devtools.simulation.timing import Timing
 from hearthline.protocol.committees.lock import Lock, decide_lock
-from tests.support.simulation import open_machine
+from tests.support.simulation import build_parameters, open_machine
 
 OPENING = open_machine(20).get_opening()
 MEMBERS, BACKUPS = range(7), range(7, 12)
@@ -40,3 +42,20 @@ def test_colluders_lock_alone_only_in_the_draws_that_the_leaf_risk_counts():
             lock = decide_lock(OPENING, MEMBERS, BACKUPS, reporters=colluders, suspended=())
             expected = is_captured(OPENING.parameters, range(12), colluders, set(range(honest)))
             assert (lock is not None and honest not in lock.absent) == expected
+
+
+@pytest.mark.parametrize("strategy", ["mixed", "accuse_workers", "dissent_in_sequence"])
+def test_no_leaf_that_can_lock_waits_for_more_than_one_batch(strategy):
+    pool = SimulatedPool(60, build_parameters(), timing=Timing(hop_ms=100))
+    start_hostile_round(pool, strategy, worker_count=300, colluding_share=0.15, paused_share=0.05)
+    waves, previous = pool.machine.committees.attempt.waves, set()
+    while pool.run_batch() is None:
+        lockable = {
+            leaf
+            for leaf in waves.leaves
+            if leaf.is_open
+            and not any(item.is_open for item in leaf.confirmations)
+            and leaf.compute_lock_ms() <= leaf.registry.clock_ms
+        }
+        assert not lockable & previous and pool.machine.time_ms < 600_000
+        previous = lockable

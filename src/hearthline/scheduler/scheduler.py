@@ -26,8 +26,9 @@ from hearthline.scheduler.timing import (
     REPEAT_INTERVAL_MS,
 )
 
-# A wave closes when 1/divisor of the reveal window remains. The last one is then small.
-WAVE_DIVISORS = (4, 12, 40)
+# A wave closes when 1/divisor of the reveal window remains. Each wave costs a report per
+# assignment and a sum per leaf, so none closes in the last seconds, when the load peaks.
+WAVE_DIVISORS = (4, 24)
 MIN_WAVE_SIZE = 32
 MIN_LEAF_SIZE = 2  # on average; smaller leaves cost more in reports and sums than they save
 

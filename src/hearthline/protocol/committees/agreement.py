@@ -14,7 +14,7 @@ from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.lock import Lock, compute_quorum, decide_lock
-from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid, decode_rows
 from hearthline.protocol.committees.records import Answers
 from hearthline.protocol.committees.registry import OpenTask, Penalty
 from hearthline.protocol.committees.reviews import (
@@ -67,6 +67,8 @@ class Agreement(OpenTask):
         if self._has_reviews and checker is None:  # only exact values are disputed
             tolerance = tuple(limit and np.iinfo(np.int64).max for limit in tolerance)
         self._tolerance = np.array(tolerance, np.int64)
+        self._range_limits = np.array(self._review_tolerance, np.int64)
+        self._bounds: tuple[Rows, Rows] | None = None  # the least and greatest reported values
         self._has_difference = False  # between any two reports, beyond `_review_tolerance`
         self._reviewed_state: object = None
         self._is_close = build_comparator(tolerance)
@@ -111,7 +113,7 @@ class Agreement(OpenTask):
         return (
             isinstance(answer, Report)
             and answer.input_digest == self.get_input_digest(validator)
-            and decode_rows(answer.values, (len(self.updates), self.column_count)) is not None
+            and are_rows_valid(answer.values, (len(self.updates), self.column_count))
         )
 
     def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
@@ -126,11 +128,17 @@ class Agreement(OpenTask):
         """Record `rows`, and a conflict with each earlier report that they contradict."""
         self.reports[validator] = rows
         self._context.changed_leaf_indexes.add(self.leaf_index)
-        self._find_conflicts(validator, list(self.reports)[:-1])
+        values = rows[:, : len(self._tolerance)]
+        low, high = self._bounds or (values, values)
+        self._bounds = low, high = np.minimum(low, values), np.maximum(high, values)
+        if np.count_nonzero(high - low > self._range_limits):
+            self._find_conflicts(validator, list(self.reports)[:-1])
 
     def find_lock(self) -> Lock | None:
         """Return when the task locks, or None while it lacks a quorum or has dissent."""
         suspended = self.registry.suspended
+        if len(self.reports) < self.registry.parameters.quorum_size:
+            return None
         return decide_lock(
             self.registry.opening,
             self.members,
@@ -250,7 +258,7 @@ class Agreement(OpenTask):
             return
         rows, width = self.reports[validator], len(self._tolerance)
         differences = np.abs(np.array([self.reports[other] for other in others]) - rows)
-        differs = (differences[..., :width] > self._review_tolerance).any(axis=(1, 2))
+        differs = (differences[..., :width] > self._range_limits).any(axis=(1, 2))
         for other in itertools.compress(others, np.ravel(differs)):
             self._has_difference = True
             row_index, distance = self._find_largest_difference(rows, self.reports[other])

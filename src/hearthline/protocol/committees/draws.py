@@ -4,6 +4,7 @@ A task takes a prefix of its order. The length of the prefix may depend on timin
 """
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from hearthline.protocol.crypto import Seed, hash_tagged
@@ -69,6 +70,7 @@ class Draws:
         bound = max(size, (size - 1) * commit_count // (count * SHARED_SEED_COUNT))
         self._sharing_members = draw_integers(seed, commit_count, bound, "sharing").tolist()
         self._owning_members = draw_integers(seed, commit_count, size, "owning").tolist()
+        self._check_seeds: dict[int, dict[int, Seed]] = defaultdict(dict)  # filled before the burst
         self.sum_order = compute_shuffle(seed, validator_count, "sums")
         self._orders = {
             label: compute_shuffle(seed, validator_count, label)
@@ -107,6 +109,9 @@ class Draws:
 
     def derive_check_seed(self, update_index: int, validator: int) -> Seed:
         """Return the seed that selects the rows which `validator` checks in an update."""
-        pair = self.find_shared_seed(update_index)
-        owner = pair[1] if pair and pair[0] == validator else validator
-        return hash_tagged("check-seed", self._seed, update_index, owner)
+        seeds = self._check_seeds[update_index]
+        if validator not in seeds:
+            pair = self.find_shared_seed(update_index)
+            owner = pair[1] if pair and pair[0] == validator else validator
+            seeds[validator] = hash_tagged("check-seed", self._seed, update_index, owner)
+        return seeds[validator]

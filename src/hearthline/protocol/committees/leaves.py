@@ -1,8 +1,7 @@
 """A leaf: the updates that one committee scores in one wave, with their row checks."""
 
+import math
 from typing import NamedTuple
-
-import numpy as np
 
 from hearthline.protocol.committees.agreement import Agreement, Rows, compute_medians
 from hearthline.protocol.committees.context import (
@@ -116,6 +115,7 @@ class Leaf(Agreement):
         self.confirmations: list[Confirmation] = []
         self.results: list[MeasuredUpdate] = []
         self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
+        self._task = ScoreTask(self.task_id, ())  # complete once the wave has closed
         self._input_digests: dict[int, Digest] = {}
         self._uncounted_members = set(context.draws.committees[committee_index])
         self._failed_rows: dict[int, set[int]] = {}  # by reporter
@@ -139,6 +139,7 @@ class Leaf(Agreement):
     def request_reports(self) -> None:
         """Publish the task, once the wave has closed."""
         self.progress.assignment_count += len(self._uncounted_members)
+        self._task = ScoreTask(self.task_id, self.update_indexes)
         for validator in self.assigned_ms:
             self._publish_task(validator)
 
@@ -154,7 +155,8 @@ class Leaf(Agreement):
                     self._count_progress(validator)
                 self.draw_missing(len(registry.keys))
             self._open_confirmations()
-        self.next_check_ms = self.compute_lock_ms()
+        lock = self.find_lock()
+        self.next_check_ms = lock.clock_ms if lock else math.inf
         if self.confirmations and not self.advance_confirmations():
             open_tasks = [item for item in self.confirmations if item.is_open]
             lock_ms = min(item.compute_lock_ms() for item in open_tasks)
@@ -163,7 +165,8 @@ class Leaf(Agreement):
                 return False
         if registry.clock_ms < self.next_check_ms:
             return False
-        lock = self.find_lock()  # a confirmation may have suspended a reporter
+        if self.confirmations:  # one of them may have suspended a reporter
+            lock = self.find_lock()
         if lock is None or registry.clock_ms < lock.clock_ms:
             return False
         self.absent = lock.absent
@@ -173,6 +176,11 @@ class Leaf(Agreement):
         rows = self.lock_rows()
         self.results = self._build_results(rows, self._list_failed_rows())
         return True
+
+    def involves_any(self, validators: frozenset[int]) -> bool:
+        """Return whether one of `validators` is a member, or assigned to a task of the leaf."""
+        tasks = (self, *self.confirmations)
+        return not all(map(validators.isdisjoint, (self.members, *(t.assigned_ms for t in tasks))))
 
     def pop_estimates(self) -> list[MeasuredUpdate]:
         """Return the probable results of an unlocked leaf with a quorum, if they may have changed.
@@ -231,10 +239,10 @@ class Leaf(Agreement):
             if self.registry.opening.protocol_rules.locks_on_prefix:
                 task.due_ms[validator] = min(task.due_ms[validator], task.compute_due_ms(validator))
         self._count_progress(validator)
-        is_failed = rows[:, ROW_ERROR_COLUMN] > self._context.rules.max_row_error
-        self._failed_rows[validator] = set(np.flatnonzero(is_failed).tolist())
+        errors, limit = rows[:, ROW_ERROR_COLUMN].tolist(), self._context.rules.max_row_error
+        self._failed_rows[validator] = {index for index, item in enumerate(errors) if item > limit}
         for pair, row_indexes in self._shared_rows.items():
-            if validator in pair and all(member in self.reports for member in pair):
+            if validator in pair and pair[0] in self.reports and pair[1] in self.reports:
                 self._compare_row_checks(pair, row_indexes)
 
     def _list_failed_rows(self) -> set[int]:
@@ -256,7 +264,7 @@ class Leaf(Agreement):
 
     def _publish_task(self, validator: int) -> None:
         self.due_ms[validator] = self._context.estimate_report_ms(validator)
-        self.registry.publish_event((validator,), ScoreTask(self.task_id, self.update_indexes))
+        self.registry.publish_event((validator,), self._task)
 
     def _count_progress(self, validator: int) -> None:
         if validator in self._uncounted_members:
@@ -275,6 +283,8 @@ class Leaf(Agreement):
 
     def _open_confirmations(self) -> None:
         """Confirm one failed check of each update, unless every reporter's own check failed."""
+        if not any(self._failed_rows.values()):
+            return
         suspended, penalized = self.registry.suspended, self.registry.penalized
         failed_rows = {
             item: rows for item, rows in self._failed_rows.items() if item not in suspended

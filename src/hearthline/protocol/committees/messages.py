@@ -65,3 +65,8 @@ def decode_rows(data: bytes, shape: tuple[int, int]) -> NDArray[np.int64] | None
         return None
     rows = np.ndarray(shape, "<i8", data).astype(np.int64)
     return rows if rows.min() >= -MAX_REPORT_VALUE and rows.max() <= MAX_REPORT_VALUE else None
+
+
+def are_rows_valid(data: bytes, shape: tuple[int, int]) -> bool:
+    """Return whether `decode_rows` accepts `data`. Values of 4 bytes need no decoding."""
+    return len(data) == 4 * shape[0] * shape[1] or decode_rows(data, shape) is not None

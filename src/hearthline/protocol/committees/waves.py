@@ -32,6 +32,7 @@ class Waves:
         self._filling_leaves: dict[int, Leaf] = {}  # by committee index
         self._unlocked_leaves: dict[Progress, dict[int, Leaf]] = {}  # by closed wave and index
         self._checked_states: dict[Progress | Leaf, tuple[int | None, ...]] = {}
+        self._suspended = self._penalized = frozenset[int]()  # when the leaves last advanced
         self._timers: list[tuple[float, int]] = []  # a heap of (end of grace, leaf index)
         self._waiting_indexes: dict[int, set[int]] = defaultdict(set)  # by awaited validator
         self._confirming_leaves: list[Leaf] = []  # locked, with a suspended checker's confirmation
@@ -74,10 +75,14 @@ class Waves:
         self.disputes.advance_disputes()
         registry, advanced = self._context.registry, []
         changed_indexes = self._pop_changed_indexes()
+        penalized = (registry.suspended - self._suspended) | (registry.penalized - self._penalized)
+        self._suspended, self._penalized = registry.suspended, registry.penalized
         for progress, leaves in list(self._unlocked_leaves.items()):
             indexes = {index for index in changed_indexes if index in leaves}
             if self._has_state_changed(progress, progress):
                 indexes = set(leaves)
+            elif penalized:
+                indexes.update(i for i, leaf in leaves.items() if leaf.involves_any(penalized))
             # Backups can complete every quorum although most members of a small wave are absent.
             may_have_quorums = indexes and progress.end_ms is None
             if may_have_quorums and all(leaf.has_quorum for leaf in leaves.values()):
@@ -149,9 +154,7 @@ class Waves:
         return indexes
 
     def _has_state_changed(self, owner: Progress | Leaf, progress: Progress, *counts: int) -> bool:
-        registry = self._context.registry
-        penalty_count = len(registry.suspended) + len(registry.penalized)
-        state = (penalty_count, progress.end_ms, progress.extra_grace_ms, *counts)
+        state = (progress.end_ms, progress.extra_grace_ms, *counts)
         previous_state, self._checked_states[owner] = self._checked_states.get(owner), state
         return state != previous_state
 
@@ -159,8 +162,9 @@ class Waves:
         """Return whether version 2 examines `leaf`. It compared counts, and so missed changes."""
         registry, progress = self._context.registry, leaf.progress
         counts = (len(leaf.reports), progress.missing_reporter_count, len(registry.unresponsive))
+        penalty_count = len(registry.suspended) + len(registry.penalized)
         return (
-            self._has_state_changed(leaf, progress, *counts)
+            self._has_state_changed(leaf, progress, penalty_count, *counts)
             or not registry.clock_ms < leaf.next_check_ms < math.inf
             or any(item.is_open for item in leaf.confirmations)
         )
