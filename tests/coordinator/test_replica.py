@@ -10,6 +10,7 @@ from devtools.recorded_logs import read_log
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.coordinator import round_tables
+from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import LogBatch, Proposal
 from hearthline.coordinator.replica import Replica
@@ -106,3 +107,17 @@ def test_version_2_round_is_replayed_but_never_opened_or_continued(tmp_path):
         append_batch(replica, proposals=[Proposal("id", [SetProtocolVersion(3), SetPaused(False)])])
         opening = replica.machine.get_opening()
         assert (opening.protocol_version, opening.previous_digest) == (3, log.digests[0][0])
+
+
+async def test_confirmation_publishes_the_round_before_the_next_one_opens(simulation, replica):
+    append_batch(replica, is_confirmation=True)
+    assert replica.is_round_over(1) and replica.machine.get_opening() is None
+    for _ in range(2):  # a restart before and after the deferred checkpoint
+        replica.database.flush_changes()
+        snapshot = await replica.database.run_query(read_snapshot)
+        replica = Replica(simulation[0].genesis_json, simulation[0].secret, replica.database)
+        replica.apply_snapshot(snapshot)
+        assert replica.is_round_over(1)
+        append_batch(replica)
+        assert replica.machine.get_opening().round_number == 2
+    assert snapshot.checkpoint.final_round_number == 1

@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
 from tests.support.simulation import create_pool
@@ -38,3 +39,14 @@ def test_round_seed_is_public_only_in_the_final_record():
     ]
     views += [machine.get_feed(1, key, 0) for key in pool.validator_keys]
     assert pool.run_until_final().body.seed.encode() not in msgspec.json.encode(views)
+
+
+def test_preparing_finality_after_every_batch_does_not_change_the_record():
+    pool = create_pool(7)
+    pool.start_round(world.build_keys("worker", 80))
+    expected, machine = pool.run_until_final(), StateMachine(pool.genesis_json, pool.secret)
+    for batch in pool.log:
+        machine.prepare_finality()
+        record = machine.apply_batch(batch).record
+    assert record == expected
+    assert machine.get_checkpoint() == pool.machine.get_checkpoint()

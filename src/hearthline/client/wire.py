@@ -106,8 +106,6 @@ class PublicationResponse(msgspec.Struct, Generic[PublicationT, ResultT], frozen
 
 
 def is_round_published(status: Status, round_number: int) -> bool:
-    """Return whether round `round_number` is over, and the next one is open or cannot open."""
+    """Return whether round `round_number` is final or was lost."""
     is_lost = any(first <= round_number <= last for first, last in status.lost_rounds)
-    if is_lost or status.round_number > round_number:
-        return True
-    return status.final_round_number == round_number and status.waiting_for is not None
+    return is_lost or status.final_round_number >= round_number

@@ -19,7 +19,7 @@ from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
 from hearthline.coordinator.round_tables import ChunkQuery, FinalRound, read_chunk
 from hearthline.coordinator.schema import prepare_schema
-from hearthline.coordinator.timing import FLUSH_INTERVAL_S, MAX_BATCH_INTERVAL_S
+from hearthline.coordinator.timing import FLUSH_INTERVAL_S, PUBLICATION_DURATION_S
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 
@@ -152,7 +152,7 @@ class Database:
             if self._durable_ledger_version == self._ledger_version:
                 await self._waiters.wait_for_topic("requested", FLUSH_INTERVAL_S)
             if self._changes.round_count:  # its write would take the GIL from the waiting polls
-                await asyncio.sleep(MAX_BATCH_INTERVAL_S)
+                await asyncio.sleep(PUBLICATION_DURATION_S)
             changes, self._changes, version = self._changes, Changes(), self._ledger_version
             await self._write_until_durable(changes)
             self.durable_index = max(self.durable_index, changes.last_index)

@@ -36,6 +36,7 @@ class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
     final_round_number: int  # the writer's latest, before this record
     header_digest: Digest  # of that round
     proposals: list[ProposalT]
+    is_confirmation: bool = False  # of `header_digest`; the state machine skips the record
 
 
 class Version1Batch(msgspec.Struct, frozen=True):

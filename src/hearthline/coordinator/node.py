@@ -23,6 +23,11 @@ from hearthline.coordinator import (
 )
 from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.critical_path import (
+    YOUNG_OBJECT_COUNT,
+    prepare_finality,
+    schedule_collections,
+)
 from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.endpoints import Endpoint
@@ -35,12 +40,11 @@ from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
 from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
-from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, RETRY_DELAY_S
+from hearthline.coordinator.timing import RETRY_DELAY_S
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.records import Phase
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service import (
     METRICS_REGISTRY,
@@ -58,9 +62,6 @@ ENDPOINTS = [
     *dashboard_api.ENDPOINTS,
     *internal_api.ENDPOINTS,
 ]
-
-# Python's 700 promotes the objects of every waiting request, which causes full collections.
-_YOUNG_OBJECT_COUNT = 20_000
 
 _logger = logging.getLogger(__name__)
 
@@ -82,7 +83,7 @@ async def run_coordinator(
         if config.name != name
     }
     gc.freeze()  # full collections then skip the imported modules
-    gc.set_threshold(_YOUNG_OBJECT_COUNT)
+    gc.set_threshold(YOUNG_OBJECT_COUNT)
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         database = stack.enter_context(
@@ -155,7 +156,8 @@ async def run_background_tasks(
             tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
             tasks.create_task(collector.follow_rounds())
             tasks.create_task(peers.run_streams())
-            tasks.create_task(_schedule_full_collections(replica))
+            tasks.create_task(schedule_collections(replica))
+            tasks.create_task(prepare_finality(replica))
             tasks.create_task(probe_silent_nodes(coordinator))
             tasks.create_task(_register_storage_nodes(coordinator))
     except ExceptionGroup as group:
@@ -163,19 +165,6 @@ async def run_background_tasks(
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
         raise error from None
-
-
-async def _schedule_full_collections(replica: Replica) -> None:
-    """Defer full garbage collections from the commit deadline until workers have their results.
-
-    With 20,000 workers, one blocks the event loop for up to 0.6 s.
-    """
-    was_busy = False
-    while True:
-        is_busy = replica.get_status().phase not in (Phase.COMMIT, Phase.FINAL)
-        gc.set_threshold(_YOUNG_OBJECT_COUNT, 10, 1000 if is_busy or was_busy else 10)
-        was_busy = is_busy
-        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
 
 async def _register_storage_nodes(coordinator: Coordinator) -> None:

@@ -214,6 +214,9 @@ async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -
     replica, number = coordinator.replica, parameters.round_number
     query = PublicationQuery(round_number=number, wait_ms=parameters.wait_ms)
     status = await _wait_for_status(coordinator, query, is_streamed=False)
+    if query.wait_ms and status.phase is Phase.FINAL and status.waiting_for is None:
+        query = PublicationQuery(after_version=status.version, wait_ms=query.wait_ms)
+        status = await _wait_for_status(coordinator, query, is_streamed=False)  # the next opening
     statement = msgspec.structs.asdict(WorkerStatement(status))
     if replica.is_round_over(number):
         opening = replica.machine.get_opening()

@@ -1,9 +1,10 @@
 """The state that a coordinator derives from the log."""
 
 import logging
+import math
 import time
 from collections.abc import Callable, Iterable
-from functools import cache, partial
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -84,6 +85,7 @@ class Replica:
         self.has_open_version_1_round = False
         self.ignores_version_1_rounds = False  # set by a restore, which skips the open round
         self.applied_time = time.monotonic()
+        self.confirmed_time = -math.inf  # when the latest round was published
         self.entry_count = 0
         self.trimmed_index = 0
         self.waiters = Waiters()
@@ -94,7 +96,8 @@ class Replica:
         self._checkpoint_index = 0
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
         self._status: Status | None = None
-        self._unconfirmed: tuple[RoundRecord, Callable[[], Checkpoint | None]] | None = None
+        self._unconfirmed: RoundRecord | None = None
+        self._is_checkpoint_due = False
 
     @property
     def has_unconfirmed_round(self) -> bool:
@@ -163,20 +166,16 @@ class Replica:
                 assert record.position.index == self.position.index + 1
                 self._apply_record(record)
 
-    def prepare_confirmation(self) -> None:
-        """Do the slow part of `confirm_round`, such as while the log commits the next record."""
-        if self._unconfirmed is not None:
-            self.archive.release_round()
-            self._unconfirmed[1]()
-
-    def confirm_round(self) -> None:
+    def confirm_round(self, defers_checkpoint: bool = False) -> None:
         """Publish and store the round that the last record made final, if any."""
-        if self._unconfirmed is not None:
-            (record, get_checkpoint), self._unconfirmed = self._unconfirmed, None
+        if (record := self._unconfirmed) is not None:
+            self._unconfirmed, self._is_checkpoint_due = None, True
+            self.confirmed_time = time.monotonic()
             self.archive.add_round(record)
-            self._save_checkpoint(get_checkpoint())
             _logger.info("round %d is final", record.header.round_number)
             self.notify_all()
+        if self._is_checkpoint_due and not defers_checkpoint:
+            self._save_checkpoint(self._build_checkpoint())
 
     def notify_all(self) -> None:
         """Make every long poll check its condition again."""
@@ -191,8 +190,9 @@ class Replica:
             self._apply_version_1_batch(batch)
         else:
             self._check_header_digest(batch)
-            self.confirm_round()
-            round_record = self._apply_batch(batch)
+            self.confirm_round(defers_checkpoint=batch.is_confirmation)
+            self.clock.observe_timestamp(batch.time_ms)
+            round_record = None if batch.is_confirmation else self._apply_batch(batch)
         self.position, self.writer, self.origin = record.position, batch.writer, None
         self.applied_time, self._status = time.monotonic(), None
         while len(self._stored_outcomes) > MAX_IDEMPOTENCY_KEYS:
@@ -200,8 +200,8 @@ class Replica:
         self.database.add_record(record, batch.format_version)
         is_checkpoint_due = self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL
         if round_record is not None:
-            self._unconfirmed = (round_record, cache(self._build_checkpoint))
-        elif is_checkpoint_due and not isinstance(batch, Version1Batch):
+            self._unconfirmed = round_record
+        elif is_checkpoint_due and not (isinstance(batch, Version1Batch) or batch.is_confirmation):
             self._save_checkpoint(self._build_checkpoint())
         self.waiters.notify_topic("writer")
         self.waiters.notify_topic("applied")
@@ -240,7 +240,6 @@ class Replica:
             raise OpenVersion1RoundError(self.describe_outdated_round())
 
     def _apply_batch(self, batch: LogBatch[Proposal[Entry]]) -> RoundRecord | None:
-        self.clock.observe_timestamp(batch.time_ms)
         entries, offsets = self._collect_entries(batch.proposals)
         self.entry_count += len(entries)
         pool = self.machine.pool
@@ -314,7 +313,7 @@ class Replica:
 
     def _save_checkpoint(self, checkpoint: Checkpoint | None) -> None:
         if checkpoint is not None:
-            self._checkpoint_index = checkpoint.position.index
+            self._checkpoint_index, self._is_checkpoint_due = checkpoint.position.index, False
             self.database.set_checkpoint(checkpoint)
 
 

@@ -26,6 +26,7 @@ from hearthline.coordinator.timing import (
     FORWARD_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
+    PUBLICATION_DURATION_S,
     RETRY_DELAY_S,
     TAKEOVER_DELAY_S,
 )
@@ -104,10 +105,6 @@ class Writer:
                     self._fail_proposals(self._reader.failure)
                     await self._replica.waiters.wait_for_topic("writer", RETRY_DELAY_S)
                     continue
-                if self._replica.has_unconfirmed_round:  # once the next append has been sent
-                    asyncio.get_running_loop().call_later(
-                        FINALIZING_BATCH_INTERVAL_S / 2, self._replica.prepare_confirmation
-                    )
                 self._start_forwarding(tasks)
                 self._run_scheduler()
                 if (wake_time := self._compute_append_time()) > (now := time.monotonic()):
@@ -165,11 +162,13 @@ class Writer:
         tick_time = replica.applied_time + tick_ms / 1000
         if self._forward_target is None:
             batch_time = self._append_time + get_batch_interval_s(replica)
-            return min(tick_time, batch_time) if self._queued else tick_time
+            due_time = min(tick_time, batch_time) if self._queued else tick_time
+            return max(due_time, replica.confirmed_time + PUBLICATION_DURATION_S)
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
         due_time = min(tick_time, max(forward_time, replica.applied_time))
+        due_time = max(due_time, replica.confirmed_time + PUBLICATION_DURATION_S)
         return min(due_time + TAKEOVER_DELAY_S, forward_time + FORWARD_TIMEOUT_S)
 
     async def _confirm_takeover(self) -> bool:
@@ -196,7 +195,8 @@ class Writer:
             origin=replica.origin,
             final_round_number=replica.machine.pool.final_round_number,
             header_digest=replica.machine.pool.previous_digest,
-            proposals=proposals,
+            proposals=[] if replica.has_unconfirmed_round else proposals,
+            is_confirmation=replica.has_unconfirmed_round,
         )
         try:
             record = await self._log.append_record(previous, msgspec.json.encode(batch))

@@ -35,7 +35,7 @@ from hearthline.protocol.records import (
     Status,
     StorageKeys,
 )
-from hearthline.protocol.rounds.finality import finalize_round
+from hearthline.protocol.rounds.finality import FinalityCache, finalize_round
 from hearthline.protocol.rounds.round import Round
 
 FAST_TICK_MS = 50
@@ -74,7 +74,8 @@ class StateMachine:
         self.pool = pool
         self.spec = genesis.model
         self._secret = secret
-        self._body_buffer = bytearray()  # in which every round's body is encoded for its digest
+        self._finality_cache = FinalityCache()
+        self._final_round: Round | None = None  # freeing it at finality would take 50 ms
         self._round: Round | None = None
         self._final_tree_view: TreeView | None = None
 
@@ -116,14 +117,15 @@ class StateMachine:
         pool, previous_key = self.pool, self._get_status_key()
         self._process_time(batch.time_ms)
         outcomes = [self._process_entry(entry, batch.protocol_version) for entry in batch.entries]
-        record = None
+        record = self._final_round = None
         if self._round is not None:
             self._round.advance_phase()
             if self._round.final_model is not None:
                 record = finalize_round(
-                    self.pool_id, self._secret, pool, self._round, self._body_buffer
+                    self.pool_id, self._secret, pool, self._round, self._finality_cache
                 )
-                self._final_tree_view, self._round = self._round.build_tree_view(), None
+                self._final_tree_view = self._round.build_tree_view()
+                self._final_round, self._round = self._round, None
         elif pool.get_opening_blocker(batch.protocol_version) is None:
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
             pool.advance_round_number()
@@ -131,6 +133,11 @@ class StateMachine:
         pool.status_version = max(pool.status_version, number * VERSIONS_PER_ROUND)
         pool.status_version += self._get_status_key() != previous_key
         return BatchResult(outcomes, record)
+
+    def prepare_finality(self) -> None:
+        """Do a part of the open round's finalization in advance. It changes no state."""
+        if self._round is not None and (attempt := self._round.committees.attempt):
+            self._finality_cache.settle_workers(self.pool, self._round, attempt.updates)
 
     def check_message(self, message: Signed[Any]) -> Outcome:
         """Return the outcome of a message that would change nothing, else None.

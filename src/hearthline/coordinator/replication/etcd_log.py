@@ -49,7 +49,6 @@ class EtcdLog:
     """Implements `Log`. Calls fail until the supervisor reports a leader with `set_leader`."""
 
     def __init__(self, client: EtcdClient, election_ms: int) -> None:
-        self.record_time = -math.inf  # of the event loop, when the watch last delivered
         self._client = client
         self._max_election_s = MAX_ELECTION_TIMEOUT_COUNT * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
@@ -148,8 +147,6 @@ class EtcdLog:
                 for line in filter(None, lines):
                     response = msgspec.json.decode(line, type=WatchResponse, strict=False)
                     self._watched.extend(event.kv for event in response.result.events)
-                    if response.result.events:
-                        self.record_time = asyncio.get_running_loop().time()
                 self._notify_readers()
 
     def _notify_readers(self) -> None:

@@ -182,15 +182,10 @@ class MemberSupervisor:
             self._log.set_leader(None, 0)
 
     async def _follow_leader(self) -> None:
-        """Poll often only while no record arrives, since an election stops the log first."""
-        loop, poll_time = asyncio.get_running_loop(), 0.0
+        """Requests to a failed leader hang until this notices the new one."""
         while True:
-            is_appending = loop.time() - self._log.record_time < 0.75 * self._election_s
-            is_current = loop.time() - poll_time < MAINTENANCE_INTERVAL_S
-            if not (is_appending and is_current and self._peers.state.stage is Stage.SERVING):
-                poll_time = loop.time()
-                with suppress(LogUnavailableError):
-                    await self._update_leader()
+            with suppress(LogUnavailableError):
+                await self._update_leader()
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _update_leader(self) -> None:

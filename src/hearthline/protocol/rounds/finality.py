@@ -1,5 +1,9 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -27,17 +31,44 @@ from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_re
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
 
+class _WorkerSettlement(NamedTuple):
+    """The parts of a round's record that depend only on its reveals and their scores."""
+
+    updates: list[UpdateResult]
+    encoded_updates: msgspec.Raw
+    awards: list[Award]
+    audited_key_mask: bytes
+
+
+class FinalityCache:
+    """Work that can be done before finality. Its content never changes a result."""
+
+    def __init__(self) -> None:
+        self.body_buffer = bytearray()
+        self._entry: tuple[object, _WorkerSettlement] | None = None  # with its inputs
+
+    def settle_workers(
+        self, pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
+    ) -> _WorkerSettlement:
+        """Return the workers' results for `scores`, without changing `pool`."""
+        inputs = (round_.number, round_.abandon_reason, len(round_.submissions.reveals), {**scores})
+        if self._entry is None or self._entry[0] != inputs:
+            self._entry = (inputs, _settle_workers(pool, round_, scores))
+        return self._entry[1]
+
+
 def finalize_round(
-    pool_id: Digest, secret: bytes, pool: PoolState, round_: Round, body_buffer: bytearray
+    pool_id: Digest, secret: bytes, pool: PoolState, round_: Round, cache: FinalityCache
 ) -> RoundRecord:
     """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`."""
     results = round_.committees.build_results()
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
-    body = _settle_round(pool, round_, results, derive_seed(secret, "audit-samples", round_.number))
-    header = _build_header(
-        round_, body, compute_body_digest(body, body_buffer), results.evaluation_loss
-    )
+    workers = cache.settle_workers(pool, round_, results.updates)
+    sample_seed = derive_seed(secret, "audit-samples", round_.number)
+    body = _settle_round(pool, round_, results, workers, sample_seed)
+    digest = compute_body_digest(replace(body, updates=workers.encoded_updates), cache.body_buffer)
+    header = _build_header(round_, body, digest, results.evaluation_loss)
     _advance_pool(pool, round_, header, body)
     statement = HeaderStatement(round_.number, pool.previous_digest)
     signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
@@ -58,26 +89,20 @@ def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     return results._replace(updates={}, validators=validators, audits=[], unfinished_audits=[])
 
 
-def _settle_round(
-    pool: PoolState, round_: Round, results: CommitteeResults, sample_seed: Seed
-) -> RoundBody:
-    """Apply the round's slashes, awards and audits to `pool`, and return its body."""
+def _settle_workers(
+    pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
+) -> _WorkerSettlement:
     assert round_.challenge is not None
     opening, submissions = round_.opening, round_.submissions
     commits, shards, reveals = submissions.commits, submissions.shards, submissions.reveals
     is_abandoned = round_.abandon_reason is not None
     zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
     unscored = ScoredUpdate(None, False, (), zero_reason, 0, 0)
-    outcomes = [results.updates.get(index, unscored) for index in range(len(commits))]
+    outcomes = [scores.get(index, unscored) for index in range(len(commits))]
     audited_keys = pool.established.list_audited_keys()
     credits = [outcome.credit for outcome in outcomes]
     paid_credits = compute_paid_credits(opening, shards, credits, audited_keys)
-    rewards = compute_rewards(
-        opening,
-        round_.challenge.rules,
-        paid_credits,
-        [validator.pay_units for validator in results.validators],
-    )
+    rewards = compute_rewards(opening, round_.challenge.rules, paid_credits, ())
     updates, awards = [], []
     has_refunds = opening.protocol_rules.refunds_diluted_awards
     claims = rewards.undiluted_workers if has_refunds else rewards.workers
@@ -93,14 +118,30 @@ def _settle_round(
         if reward:
             target = AuditTarget(round_.number, shard, entry.sketch)
             awards.append(Award(target, reward, claim - reward))
-    pool.progress.spent_amount += sum(rewards.workers) + sum(rewards.validators)
+    mask = encode_key_mask(submissions.indexes, audited_keys)
+    return _WorkerSettlement(updates, msgspec.Raw(msgspec.json.encode(updates)), awards, mask)
+
+
+def _settle_round(
+    pool: PoolState,
+    round_: Round,
+    results: CommitteeResults,
+    workers: _WorkerSettlement,
+    sample_seed: Seed,
+) -> RoundBody:
+    """Apply the round's slashes, awards and audits to `pool`, and return its body."""
+    assert round_.challenge is not None
+    opening, awards = round_.opening, workers.awards
+    pay_units = [validator.pay_units for validator in results.validators]
+    rewards = compute_rewards(opening, round_.challenge.rules, (), pay_units)
+    pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards.validators)
     return RoundBody(
         opening=opening,
         seed=round_.seed,
         challenge=round_.challenge,
         score_batches=round_.disclosed_batches.score,
         step_batch=round_.disclosed_batches.step,
-        updates=updates,
+        updates=workers.updates,
         validators=[
             _settle_validator(pool, result, reward, opening.parameters.slash_percent)
             for result, reward in zip(results.validators, rewards.validators, strict=True)
@@ -110,7 +151,7 @@ def _settle_round(
         transfers=_settle_awards(pool, round_, results, awards, sample_seed),
         evidence=results.evidence,
         audited_key_mask=(
-            encode_key_mask(submissions.indexes, audited_keys)
+            workers.audited_key_mask
             if opening.protocol_rules.pays_partial_shards_by_median
             else UNSET
         ),

@@ -1,0 +1,40 @@
+"""Moves work that blocks the event loop out of the seconds in which clients wait for it."""
+
+import asyncio
+import gc
+
+from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, MAX_BATCH_INTERVAL_S
+from hearthline.protocol.records import Phase
+
+# Python's 700 promotes the objects of every waiting request, which causes full collections.
+YOUNG_OBJECT_COUNT = 20_000
+_PEAK_OBJECT_COUNT = 2_000_000  # more than the end of a round with 20,000 workers allocates
+_PEAK_LEAD_MS = 15_000  # before the reveal deadline
+
+
+async def schedule_collections(replica: Replica) -> None:
+    """Defer garbage collections from the burst until workers have their results.
+
+    With 20,000 workers, they would take a tenth of that time, and a full one up to 0.6 s.
+    """
+    was_busy = False
+    while True:
+        status = replica.get_status()
+        remaining_ms = status.reveal_deadline_ms - status.now_ms
+        is_revealing = status.phase is Phase.REVEAL
+        if is_revealing:
+            replica.archive.release_round()
+        is_busy = replica.machine.is_finalizing or (is_revealing and remaining_ms < _PEAK_LEAD_MS)
+        gc.set_threshold(_PEAK_OBJECT_COUNT if is_busy or was_busy else YOUNG_OBJECT_COUNT)
+        was_busy = is_busy
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+
+
+async def prepare_finality(replica: Replica) -> None:
+    """Settle the workers while validators measure the step, until cancelled."""
+    while True:
+        await replica.waiters.wait_for_topic("status")
+        if replica.get_status().mean is not None:
+            await asyncio.sleep(MAX_BATCH_INTERVAL_S)  # the vote's tasks are sent first
+            replica.machine.prepare_finality()
