@@ -13,7 +13,7 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from devtools.faults.scenarios import draw_scenario
+from devtools.faults.scenarios import check_round_progress, draw_scenario
 from hearthline.bench.events import FaultInjected, RevealAttempt
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
@@ -36,7 +36,8 @@ def run_seed(output_directory: Path, seed: int) -> dict:
         result["violations"] = [f"run/failure: {error!r}"]
     else:
         headers = [final.header for final in history.final_rounds.values()]
-        result["accepted_count"] = sum(header.accepted_count for header in headers)
+        result["violations"] += check_round_progress(history)
+        result["accepted_counts"] = [header.accepted_count for header in headers]
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
         result["reveals"] = Counter(

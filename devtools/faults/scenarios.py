@@ -4,6 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple, get_args
 
+from hearthline.bench.history import History
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.scenario import (
     DEFAULT_LAUNCHER,
@@ -109,6 +110,19 @@ def build_fault_scenario(
         stall_timeout_s=120.0,
         placement=PlacementOptions(generators_per_machine=2),
     )
+
+
+def check_round_progress(history: History) -> list[str]:
+    """Return a violation for each planned round without an accepted update.
+
+    An empty round satisfies every safety property, so it tests none.
+    """
+    return [
+        f"progress/empty_round: round {round_number} has no accepted update"
+        for round_number in range(1, history.plan.scenario.rounds + 1)
+        if round_number not in history.final_rounds
+        or not history.final_rounds[round_number].header.accepted_count
+    ]
 
 
 def draw_scenario(seed: int) -> Scenario:

@@ -11,6 +11,7 @@ from devtools.faults.scenarios import (
     Step,
     build_fault_scenario,
     build_rollback_fault_group,
+    check_round_progress,
     schedule_fault_group,
 )
 from hearthline.bench.events import FaultInjected
@@ -31,7 +32,7 @@ def check_fault_groups(directory, coordinator_count, *fault_groups):
     assert report["violations"] == []
     history = read_history([directory / "output"])
     assert len(history.select_events(FaultInjected)) == len(faults)
-    assert any(final.header.accepted_count for final in history.final_rounds.values())
+    assert check_round_progress(history) == []
     shutil.rmtree(directory)
 
 
