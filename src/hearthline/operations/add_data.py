@@ -148,6 +148,7 @@ def _build_segments(
         records=records,
         evaluation_batches=[decode_tokens(row_count, length, evaluation_set)],
         report_progress=ProgressReporter("Tokenizing", report_progress).report_share,
+        report_line=report_progress,
     )
     try:
         return [builder.build_segment(sources, _inherit_options(records, options)).segment]

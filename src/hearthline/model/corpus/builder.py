@@ -104,7 +104,7 @@ class SegmentBuilder:
     """Writes one segment into the pool directory `pool_path`, after those in `records`.
 
     `report` receives what is kept and dropped, and `report_progress` the share of the input that
-    has been read, with the seconds spent on it.
+    has been read, with the seconds spent on it. `report_line` announces later steps.
     """
 
     def __init__(
@@ -118,6 +118,7 @@ class SegmentBuilder:
         records: Sequence[SegmentRecord] = (),
         evaluation_batches: Sequence[Tokens] = (),
         report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
+        report_line: Callable[[str], None] = lambda line: None,
     ) -> None:
         self._pool_path = pool_path
         self._secret = secret
@@ -127,6 +128,7 @@ class SegmentBuilder:
         self._records = records
         self._evaluation_batches = evaluation_batches
         self._report_progress = report_progress
+        self._report_line = report_line
         self._has_answers = False
         self._has_version_1_data = any(record.format_version == 1 for record in records)
 
@@ -137,6 +139,7 @@ class SegmentBuilder:
             kept = eligible = usable = self._select_documents(spool)
             keys = spool.fingerprints
             if self._records:
+                self._report_line("Comparing the new documents with the pool's data")
                 kept, eligible, keys = self._compare_with_pool(spool, usable)
             held_out = self._choose_held_out(spool, kept, eligible, keys, options.held_out_percent)
             built = self._write_files(spool, kept & ~held_out, held_out)
