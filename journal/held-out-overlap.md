@@ -35,7 +35,9 @@ nothing. Together with 2,000 new conversations, it published 0 of 250 held-out o
 scan passes through a Bloom filter of all held-out n-grams, and the parts read only what passed.
 With 226 million synthetic public tokens, a tenth of them repeated phrases, and the index and filter
 scaled down by the same factor of 8, 16% passed. Alternating on a busy machine, the comparison took
-136, 69 and 188 s before, and 39, 44 and 38 s after, with equal results. The 10 GB run was not repeated.
+136, 69 and 188 s before, and 39, 44 and 38 s after, with equal results.
+Adding 100 MB to the 10 GB pool, which had never finished, then took 279 s, 605 CPU-seconds and 2.2 GiB in one
+run. By stack samples, about half of that time indexes the parts, and a third goes to the two scans.
 
 **Within one segment,** the same comparison returns near-duplicates of training text to the training
 set. That took 0.3 of 10 percentage points from the held-out share of the manual. For the templated

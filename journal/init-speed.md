@@ -57,3 +57,41 @@ On the busy machine, `init` then took 385 and 381 s, under loads that differed f
 On an idle 8-core machine with random weights, calibration took 250 and 211 s, and the trials ended
 after 214 and 171 s, against 184 s in one run before. So the thread limit helps only under load, and
 no general gain is shown. The floor is the serial chain of tuning, one trial and its measurement.
+
+## Protocol version 3
+
+By py-spy, `init` for SmolLM2-135M-Instruct, 20,000 generated conversations and 240-row shards spent 441 s of thread
+time, 68% of it in matrix products: the trials' steps 132, their row gains 114, the held-out gradient 50, tuning 48,
+the replay test 26 and the self-test 14. Only fewer rows can save much. On `pythia-14m`, one seed, novels / chat:
+
+| Rows per step of a trial | CPU-s | Norm limit, thousands | Gain, nats |
+|---|---|---|---|
+| 8, the real shard | 74 / 58 | 206 / 265 | 0.51 / 0.30 |
+| 2, as before | 23 / 19 | 187 / 211 | 0.40 / 0.25 |
+| 1 | 15 / 13 | 182 / 175 | 0.38 / 0.22 |
+
+| Change | By itself | Outcome |
+|---|---|---|
+| One row per step | A third less, but further from the real shard. | Dropped. |
+| Gains of 16 of a trial's 60 rows | A single trial's spread was off by up to 30%. | Dropped. |
+| Gains of 24 of them | 68 CPU-s, calculated. The spread's sampling error grows from about 7% to 11%. | Kept. |
+| Rows sorted by length | 16 row gains: 12.2 to 10.8 CPU-s. | Kept. |
+| Passes of 700 tokens, not 256 | 10.8 to 14.9 CPU-s. I had expected a gain. | Dropped. |
+| The self-test and the measurements as jobs | About 20 s of wall time, calculated. | Kept. |
+
+Three pairs, each run side by side with three threads on a busy machine:
+
+| | CPU-s | Wall time, s | Tuned rate, 1e-4 | Spread, 1e-3 nats |
+|---|---|---|---|---|
+| Before | 470, 488, 508 | 342, 331, 282 | 12, 11, 14 | 64, 60, 67 |
+| After | 394, 419, 428 | 287, 283, 221 | 13, 11, 13 | 58, 49, 60 |
+
+That is 15% less, and far from the 83 s of 0.1.0, whose trials had a few steps.
+
+**A tripled commit window.** Tuning sized the shard by timing gradients. A second estimate, three times a forward
+pass's wall time, then found it too slow and raised the window from 420 to 1,384 s. The first estimate now caps it.
+
+**Backing off.** On a random two-layer model of width 2,048, `init` tuned 0.0015 and then refused it, at 2.44 nats.
+A tuned rate is now divided by 3, up to four times. With the search forced to its maximum of 0.02, the fourth attempt
+passed, at 0.00073 and 0.011 nats. With another data split, 0.005 passed at once, so the divergence there is far
+from quadratic in the rate, and no extrapolation could replace the repeated trial.

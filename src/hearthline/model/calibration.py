@@ -74,7 +74,7 @@ _MIN_DECLARED_SEQUENCE_COUNT = 24  # per trial; together, they give the spread w
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
 _MAX_TRIAL_DIVERGENCE = 2 * LOSS_SCALE  # beyond this, training has diverged
-_BACKOFF_FACTOR = 1 / 3  # of a tuned rate that diverged; the divergence is about quadratic in it
+_BACKOFF_FACTOR = 1 / 3  # of a tuned rate whose trials diverged
 _MAX_BACKOFF_COUNT = 4
 _TYPICAL_MAX_GRADIENT = 4096  # in int16 units; the rest of the range is for later rounds
 
