@@ -50,7 +50,7 @@ _SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry | RevealEntry | SumEnt
 class SubmissionHandler:
     """The write path. Only a message that would change the state is appended to the log.
 
-    A storage node has already verified the signature of each worker's message that it relays.
+    A storage node has already verified the signature of each message that it relays.
     """
 
     def __init__(
@@ -86,7 +86,8 @@ class SubmissionHandler:
         async def submit_report(message: Signed[Report]) -> Outcome:
             return self._check_signature(message) or await self._submit_entry(ReportEntry(message))
 
-        outcomes = await asyncio.gather(*map(submit_report, messages))
+        calls = list(map(submit_report, messages))
+        outcomes = await asyncio.gather(*calls) if len(calls) > 1 else [await calls[0]]
         return [outcome for outcome in outcomes if isinstance(outcome, Refusal)]
 
     async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
@@ -130,9 +131,7 @@ class SubmissionHandler:
         self._reader.require_available()
         outcomes = await self._precheck_messages(messages)
         for index, (message, outcome) in enumerate(zip(messages, outcomes, strict=True)):
-            if isinstance(message.body, SumClaim) and (refusal := self._check_signature(message)):
-                outcomes[index] = refusal  # any other answer would disclose an assignment
-            elif isinstance(outcome, Refusal):
+            if isinstance(outcome, Refusal):
                 outcomes[index] = await self._find_archived_receipt(message, outcome)
         return [self._sign_outcome(outcome) for outcome in outcomes]
 
@@ -140,9 +139,6 @@ class SubmissionHandler:
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
     ) -> list[SignedOutcome]:
         """Log the entries of the operator or of a storage node."""
-        for entry in entries:
-            if isinstance(entry, SumEntry):
-                self._require_signature(entry.message)
         match entries:
             case [RevealEntry() | SumEntry() as upload] if idempotency_key is None:
                 outcomes, time_ms = [await self._submit_entry(upload)], None

@@ -9,6 +9,8 @@ from hearthline.protocol.genesis import StorageNode
 
 OPERATOR = ""  # the principal of the operator token; no storage node has this name
 
+_HEADER_DIGEST = web.RequestKey("header_digest", str)
+
 
 class TokenTable:
     """The operator token, and the current token of each storage node in the log."""
@@ -34,4 +36,6 @@ class TokenTable:
             self._principals = {
                 compute_digest(f"Bearer {token}".encode()): name for name, token in tokens.items()
             }
-        return self._principals.get(compute_digest(header.encode()))
+        if (digest := request.get(_HEADER_DIGEST)) is None:  # once for all calls of a stream
+            digest = request[_HEADER_DIGEST] = compute_digest(header.encode())
+        return self._principals.get(digest)
