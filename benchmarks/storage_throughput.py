@@ -112,7 +112,7 @@ def main():
     parser.add_argument("--phases", type=int, default=5)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        phases = asyncio.run(measure_phases(Path(directory), options))
+        phases = asyncio.run(measure_phases(Path(directory).resolve(), options))
     for values, unit in zip(zip(*phases, strict=True), ["CPU ms per reveal", "MB/s"], strict=True):
         print(f"{statistics.median(values):.1f} {unit} ({min(values):.0f}-{max(values):.0f})")
 

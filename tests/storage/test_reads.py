@@ -113,8 +113,8 @@ async def test_unread_responses_hold_bounded_memory_and_block_no_reader(tmp_path
             writer.write(f"{head}\r\n\r\n{body}".encode())
             writers.append(writer)
         read = asyncio.create_task(cluster.create_client(timeout_s=None).fetch_blob(blob))
-        while not read.done():
-            assert process.memory_info().rss - initial_size < 100 * 300_000
+        while not read.done():  # a connection needs 300 kB, and an unbounded response 1.3 MB
+            assert process.memory_info().rss - initial_size < 100 * 500_000
             await asyncio.sleep(0.02)
         assert len(read.result()) == blob.size
         for writer in writers:

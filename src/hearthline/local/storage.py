@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 from collections.abc import Sequence
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
@@ -15,8 +16,6 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service.logs import configure_logging
 from hearthline.storage.node import run_storage
-
-_TLS_BUFFER_SIZE = 4 * (2**14 + 64)  # four records; every inbound connection keeps two buffers
 
 
 def run_storage_processes(pool: PoolDirectory, name: str, data_directory: Path | None) -> None:
@@ -76,13 +75,9 @@ def create_storage_loop() -> asyncio.AbstractEventLoop:
         if "transport" not in context:  # any client can make its own connection fail
             loop.default_exception_handler(context)
 
-    async def accept_socket(*arguments: Any, **options: Any) -> Any:
-        if options.get("ssl"):
-            options["ssl_incoming_bio_size"] = options["ssl_outgoing_bio_size"] = _TLS_BUFFER_SIZE
-        return await aiofastnet.connect_accepted_socket(loop, *arguments, **options)
-
     loop = aiofastnet.loop_factory(uvloop.new_event_loop)()
     # aiofastnet replaces every other method that creates a transport.
+    accept_socket = partial(aiofastnet.connect_accepted_socket, loop)
     loop.connect_accepted_socket = accept_socket  # type: ignore[method-assign]
     loop.set_exception_handler(log_unexpected_error)
     return loop

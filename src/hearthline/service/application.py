@@ -124,6 +124,7 @@ async def serve_application(
     listen: str,
     tls: TlsConfig | None = None,
     internal_listen: str = "",
+    read_buffer_size: int = _READ_BUFFER_SIZE,
 ) -> AsyncIterator[int]:
     """Serve `application` on `listen` ("host:port") and yield the bound port.
 
@@ -136,7 +137,7 @@ async def serve_application(
         logger=_logger,
         access_log=None,
         auto_decompress=False,
-        read_bufsize=_READ_BUFFER_SIZE,
+        read_bufsize=read_buffer_size,
         keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
         shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )

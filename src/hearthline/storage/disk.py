@@ -31,7 +31,7 @@ _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to w
 _WRITE_SLOT_COUNT = 8
 _WRITE_THREAD_COUNT = 4
 _SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
-_COMPUTE_THREAD_COUNT = 2
+_COMPUTE_THREAD_COUNT = 1  # more contend for the GIL; further cores get their own processes
 
 _logger = logging.getLogger(__name__)
 

@@ -15,7 +15,7 @@ from hearthline import service
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
-from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.client.storage_transport import CHUNK_SIZE, MESSAGE_HEADER
 from hearthline.client.uplink import PROBE_PATH
 from hearthline.client.warmup import PEER_WARMUP_PATH, WARMUP_PATH
 from hearthline.client.wire import MAX_WAIT_MS
@@ -339,7 +339,9 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         stack.push_async_callback(context.cancel_tasks)
         server = StorageServer(context, bucket)
         application = server.create_application()
-        async with service.serve_application(application, addresses.listen, config.tls):
+        async with service.serve_application(
+            application, addresses.listen, config.tls, read_buffer_size=CHUNK_SIZE
+        ):
             _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()
 

@@ -95,11 +95,11 @@ class ChecksumAndSketchBuilder:
     def add_values(self, values: NDArray[np.int16]) -> None:
         """Add the next `values`. Only the last may have a length that is no multiple of a block."""
         column_factors = _draw_all_columns(self._checksum_seed, self._sketch_seed)
-        buffer = np.empty(BLOCK_LENGTH)
-        for start in range(0, len(values), BLOCK_LENGTH):
-            block = values[start : start + BLOCK_LENGTH]
-            buffer[: len(block)], buffer[len(block) :] = block, 0
-            self._products.append(buffer.reshape(-1, _ROW_LENGTH) @ column_factors)
+        if padding := -len(values) % BLOCK_LENGTH:
+            values = np.pad(values, (0, padding))
+        # One call for all blocks: each call hands over the GIL, which wakes another thread.
+        products = values.astype(np.float64).reshape(-1, _ROW_LENGTH) @ column_factors
+        self._products.extend(products.reshape(-1, _ROWS_PER_BLOCK, column_factors.shape[1]))
 
     def compute_results(self) -> tuple[int, bytes]:
         """Return the checksum and the sketch."""
