@@ -47,8 +47,8 @@ A wave of stragglers has too few reporters to set a pace. It gets that of the wa
 
 ## Cost of a batch
 
-A batch advances only the leaves that it changed or whose grace has ended, and all leaves of a wave when a validator is
-penalized or the wave's end is set. The scheduler examines a task after an eighth of its age, at least twice a second. In the profile
+A batch advances only the leaves that it changed or whose grace has ended, those of a newly penalized validator,
+and a whole wave when its end is set. The scheduler examines a task after an eighth of its age, at least twice a second. In the profile
 of a normal round, most time is now spent per report and per reveal. Open audits are still polled in each batch (4%).
 
 A version 2 log is replayed with the old polling, because that compared only the number of unresponsive validators, and so could lock a leaf later.

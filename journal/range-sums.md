@@ -30,11 +30,16 @@ Version 2 took 7.0 s in a similar simulation. Each change by itself, as the time
 | Two assignees per leaf sum and four per range sum, instead of one and two | 0 against the default colluders |
 | Three sets of range sums instead of one | 0; an assignee makes 152 requests instead of 457, which the simulation does not price |
 
-The redundancy is for colluders that answer until the deadline and then ignore their sums; with it, they delay the leaf sums by 0.5 s.
-Colluders that report late or not at all in the last wave make a round take 5.2 s.
+Colluders that answer until the deadline and then ignore their sums delay the leaf sums by 0.3-0.6 s, with one assignee as with two,
+so a leaf sum now has one. Colluders that report late or not at all in the last wave make a round take 5.2 s.
 
 On 24 real machines with a tenth of the load, the first run was final at 3.3 s. Its range sums took 0.9 s, where the simulation has
 0.26. The likely cause is the storage node that holds the most leaf sums by chance, so they now rotate over the nodes.
+
+A full-size rehearsal on real coordinators then showed what the simulation does not price: each wave costs every coordinator about 1.2 s
+for its 3,500 reports, and the wave that closed at -3 s was still being logged at the deadline. Waves now close at -30 s and -5 s instead of
+-30, -10 and -3 s. The larger last wave costs 0.30, 0.35 and 0.71 s in the simulation, which is therefore final at 3.95-4.35 s. A report's
+input digest also hashes the leaf's updates once instead of seven times. Smaller optimizations of the state machine were within the noise.
 
 | Not built | Why |
 |---|---|
@@ -54,8 +59,8 @@ state machine now also compares the sums' total checksum with that of the weight
 With previews, nobody holds a leaf's updates, so sums need not follow leaves. Each update goes on arrival to the next reliable validator,
 which downloads it behind its previews. With 1,000 workers and 20 validators at 118 MB/s, the links are full from about -15 s to +18 s.
 
-Three seeds that tuned nothing are final at 23.7-28.8 s, and a validator reads at most 7.2 GB. Colluders that ignore their sums only after the
-deadline make that 26.8-31.6 s. The step vote takes 5 s of it, since each of 20 validators measures every step.
+Three seeds that tuned nothing are final at 23.9-24.7 s, and a validator reads at most 6.9 GB. Colluders that ignore their sums only after the
+deadline make that 26.2-28.3 s. The step vote takes 5 s of it, since each of 20 validators measures every step.
 
 | Change, by itself | Gain, s |
 |---|---|

@@ -27,6 +27,7 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     pays_partial_shards_by_median: bool  # of the full shards' credits
     renews_only_vested_slots: bool  # in a full round
     counts_lost_payouts: bool  # exports of rounds that a restore lost count as spent
+    hashes_leaf_once: bool  # the input digests of a leaf's reports share the hash of its updates
 
 
 @functools.cache

@@ -67,10 +67,10 @@ def estimate_sum_ms(task: Sum) -> int:
 
 
 def count_sum_assignees(task: Sum) -> int:
-    """Return the further draws that `task` needs: about as many as it has, once it is late."""
+    """Return the further draws that `task` needs: two more than it has, once it is late."""
     if not task.terms or (task.awaited and task.registry.clock_ms < _compute_late_ms(task)):
         return 0
-    return min(task.draw_count + 1, task.registry.parameters.committee_size)
+    return min(task.draw_count + 2, task.registry.parameters.committee_size)
 
 
 def _compute_late_ms(task: Sum) -> int:

@@ -1,6 +1,6 @@
 """What all tasks of a round share from the commit deadline on."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS, count_replay_tokens
@@ -85,8 +85,13 @@ class AttemptContext:
         return max(self.registry.clock_ms, self.backlog.end_ms[validator]) + deferred_ms
 
     def compute_input_digest(
-        self, task_type: type[UpdateTask], updates: Iterable[UpdateRevealed]
+        self,
+        task_type: type[UpdateTask],
+        updates: Sequence[UpdateRevealed],
+        updates_digest: Digest | None = None,
     ) -> Digest:
         """Return the input digest of a task on `updates`."""
         gradient, batch = self.gradient.digest if self.gradient else None, self.score_batches[0]
-        return self.input_digests.compute_update_input_digest(task_type, gradient, batch, updates)
+        return self.input_digests.compute_update_input_digest(
+            task_type, gradient, batch, updates, updates_digest
+        )

@@ -205,7 +205,7 @@ class _EvidenceChecker:
     def _compute_input_digest(
         self, task_type: type[UpdateTask], updates: list[RevealedUpdate], checker: int | None
     ) -> Digest:
-        events = (build_update_event(self._draws, update, checker) for update in updates)
+        events = [build_update_event(self._draws, update, checker) for update in updates]
         gradient, batch = self._evidence.gradient, self._body.score_batches[0]
         return self._input_digests.compute_update_input_digest(task_type, gradient, batch, events)
 

@@ -4,7 +4,7 @@ A validator hashes the inputs that it used. Its answer to an invented task is th
 valid answer to a real one, and a record cannot apply a report to another update.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.messages import SumClaim
@@ -26,6 +26,15 @@ def compute_sum_input_digest(task: tasks.SumTask) -> Digest:
         for item in task.inputs
     ]
     return hash_tagged("sum-subject", inputs)
+
+
+def compute_updates_digest(updates: Iterable[tasks.UpdateRevealed]) -> Digest:
+    """Return the digest of `updates` without their check seeds, which differ between assignees."""
+    inputs = [
+        (item.shard, item.blob.digest, item.measured_blob.digest, item.has_whole_row)
+        for item in updates
+    ]
+    return hash_tagged("task-updates", inputs)
 
 
 def compute_mean_digest(inputs: tasks.MeanInputs) -> Digest:
@@ -54,6 +63,7 @@ class InputDigests:
 
     def __init__(self, opening: RoundOpening, challenge: RoundChallenge) -> None:
         self._context = hash_tagged("round-context", opening, challenge)
+        self._hashes_leaf_once = opening.protocol_rules.hashes_leaf_once
 
     def compute_gradient_input_digest(self, batch: BatchId) -> Digest:
         """Return the input digest of a `GradientTask`."""
@@ -64,14 +74,19 @@ class InputDigests:
         task_type: type[tasks.UpdateTask],
         gradient: Digest | None,
         batch: BatchId,
-        updates: Iterable[tasks.UpdateRevealed],
+        updates: Sequence[tasks.UpdateRevealed],
+        updates_digest: Digest | None = None,
     ) -> Digest:
-        """Return the input digest of a task of `task_type` on `updates`."""
-        inputs = [
-            (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
-            + (("whole-row",) if item.has_whole_row else ())
-            for item in updates
-        ]
+        """Return the input digest of a task on `updates`. A known `updates_digest` saves time."""
+        inputs: list[object]
+        if self._hashes_leaf_once:
+            seeds = [item.check_seed for item in updates]
+            inputs = [updates_digest or compute_updates_digest(updates), seeds]
+        else:
+            inputs = [
+                (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
+                for item in updates
+            ]
         name = task_type.__struct_config__.tag
         return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)
 

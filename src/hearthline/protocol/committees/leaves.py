@@ -11,6 +11,7 @@ from hearthline.protocol.committees.context import (
 )
 from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.grace import Progress
+from hearthline.protocol.committees.input_digests import compute_updates_digest
 from hearthline.protocol.committees.tasks import RowTask, ScoreTask, UpdateRevealed
 from hearthline.protocol.committees.votes import build_comparator
 from hearthline.protocol.crypto import Digest
@@ -116,6 +117,7 @@ class Leaf(Agreement):
         self.results: list[MeasuredUpdate] = []
         self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
         self._task = ScoreTask(self.task_id, ())  # complete once the wave has closed
+        self._updates_digest: Digest | None = None
         self._input_digests: dict[int, Digest] = {}
         self._uncounted_members = set(context.draws.committees[committee_index])
         self._failed_rows: dict[int, set[int]] = {}  # by reporter
@@ -221,7 +223,10 @@ class Leaf(Agreement):
         """Return the input digest, which covers `validator`'s own check seeds."""
         if validator not in self._input_digests and validator in self.due_ms:
             events = self._events.pop(validator)
-            self._input_digests[validator] = self._context.compute_input_digest(ScoreTask, events)
+            self._updates_digest = self._updates_digest or compute_updates_digest(events)
+            self._input_digests[validator] = self._context.compute_input_digest(
+                ScoreTask, events, self._updates_digest
+            )
         return self._input_digests.get(validator)
 
     def publish_assignment(self, validator: int) -> None:

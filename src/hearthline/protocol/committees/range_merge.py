@@ -29,11 +29,11 @@ from hearthline.protocol.genesis import BlobRef
 MAX_RANGE_COUNT = 20  # every bundle sum logs a digest and a checksum per range
 MAX_JOINED_VALUE_COUNT = 2**22  # that storage adds per wave, unless it has only one vector
 MIN_GROUP_SIZE = 64  # bundles per set of range sums, below which a further set saves no time
-# Assignees of (a bundle sum, a range sum), before and after the deadline. With 15% that never
-# answer, one of 51 range sums has only such assignees in 2.5% of rounds.
-ASSIGNEE_COUNTS = ((1, 2), (2, 4))
+# Assignees of a range sum, before and after the deadline. With 15% that never answer, one of 51
+# range sums has only such assignees in 2.5% of rounds.
+ASSIGNEE_COUNTS = (2, 4)
 # With previews, validators' links are the bottleneck, and redundancy costs more than replacement.
-PREVIEW_ASSIGNEE_COUNTS = ((1, 1), (1, 2))
+PREVIEW_ASSIGNEE_COUNTS = (1, 2)
 MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
 
 
@@ -43,7 +43,6 @@ class _Group:
 
     bundles: list["_Bundle"]
     range_sums: list[Sum]
-    bundle_assignee_count: int
     unfinished: set["_Bundle"]
 
 
@@ -74,7 +73,7 @@ class RangeMerge:
         self._value_count = count = registry.spec.value_count
         self._has_previews = has_previews(registry.parameters, count)
         self._assignee_counts = PREVIEW_ASSIGNEE_COUNTS if self._has_previews else ASSIGNEE_COUNTS
-        task_count = max(1, len(registry.keys) * 3 // 4 // self._assignee_counts[1][1])
+        task_count = max(1, len(registry.keys) * 3 // 4 // self._assignee_counts[1])
         block_count = -(-count // (min(task_count, MAX_RANGE_COUNT) * PART_ALIGNMENT))
         self._part_length = length = block_count * PART_ALIGNMENT
         self._ranges = [
@@ -119,7 +118,7 @@ class RangeMerge:
     def close_wave(self, *, is_after_deadline: bool) -> None:
         """Assign the range sums of the open wave."""
         bundles, self._open_bundles, self._cohort = list(self._open_bundles.values()), {}, Cohort()
-        bundle_count, count = self._assignee_counts[is_after_deadline]
+        count = self._assignee_counts[is_after_deadline]
         ranges = self._ranges if len(bundles) > self._joined_vector_count else []
         group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
         cohort = Cohort()
@@ -127,7 +126,7 @@ class RangeMerge:
         for index in range(group_count):
             sums = [Sum(self._assigner, item, cohort, assignee_count=count) for item in ranges]
             members = bundles[index::group_count]
-            group = _Group(members, sums, bundle_count, set(members))
+            group = _Group(members, sums, set(members))
             self._range_sums += sums
             for bundle in members:
                 bundle.group = group
@@ -244,9 +243,8 @@ class RangeMerge:
     def _open_bundle_sum(
         self, bundle: _Bundle, holders: Sequence[int], spare_holders: Sequence[int] = ()
     ) -> Sum:
-        count = bundle.group.bundle_assignee_count if bundle.group else 1
         layout = SumLayout(0, self._value_count)
-        task = Sum(self._assigner, layout, bundle.cohort, holders, spare_holders, count)
+        task = Sum(self._assigner, layout, bundle.cohort, holders, spare_holders)
         bundle.sums.append(task)
         self._sum_bundles[task] = bundle
         self._connect_sum(task, bundle.group)
