@@ -71,7 +71,6 @@ async def measure_round(live_pool, arguments):
             round_.files[f"worker-{index}"] = encode_update(round_.spec, values, row_gains)
         await round_.open_round()
         await asyncio.gather(*map(round_.send_commit, round_.files))
-        assert not any(round_.refusals.values()), set(round_.refusals.values())
         samples = [get_cpu_s(process)]
         status = await connection.coordinator.get_status()
         while status.phase == "commit":
@@ -85,6 +84,8 @@ async def measure_round(live_pool, arguments):
                 group.create_task(round_.send_reveal(name))
         await round_.wait_for_record()
         samples.append(get_cpu_s(process))
+    if refusals := set(filter(None, round_.refusals.values())):
+        raise SystemExit(f"raise --commit-window-s or lower --rate: {refusals.pop()}")
     return round_.record, samples
 
 

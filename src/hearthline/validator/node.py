@@ -25,10 +25,8 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
+from hearthline.validator.timing import RESTART_DELAY_S, UPGRADE_POLL_INTERVAL_S
 from hearthline.validator.usage import UsageRecorder
-
-RESTART_DELAY_S = 1.0
-UPGRADE_POLL_INTERVAL_S = 5.0
 
 _logger = logging.getLogger(__name__)
 

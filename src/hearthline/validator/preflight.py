@@ -9,9 +9,7 @@ from hearthline.model.network import compute_merged_loss
 from hearthline.model.replay_test import check_replay_test
 from hearthline.model.self_test import check_self_test
 from hearthline.validator.context import ValidatorContext
-
-# For a handshake, TCP's slow start and the node's own fetch, which say nothing about bandwidth.
-DOWNLOAD_SETUP_TIME_S = 10.0
+from hearthline.validator.timing import DOWNLOAD_SETUP_TIME_S
 
 _logger = logging.getLogger(__name__)
 
