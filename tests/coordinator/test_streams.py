@@ -183,3 +183,12 @@ async def test_reveal_that_a_failover_repeats_is_logged_once(cluster):
         )
     assert len({outcome.receipt.signature for (outcome,) in results}) == 1
     assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 1
+
+
+async def test_calls_wait_for_a_coordinator_that_stops_and_restarts(cluster):
+    async with connect_storage_node(cluster) as client:
+        cluster.processes.stop_node("coordinator-0")
+        calls = asyncio.gather(*(client.get_status() for _ in range(200)))
+        cluster.processes.restart_node("coordinator-0")
+        await calls
+        assert await count_connections(cluster, cluster.urls) <= 2

@@ -51,6 +51,7 @@ class _Stream:
         self.calls: dict[int, Call] = {}  # unanswered, by ID
         self.received_s = self.refused_s = self.ping_s = -math.inf
         self.round_trip_s = IDLE_INTERVAL_S  # the least observed
+        self.latency_s = 0.0  # of the latest ping
         self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
         self.tiebreaker = random.SystemRandom().random()
         self._is_ping_due = self._is_ping_unanswered = False
@@ -84,7 +85,7 @@ class _Stream:
         """Update the coordinator's health."""
         self.failure, self.received_s = frame.failure, time.monotonic()
         if frame.answers_ping:
-            delay_s = self.received_s - self.ping_s
+            self.latency_s = delay_s = self.received_s - self.ping_s
             self.round_trip_s = min(self.round_trip_s, delay_s)
             self._delay_s = min(max(delay_s, _DELAY_DECAY * self._delay_s), IDLE_INTERVAL_S / 4)
             self._is_ping_unanswered = False
@@ -182,7 +183,9 @@ class StreamGroup:
         )
         candidates = streams[: streams.index(active) + 1] if active.is_healthy(now_s) else streams
         for stream in streams:
-            if active.is_responsive(now_s) and not stream.is_responsive(now_s):
+            # Silence is no sign of a fault while the active coordinator has been as slow.
+            is_behind = stream.failure or now_s - stream.received_s > 1.5 * active.latency_s
+            if is_behind and active.is_responsive(now_s) and not stream.is_responsive(now_s):
                 self._repeat_calls(stream)
             is_used = stream in candidates or stream.calls
             is_silent = now_s - stream.received_s > 1.5 * KEEPALIVE_INTERVAL_S

@@ -123,6 +123,7 @@ def build_application(coordinator: Coordinator) -> web.Application:
     application.on_response_prepare.append(add_headers)
     streams = StreamServer(coordinator, ENDPOINTS, application[METRICS_REGISTRY])
     application.cleanup_ctx.append(streams.run_keepalives)
+    application.on_shutdown.append(streams.close_streams)
     stream_endpoint = Endpoint("GET", STREAM_PATH, streams.serve_stream, bytes, caller="validator")
     for endpoint in (*ENDPOINTS, stream_endpoint):
         handler = partial(endpoint.handle_request, coordinator)

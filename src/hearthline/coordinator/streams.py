@@ -75,6 +75,12 @@ class StreamServer:
         yield
         task.cancel()
 
+    async def close_streams(self, application: web.Application) -> None:
+        """End all streams, so that the shutdown of `application` does not wait for them."""
+        for session in list(self.sessions):
+            if transport := session.handshake.transport:
+                transport.abort()
+
     async def serve_stream(
         self, coordinator: Coordinator, request: web.Request, principal: str | None
     ) -> web.StreamResponse:
@@ -151,7 +157,7 @@ class _StreamSession:
         principal: str | None,
     ) -> None:
         self._server = server
-        self._handshake = handshake
+        self.handshake = handshake
         self._socket = socket
         self._coordinator = coordinator
         self._principal = principal
@@ -174,7 +180,7 @@ class _StreamSession:
         self._server.sessions.add(self)
         try:
             while (message := await self._socket.receive()).type is WSMsgType.BINARY:
-                if self._coordinator.tokens.find_principal(self._handshake) != self._principal:
+                if self._coordinator.tokens.find_principal(self.handshake) != self._principal:
                     return
                 frame = _FRAME_DECODER.decode(message.data)
                 if frame.is_ping:
@@ -193,7 +199,7 @@ class _StreamSession:
             sender.cancel()
 
     async def _answer_call(self, call: Call) -> None:
-        reply = await self._server.answer_call(self._handshake, call)
+        reply = await self._server.answer_call(self.handshake, call)
         self._replies.append(reply)
         self._is_frame_due.set()
 

@@ -16,6 +16,7 @@ HEARTBEAT_INTERVAL_S = 0.5
 _TICK_S = 0.1
 _DRAIN_POLL_S = 0.005
 _CLOCK_MARGIN_MS = 15  # the log's clock, which is behind the node's, must pass the deadline too
+_MAX_REPEATED_REVEALS = 2  # more are unlogged only if the log is slow, which repeats would worsen
 
 _logger = logging.getLogger(__name__)
 
@@ -66,7 +67,8 @@ class HeartbeatLogger:
         unsent_keys = arrivals_ms.keys() - context.sent_reveals.keys()
         drained_ms = min([max(0, now_ms), *(arrivals_ms[key] for key in unsent_keys)])
         # A sent reveal may be lost in a failover, so a heartbeat covers it only by repeating it.
-        if is_drained := is_awaited and drained_ms > deadline_ms:
+        can_repeat = len(context.sent_reveals) <= _MAX_REPEATED_REVEALS
+        if is_drained := is_awaited and can_repeat and drained_ms > deadline_ms:
             reveals = list(context.sent_reveals.values())
         else:
             reveals, drained_ms = [], min([drained_ms, *arrivals_ms.values()])
