@@ -3,14 +3,10 @@
 import asyncio
 import multiprocessing
 from collections.abc import Sequence
-from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any
 
-import aiofastnet
-import uvloop
-
+from hearthline.local.event_loop import create_server_loop
 from hearthline.local.signals import run_until_signal
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
@@ -65,22 +61,7 @@ def run_storage_process(
                 raise HearthlineError(f"process {exited_names[0]} exited") from None
             raise
 
-    run_until_signal(run_node(), create_storage_loop)
-
-
-def create_storage_loop() -> asyncio.AbstractEventLoop:
-    """Return an event loop whose transports call OpenSSL without copying the bytes."""
-
-    def log_unexpected_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        if "transport" not in context:  # any client can make its own connection fail
-            loop.default_exception_handler(context)
-
-    loop = aiofastnet.loop_factory(uvloop.new_event_loop)()
-    # aiofastnet replaces every other method that creates a transport.
-    accept_socket = partial(aiofastnet.connect_accepted_socket, loop)
-    loop.connect_accepted_socket = accept_socket  # type: ignore[method-assign]
-    loop.set_exception_handler(log_unexpected_error)
-    return loop
+    run_until_signal(run_node(), create_server_loop)
 
 
 def _run_child(pool_path: Path, name: str, data_directory: Path | None) -> None:
