@@ -20,7 +20,7 @@ from devtools.simulation.pool import SimulatedPool, start_hostile_round
 from hearthline.coordinator.changes import Changes, write_changes
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.formats import Checkpoint
-from hearthline.coordinator.round_tables import FinalRound
+from hearthline.coordinator.round_tables import ArchivedRound
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
 from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
@@ -44,7 +44,7 @@ def simulate_last_round(options):
 def write_history(path, record, history_key_count):
     number = record.header.round_number
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-        write_changes(connection, Changes(ledger_changes=[FinalRound.from_record(record)]))
+        write_changes(connection, Changes(ledger_changes=[ArchivedRound.from_record(record)]))
         for earlier in range(1, number):
             header = msgspec.json.encode(
                 msgspec.structs.replace(record.header, round_number=earlier)

@@ -27,7 +27,7 @@ def build_round(number, keys):
         "validators": [],
         "transfers": [{"key": k, **transfer} for k in keys],
     }
-    return round_tables.FinalRound(number, b"{}", body, {})
+    return round_tables.ArchivedRound(number, b"{}", body, {})
 
 
 def measure_ledger(connection, keys, round_count):

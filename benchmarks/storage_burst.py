@@ -193,7 +193,7 @@ async def run_round(cluster, options, seed):
         await cluster.client.follow_status(status, cluster.coordinator)
         await asyncio.gather(
             *(
-                cluster.client.fetch_blob(status.mean, is_popular=True)
+                cluster.client.fetch_blob(status.mean, is_relayed=True)
                 for _ in range(options.voters)
             )
         )

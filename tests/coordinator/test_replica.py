@@ -15,7 +15,7 @@ from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import LogBatch, Proposal
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LogDivergedError, chain_record
-from hearthline.coordinator.round_tables import FinalRound
+from hearthline.coordinator.round_tables import ArchivedRound
 from hearthline.protocol.entries import SetPaused, SetProtocolVersion
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import compute_pool_id
@@ -75,7 +75,7 @@ async def test_stored_record_keeps_its_bytes(simulation, replica, monkeypatch, i
     monkeypatch.setattr(round_tables, "_ROWS_PER_STATEMENT", 3)
     expected, database = msgspec.json.encode(simulation[1]), replica.database
     if is_copied:
-        database.add_ledger_change(FinalRound.from_json(expected))
+        database.add_ledger_change(ArchivedRound.from_json(expected))
     else:
         append_batch(replica)
     database.flush_changes()
@@ -86,7 +86,7 @@ async def test_stored_record_keeps_its_bytes(simulation, replica, monkeypatch, i
 def test_second_result_of_a_stored_round_halts_the_database(simulation, replica):
     append_batch(replica)
     record = replace(simulation[1], header=replace(simulation[1].header, worker_reward=1))
-    replica.database.add_ledger_change(FinalRound.from_record(record))
+    replica.database.add_ledger_change(ArchivedRound.from_record(record))
     with pytest.raises(LogDivergedError, match="another header of round 1"):
         replica.database.flush_changes()
 

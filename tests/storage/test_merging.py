@@ -47,7 +47,7 @@ async def check_model(cluster, previous_data, mean):
     expected = tensors.encode_model(
         cluster.spec, apply_step(cluster.spec, adapter, direction, header.step)
     )
-    assert await cluster.client.fetch_blob(header.model, is_popular=True) == expected
+    assert await cluster.client.fetch_blob(header.model, is_relayed=True) == expected
     assert len(cluster.list_holders(header.model) & set(header.model.holders)) >= 2
     return [header.model, header.velocity], expected
 

@@ -31,7 +31,7 @@ async def test_no_request_makes_a_node_pull_what_the_pool_does_not_name(cluster,
             path = f"/v1/blobs/{blob.digest}?size={size}&holders={holder}"
             with pytest.raises(RefusedError, match="not_found"):
                 await cluster.client.send_request(other_name, "GET", path, dict)
-        assert await cluster.client.fetch_blob(blob, is_popular=True) == expected
+        assert await cluster.client.fetch_blob(blob, is_relayed=True) == expected
     assert await count_pulled_bytes(cluster) == 0
 
 

@@ -85,7 +85,7 @@ async def test_round_with_a_resumed_upload_passes_the_proxy(tmp_path, monkeypatc
             cluster.finish_round(),
         )
         assert statement.header == header and statement.result.reward > 0
-        assert await cluster.client.fetch_blob(header.model, is_popular=True)
+        assert await cluster.client.fetch_blob(header.model, is_relayed=True)
 
 
 @pytest.mark.parametrize("omitted_line", [None, "proxy_set_header Upgrade $http_upgrade;"])

@@ -11,7 +11,7 @@ import pytest
 from hearthline.model.network import Network, compute_merged_loss
 from hearthline.protocol.errors import HearthlineError
 from hearthline.validator.executors import ChildExecutor
-from hearthline.validator.threads import ModelThreads, Priority
+from hearthline.validator.threads import JobPriority, ModelThreads
 from tests.support.scoring import get_tiny_round
 
 
@@ -63,12 +63,12 @@ async def test_waiting_jobs_run_by_priority_and_a_cancelled_one_frees_its_execut
         async with threads.reserve_executor(priority):
             order.append(priority)
 
-    async with threads.reserve_executor(Priority.VOTE):
-        priorities = [Priority.VOTE, Priority.VOTE, *reversed(Priority)]
+    async with threads.reserve_executor(JobPriority.VOTE):
+        priorities = [JobPriority.VOTE, JobPriority.VOTE, *reversed(JobPriority)]
         jobs = [asyncio.create_task(run_job(priority)) for priority in priorities]
         await asyncio.sleep(0)
         jobs[0].cancel()  # while it waits
     jobs[1].cancel()  # after it has been given the executor
     await asyncio.gather(*jobs[2:])
-    assert order == list(Priority)
+    assert order == list(JobPriority)
     threads.close()

@@ -14,7 +14,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
-from hearthline.validator.auditor import Auditor
+from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.round import ValidatorRound
 from tests.support.simulation import open_machine
 
@@ -61,7 +61,7 @@ class StubbedRound(ValidatorRound):
             coordinator=self,
             storage=self,
         )
-        super().__init__(context, Auditor(context), open_machine().get_opening())
+        super().__init__(context, AuditRunner(context), open_machine().get_opening())
         self.events, self.reports, self.is_final = events, {}, asyncio.Event()
         self.batch_sizes = []
 
@@ -74,7 +74,7 @@ class StubbedRound(ValidatorRound):
             await self.is_final.wait()
         return tasks.Feed(self.events[cursor:], self.is_final.is_set())
 
-    async def fetch_blob(self, blob, is_popular):
+    async def fetch_blob(self, blob, is_relayed):
         return bytes(blob.size)
 
     async def warm_connections(self):

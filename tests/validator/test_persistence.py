@@ -27,7 +27,7 @@ class SingleUseStorage:
         self.blobs = {compute_digest(data): data for data in contents}
         self.has_refused = False
 
-    async def fetch_blob(self, blob, is_popular):
+    async def fetch_blob(self, blob, is_relayed):
         if not self.has_refused:
             self.has_refused = True
             raise RefusedError(ErrorCode.UNAVAILABLE, "no holder answered")

@@ -11,7 +11,7 @@ from hearthline.model.network import Network
 from hearthline.protocol.committees.tasks import AuditTask
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
-from hearthline.validator.auditor import Auditor
+from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.threads import ModelThreads
 from tests.support.pools import create_tiny_pool
 
@@ -50,7 +50,7 @@ async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_resul
         threads.close()
 
 
-class GatedAuditor(Auditor):
+class GatedAuditor(AuditRunner):
     """A replay returns its shard's `sequence_count` once `may_finish` is set."""
 
     def __init__(self):

@@ -15,7 +15,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.shards import Shard
 from hearthline.validator import buffers
 from hearthline.validator.row_checks import RowChecks
-from hearthline.validator.threads import ModelThreads, Priority
+from hearthline.validator.threads import JobPriority, ModelThreads
 from tests.support.scoring import get_tiny_round
 
 ROW_GAINS = np.arange(64, dtype=np.int32)
@@ -52,7 +52,7 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
     )
     checks = RowChecks(context, study_round.opening, store, fetch_inputs)
     counts = [threads.token_count]
-    expected = await checks.prepare_check(UPDATE, data, Priority.VOTE)
+    expected = await checks.prepare_check(UPDATE, data, JobPriority.VOTE)
     counts.append(threads.token_count)
     if case in ("file", "unwritable"):
         monkeypatch.setattr(buffers, "MEMORY_LIMIT", 0)
@@ -62,7 +62,7 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
         checks.skip_precomputation(UPDATE)
     await checks.precompute_gradients([COMMIT])
     counts.append(threads.token_count)
-    actual = await checks.prepare_check(UPDATE, data, Priority.ARRIVAL)
+    actual = await checks.prepare_check(UPDATE, data, JobPriority.ARRIVAL)
     cost, *costs = np.diff([*counts, threads.token_count])
     assert costs[0] == (0 if case in ("lost", "revealed") else cost)
     assert costs[1] == (0 if case in ("memory", "file") else cost) and cost > 0

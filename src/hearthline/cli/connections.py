@@ -8,7 +8,7 @@ from hearthline.cli.options import parse_pool_id, split_urls
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
-    from hearthline.operations.connection import Connection
+    from hearthline.operations.connection import PoolClients
     from hearthline.pool.directory import PoolDirectory
 
 ResultT = TypeVar("ResultT")
@@ -33,7 +33,7 @@ def run_connected(
     url: str,
     pool_id: str | None,
     timeout_s: float,
-    operation: Callable[["Connection"], Awaitable[ResultT]],
+    operation: Callable[["PoolClients"], Awaitable[ResultT]],
 ) -> ResultT:
     """Return the result of `operation` on a connection to the pool at `url`."""
     import asyncio
@@ -50,7 +50,7 @@ def run_connected(
 
 
 def run_as_operator(
-    pool_path: Path, operation: Callable[["Connection", "PoolDirectory"], Awaitable[ResultT]]
+    pool_path: Path, operation: Callable[["PoolClients", "PoolDirectory"], Awaitable[ResultT]]
 ) -> ResultT:
     """Return the result of `operation` on the running pool whose directory is `pool_path`."""
     import asyncio

@@ -20,7 +20,7 @@ from hearthline.cli.options import (
 from hearthline.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
-    from hearthline.operations.connection import Connection
+    from hearthline.operations.connection import PoolClients
     from hearthline.operations.settlement import SettleResult
     from hearthline.pool.directory import PoolDirectory
     from hearthline.protocol.ledger.settlements import Settlement, SettlementHistory
@@ -73,7 +73,7 @@ def settle_rewards(
     from hearthline.operations.range_exports import ExportedRanges
     from hearthline.operations.settlement import settle_vested_rewards
 
-    async def settle_pool(connection: "Connection", pool: "PoolDirectory") -> "SettleResult":
+    async def settle_pool(connection: "PoolClients", pool: "PoolDirectory") -> "SettleResult":
         is_checked = paid_through_round is not None and not allow_overlap
         if is_checked and not (await connection.coordinator.get_settlement_history()).settlements:
             ranges = ExportedRanges(get_default_directory(_EXPORTS_DIRECTORY), pool.pool_id)

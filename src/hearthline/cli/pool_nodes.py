@@ -13,7 +13,7 @@ from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
-    from hearthline.operations.connection import Connection
+    from hearthline.operations.connection import PoolClients
     from hearthline.pool.directory import PoolDirectory
 
 NodeUrlArgument = Annotated[
@@ -50,7 +50,7 @@ def add_storage_node(
     except ValueError as error:
         raise HearthlineError(str(error)) from error
 
-    async def register_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
+    async def register_node(connection: "PoolClients", pool: "PoolDirectory") -> list["Change"]:
         versions = {node.name: node.token_version for node in pool.config.storage}
         version = versions.get(name, await fetch_unused_token_version(connection))
         add_node(pool.config_path, replace(config, token_version=version))
@@ -74,7 +74,7 @@ def remove_storage_node(
     from hearthline.pool.config import get_configured_name
     from hearthline.pool.config_editing import remove_node
 
-    async def unregister_node(connection: "Connection", pool: "PoolDirectory") -> list["Change"]:
+    async def unregister_node(connection: "PoolClients", pool: "PoolDirectory") -> list["Change"]:
         others = [
             node for node in connection.info.storage_nodes if get_configured_name(node) != name
         ]

@@ -16,7 +16,7 @@ from hearthline.cli.output import ExitCode, escape_text, print_json
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
-    from hearthline.operations.connection import Connection
+    from hearthline.operations.connection import PoolClients
     from hearthline.operations.verify import VerificationResult
 
 
@@ -38,7 +38,7 @@ def verify_pool(
     """Recompute models and rewards from recorded scores."""
     from hearthline.operations.verify import RoundVerifier
 
-    async def collect_results(connection: "Connection") -> list["VerificationResult"]:
+    async def collect_results(connection: "PoolClients") -> list["VerificationResult"]:
         last_round = round_number or await connection.find_latest_round()
         if not last_round:
             raise HearthlineError("the pool has no final round yet")

@@ -204,7 +204,7 @@ class AssetCache:
         """Return the velocity in `blob`, if there is one. It is not cached."""
         if blob is None:
             return None
-        data = await self._storage.fetch_blob(blob, is_popular=True)
+        data = await self._storage.fetch_blob(blob, is_relayed=True)
         return decode_velocity(self._genesis.model, data)
 
     async def fetch_adapter(self, blob: BlobRef) -> NDArray[np.float32]:
@@ -215,4 +215,4 @@ class AssetCache:
         spec = self._genesis.model
         if blob.digest == self._genesis.initial_model.digest:
             return decode_model(spec, (await self.fetch_file(blob)).read_bytes())
-        return decode_model(spec, await self._storage.fetch_blob(blob, is_popular=True))
+        return decode_model(spec, await self._storage.fetch_blob(blob, is_relayed=True))

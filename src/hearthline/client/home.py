@@ -149,11 +149,11 @@ class HomeClient(HomeTransport):
         """Return a verified model or velocity: from the home or, unless optional, any node."""
         home = StorageClient(self.list_nodes()[:1], session=self._session, timeout_s=0)
         try:
-            return await home.fetch_blob(BlobRef(blob.digest, blob.size), is_popular=True)
+            return await home.fetch_blob(BlobRef(blob.digest, blob.size), is_relayed=True)
         except RefusedError:
             if is_optional:
                 raise
-        return await self.storage.fetch_blob(blob, is_popular=True)
+        return await self.storage.fetch_blob(blob, is_relayed=True)
 
     async def _post_message(
         self, path: str, decode: Callable[[bytes], ResultT], message: object

@@ -129,12 +129,12 @@ class StorageClient(StorageTransport):
         query = f"?round_number={round_number}" + (f"&worker={worker}" if worker else "")
         return await self._upload_file(path, "/v1/blobs/{digest}" + query)
 
-    async def fetch_blob(self, blob: BlobRef, *, is_popular: bool = False) -> Buffer:
+    async def fetch_blob(self, blob: BlobRef, *, is_relayed: bool = False) -> Buffer:
         """Return the verified bytes of `blob`.
 
-        Set `is_popular` for a mean, a model or a base model's file, which every node relays.
+        Set `is_relayed` for a mean, a model or a base model's file, which every node relays.
         """
-        relay_names = self._choose_relays(blob) if is_popular else []
+        relay_names = self._choose_relays(blob) if is_relayed else []
         return await self.read_blob(blob, _collect_chunks, relay_names)
 
     async def fetch_preview(self, blob: BlobRef) -> Buffer | None:
@@ -181,7 +181,7 @@ class StorageClient(StorageTransport):
 
         return await self._search_blob(blob, run_attempt)
 
-    async def download_blob(self, blob: BlobRef, path: Path, *, is_popular: bool = True) -> None:
+    async def download_blob(self, blob: BlobRef, path: Path, *, is_relayed: bool = True) -> None:
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
 
         async def write_chunks(chunks: AsyncIterator[bytes]) -> None:
@@ -200,7 +200,7 @@ class StorageClient(StorageTransport):
             finally:
                 temporary_path.unlink(missing_ok=True)
 
-        await self.read_blob(blob, write_chunks, self._choose_relays(blob) if is_popular else [])
+        await self.read_blob(blob, write_chunks, self._choose_relays(blob) if is_relayed else [])
 
     async def read_blob(
         self,

@@ -8,7 +8,12 @@ from msgspec import Raw
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.database import Database
-from hearthline.coordinator.round_tables import FinalRound, IndexedResult, ResultKind, RoundOutline
+from hearthline.coordinator.round_tables import (
+    ArchivedRound,
+    IndexedResult,
+    ResultKind,
+    RoundMetadata,
+)
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.ledger.transfers import Transfer
@@ -20,12 +25,12 @@ _CACHED_OUTLINE_COUNT = 128  # auditors read the openings of many earlier rounds
 class _LatestRound:
     """The record that every participant asks for, indexed by key."""
 
-    def __init__(self, record: RoundRecord, final_round: FinalRound) -> None:
+    def __init__(self, record: RoundRecord, final_round: ArchivedRound) -> None:
         body = record.body
         self.number = final_round.round_number
-        self.outline = RoundOutline(
+        self.metadata = RoundMetadata(
             Raw(final_round.header),
-            msgspec.json.decode(final_round.encode_outline(), type=dict[str, Raw]),
+            msgspec.json.decode(final_round.encode_metadata(), type=dict[str, Raw]),
             final_round.unhashed_fields,
         )
         self.results = {kind: final_round.body[kind] for kind in ("updates", "validators")}
@@ -44,11 +49,11 @@ class Archive:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._latest: _LatestRound | None = None
-        self._outlines = TaskCache[RoundOutline](_CACHED_OUTLINE_COUNT)
+        self._metadata_cache = TaskCache[RoundMetadata](_CACHED_OUTLINE_COUNT)
 
     def add_round(self, record: RoundRecord) -> None:
         """Store the record of a final round."""
-        final_round = FinalRound.from_record(record)
+        final_round = ArchivedRound.from_record(record)
         self._latest = _LatestRound(record, final_round)
         self._database.add_ledger_change(final_round)
 
@@ -56,12 +61,12 @@ class Archive:
         """Free the latest round's memory. The database then serves that round."""
         self._latest = None
 
-    async def get_outline(self, round_number: int) -> RoundOutline:
+    async def get_metadata(self, round_number: int) -> RoundMetadata:
         """Return the small parts of a round that is over."""
         if self._latest is not None and self._latest.number == round_number:
-            return self._latest.outline
-        return await self._outlines.get_value(
-            round_number, lambda: self._read_outline(round_number)
+            return self._latest.metadata
+        return await self._metadata_cache.get_value(
+            round_number, lambda: self._read_metadata(round_number)
         )
 
     async def find_result(
@@ -83,8 +88,8 @@ class Archive:
         transfers = await self._database.run_query(round_tables.read_transfers, round_number, key)
         return {"result": result, "transfers": transfers}
 
-    async def _read_outline(self, round_number: int) -> RoundOutline:
-        outline = await self._database.run_query(round_tables.read_outline, round_number)
-        if outline is None:
+    async def _read_metadata(self, round_number: int) -> RoundMetadata:
+        metadata = await self._database.run_query(round_tables.read_metadata, round_number)
+        if metadata is None:
             raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} was lost in a restore")
-        return outline
+        return metadata

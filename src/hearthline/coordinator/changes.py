@@ -14,12 +14,12 @@ from hearthline.coordinator.ledger_tables import (
     insert_write_off,
 )
 from hearthline.coordinator.replication.log import LogPosition, LogRecord
-from hearthline.coordinator.round_tables import FinalRound, insert_round
+from hearthline.coordinator.round_tables import ArchivedRound, insert_round
 from hearthline.coordinator.schema import finish_migration
 from hearthline.protocol.ledger.settlements import RecordedSettlement
 
 LedgerChange = (
-    FinalRound | AddressChange | RecordedSettlement | WriteOff | Callable[[Connection], None]
+    ArchivedRound | AddressChange | RecordedSettlement | WriteOff | Callable[[Connection], None]
 )
 
 
@@ -61,7 +61,7 @@ def write_changes(connection: Connection, changes: Changes) -> None:
         ),
     )
     for change in changes.ledger_changes:
-        if isinstance(change, FinalRound):
+        if isinstance(change, ArchivedRound):
             if insert_round(connection, change):
                 insert_entries(connection, change)
         elif isinstance(change, AddressChange):

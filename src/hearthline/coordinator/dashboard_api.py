@@ -13,7 +13,7 @@ from msgspec import Meta, Raw
 from hearthline.client.wire import MAX_PAGE_SIZE
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
-from hearthline.coordinator.round_api import PageSize, RoundQuery, get_final_outline
+from hearthline.coordinator.round_api import PageSize, RoundQuery, get_final_metadata
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 
@@ -87,7 +87,7 @@ async def get_totals(coordinator: Coordinator) -> Raw:
 )
 async def list_transfers(coordinator: Coordinator, parameters: _TransfersQuery) -> list[Raw]:
     """List a final round's transfers with `reason`, for `limit` keys that sort after `after`."""
-    await get_final_outline(coordinator, parameters.round_number)
+    await get_final_metadata(coordinator, parameters.round_number)
     return await coordinator.replica.database.run_query(_read_transfers, parameters, is_bulk=True)
 
 
@@ -98,7 +98,7 @@ async def get_update_keys(
     coordinator: Coordinator, parameters: _UpdateKeysQuery
 ) -> dict[int, PublicKey]:
     """Get the workers' keys of a final round's updates, by update index."""
-    await get_final_outline(coordinator, parameters.round_number)
+    await get_final_metadata(coordinator, parameters.round_number)
     indexes = msgspec.json.encode(list(map(int, parameters.indexes.split(",")))).decode()
     values = {"number": parameters.round_number, "indexes": indexes}
     return await coordinator.replica.database.run_query(

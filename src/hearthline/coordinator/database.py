@@ -17,7 +17,7 @@ from hearthline.coordinator.changes import Changes, LedgerChange, write_changes
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
-from hearthline.coordinator.round_tables import ChunkQuery, FinalRound, read_chunk
+from hearthline.coordinator.round_tables import ArchivedRound, ChunkQuery, read_chunk
 from hearthline.coordinator.schema import prepare_schema
 from hearthline.coordinator.timing import FLUSH_INTERVAL_S, PUBLICATION_DURATION_S
 from hearthline.protocol.crypto import Digest
@@ -109,7 +109,7 @@ class Database:
     def add_ledger_change(self, change: LedgerChange) -> None:
         """Buffer a final round, a payout address or a settlement. Later queries see it."""
         self._changes.ledger_changes.append(change)
-        self._changes.round_count += isinstance(change, FinalRound)
+        self._changes.round_count += isinstance(change, ArchivedRound)
         self._changes.is_version_1 &= isinstance(change, AddressChange)
         self._ledger_version += 1
         self._waiters.notify_topic("requested")

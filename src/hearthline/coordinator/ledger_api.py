@@ -174,14 +174,14 @@ async def _check_range(coordinator: Coordinator, query: _SettlementQuery) -> Non
             f"round {last_round} was lost in a restore, so this export cannot be repeated",
         )
     summaries = await run_query(ledger_tables.read_summaries)
-    outline = await coordinator.replica.archive.get_outline(last_round)
+    metadata = await coordinator.replica.archive.get_metadata(last_round)
     was_exported = any(item.is_paid and last_round <= item.last_round for item in summaries)
     # A reward that vested in a lost round, and was exported, vests again after the restore.
     lost_rounds = coordinator.replica.machine.pool.lost_rounds
     restored_round = max((first - 1 for first, _ in lost_rounds if first < last_round), default=0)
     last_stored = await run_query(read_last_round_number, restored_round)
     may_repeat = (await read_signed_header(coordinator, last_stored))[0] is not None
-    if (summaries or may_repeat) and not was_exported and get_protocol_version(outline.header) > 1:
+    if (summaries or may_repeat) and not was_exported and get_protocol_version(metadata.header) > 1:
         raise RefusedError(
             ErrorCode.WRONG_ROUND,
             "after a recorded settlement or a restore, an export of a range could pay twice; "

@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.coordinator.formats import WriteOff
 from hearthline.coordinator.round_tables import (
-    FinalRound,
+    ArchivedRound,
     insert_document,
     read_last_round_number,
     read_transfers,
@@ -97,7 +97,7 @@ FROM ledger_entries WHERE round_number <= ? GROUP BY key HAVING amount > 0 ORDER
 _END_OF_ROUNDS = 2**62
 
 
-def insert_entries(connection: Connection, final_round: FinalRound) -> None:
+def insert_entries(connection: Connection, final_round: ArchivedRound) -> None:
     """Derive the entries of a round that has just been stored, and add them to the accounts."""
     has_transfers = "transfers" in final_round.body
     values = {"round_number": final_round.round_number, "has_transfers": has_transfers}

@@ -137,10 +137,10 @@ async def read_signed_header(
     coordinator: Coordinator, round_number: int
 ) -> tuple[RoundHeader, Signature] | tuple[None, None]:
     """Return a final round's header and signature; none for round 0 or an unsigned, old round."""
-    outline = round_number and await coordinator.replica.archive.get_outline(round_number)
-    if not outline or "signature" not in outline.unhashed_fields:
+    metadata = round_number and await coordinator.replica.archive.get_metadata(round_number)
+    if not metadata or "signature" not in metadata.unhashed_fields:
         return None, None
-    fields = msgspec.json.encode([outline.header, outline.unhashed_fields["signature"]])
+    fields = msgspec.json.encode([metadata.header, metadata.unhashed_fields["signature"]])
     return _SIGNED_HEADER_DECODER.decode(fields)
 
 
@@ -205,7 +205,7 @@ async def get_header(
         return None
     if not (number and is_over()):
         raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} is not final")
-    return (await replica.archive.get_outline(number)).header
+    return (await replica.archive.get_metadata(number)).header
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/statements/{key}", WorkerStatement)
@@ -220,10 +220,10 @@ async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -
     statement = msgspec.structs.asdict(WorkerStatement(status))
     if replica.is_round_over(number):
         opening = replica.machine.get_opening()
-        outline = await replica.archive.get_outline(number)
+        metadata = await replica.archive.get_metadata(number)
         statement |= await replica.archive.get_worker_result(number, parameters.key)
-        statement["header"] = outline.header
-        statement["signature"] = outline.unhashed_fields.get("signature")
+        statement["header"] = metadata.header
+        statement["signature"] = metadata.unhashed_fields.get("signature")
         statement["next_opening"] = opening and replace(opening, validators=())
     return statement
 

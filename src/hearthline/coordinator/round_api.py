@@ -13,7 +13,7 @@ from hearthline.client.wire import MAX_PAGE_SIZE, BatchPurpose
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
-from hearthline.coordinator.round_tables import ResultKind, RoundOutline
+from hearthline.coordinator.round_tables import ResultKind, RoundMetadata
 from hearthline.protocol.committees.records import AuditResult, DisputeRecord, ValidatorResult
 from hearthline.protocol.crypto import Count, PublicKey, Signature
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -140,10 +140,10 @@ async def get_batch(coordinator: Coordinator, parameters: _BatchQuery) -> Raw:
 async def get_summary(coordinator: Coordinator, parameters: RoundQuery) -> dict[str, Any]:
     """Get a final round's signed header, timeline, disputes and the count of each zero reason."""
     number, database = parameters.round_number, coordinator.replica.database
-    outline = await get_final_outline(coordinator, number)
+    metadata = await get_final_metadata(coordinator, number)
     counts = await database.run_query(round_tables.count_zero_reasons, number, is_bulk=True)
-    fields = {"header": outline.header, "juries": outline.body["juries"]}
-    return {**fields, "zero_reason_counts": counts, **outline.unhashed_fields}
+    fields = {"header": metadata.header, "juries": metadata.body["juries"]}
+    return {**fields, "zero_reason_counts": counts, **metadata.unhashed_fields}
 
 
 @ENDPOINTS.add_endpoint("GET", f"{_ROUND}/updates", list[UpdateResult], is_immutable=True)
@@ -174,7 +174,7 @@ async def get_validator_result(coordinator: Coordinator, parameters: _KeyQuery) 
 async def list_audits(coordinator: Coordinator, parameters: RoundQuery) -> AsyncIterator[bytes]:
     """List the audits that ended in a final round."""
     number, database = parameters.round_number, coordinator.replica.database
-    await get_final_outline(coordinator, number)
+    await get_final_metadata(coordinator, number)
     chunks = await database.run_query(round_tables.list_document_chunks, f"rounds/{number}/audits")
     return database.stream_chunks(chunks or [b"[]"])
 
@@ -183,28 +183,28 @@ async def list_audits(coordinator: Coordinator, parameters: RoundQuery) -> Async
 async def get_record(coordinator: Coordinator, parameters: RoundQuery) -> AsyncIterator[bytes]:
     """Get everything from which a final round can be recomputed, in the bytes that were hashed."""
     number, database = parameters.round_number, coordinator.replica.database
-    await get_final_outline(coordinator, number)
+    await get_final_metadata(coordinator, number)
     return database.stream_chunks(await database.run_query(round_tables.list_record_chunks, number))
 
 
-async def get_final_outline(coordinator: Coordinator, round_number: int) -> RoundOutline:
+async def get_final_metadata(coordinator: Coordinator, round_number: int) -> RoundMetadata:
     """Return the small parts of a final round, or refuse with `not_found`."""
     if not coordinator.replica.is_round_over(round_number):
         await coordinator.reader.wait_for_barrier()
     if not (round_number and coordinator.replica.is_round_over(round_number)):
         raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is not final")
-    return await coordinator.replica.archive.get_outline(round_number)
+    return await coordinator.replica.archive.get_metadata(round_number)
 
 
 async def _list_results(coordinator: Coordinator, query: _PageQuery, kind: ResultKind) -> list[Raw]:
-    await get_final_outline(coordinator, query.round_number)
+    await get_final_metadata(coordinator, query.round_number)
     return await coordinator.replica.database.run_query(
         round_tables.read_results, query.round_number, kind, query.after or "", query.limit
     )
 
 
 async def _get_result(coordinator: Coordinator, query: _KeyQuery, kind: ResultKind) -> Raw:
-    await get_final_outline(coordinator, query.round_number)
+    await get_final_metadata(coordinator, query.round_number)
     found = await coordinator.replica.archive.find_result(query.round_number, kind, query.key)
     if found is None:
         raise RefusedError(
@@ -231,7 +231,7 @@ async def _find_disclosure(coordinator: Coordinator, round_number: int) -> _Disc
         return _Disclosure(opening, machine.get_challenge(), machine.get_disclosed_batches())
     if not (round_number and coordinator.replica.is_round_over(round_number)):
         return None
-    body = (await coordinator.replica.archive.get_outline(round_number)).body
+    body = (await coordinator.replica.archive.get_metadata(round_number)).body
     if "batches" in body:  # protocol version 1 has at most one batch per purpose
         batches = msgspec.json.decode(body["batches"])
         score, step = [batches["score"]] if "score" in batches else [], batches.get("step")

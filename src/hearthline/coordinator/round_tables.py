@@ -37,7 +37,7 @@ FROM json_each(CAST(:rows AS TEXT))
 """
 
 
-class FinalRound(NamedTuple):
+class ArchivedRound(NamedTuple):
     """A record of any protocol version, as fields that encode to the bytes that were hashed."""
 
     round_number: int
@@ -73,17 +73,17 @@ class FinalRound(NamedTuple):
         }
         return cls(header["round_number"], header_json, body, fields)
 
-    def encode_outline(self) -> bytes:
+    def encode_metadata(self) -> bytes:
         """Return the body with empty lists for the fields that grow with the worker count."""
         large_fields = self.body.keys() & {*_ROW_FIELDS, *_DOCUMENT_FIELDS}
         return msgspec.json.encode(self.body | {name: [] for name in large_fields})
 
 
-class RoundOutline(NamedTuple):
+class RoundMetadata(NamedTuple):
     """The stored JSON of a final round's small parts."""
 
     header: Raw
-    body: dict[str, Raw]  # as `FinalRound.encode_outline` returns it
+    body: dict[str, Raw]  # as `ArchivedRound.encode_metadata` returns it
     unhashed_fields: dict[str, Any]
 
 
@@ -94,16 +94,16 @@ class IndexedResult(NamedTuple):
     result: Raw
 
 
-def insert_round(connection: Connection, final_round: FinalRound) -> bool:
+def insert_round(connection: Connection, final_round: ArchivedRound) -> bool:
     """Store `final_round` and return True, or return False if it is stored already."""
     number, body = final_round.round_number, final_round.body
-    if (stored := read_outline(connection, number)) is not None:
+    if (stored := read_metadata(connection, number)) is not None:
         if bytes(stored.header) != final_round.header:
             raise LogDivergedError(f"the database already holds another header of round {number}")
         return False
     connection.execute(
         "INSERT INTO rounds VALUES (?, CAST(? AS TEXT), CAST(? AS TEXT))",
-        (number, final_round.header, final_round.encode_outline()),
+        (number, final_round.header, final_round.encode_metadata()),
     )
     for name in _ROW_FIELDS:
         statement = _INSERT_TRANSFERS if name == "transfers" else _INSERT_RESULTS
@@ -136,10 +136,10 @@ def list_document_chunks(connection: Connection, name: str) -> list[bytes | Chun
 
 def list_record_chunks(connection: Connection, round_number: int) -> list[bytes | ChunkQuery]:
     """Return the chunks of a stored round's record for `read_chunk`."""
-    outline = read_outline(connection, round_number)
-    assert outline is not None
-    chunks: list[bytes | ChunkQuery] = [b'{"header":%s,"body":' % bytes(outline.header)]
-    for index, (name, value) in enumerate(outline.body.items()):
+    metadata = read_metadata(connection, round_number)
+    assert metadata is not None
+    chunks: list[bytes | ChunkQuery] = [b'{"header":%s,"body":' % bytes(metadata.header)]
+    for index, (name, value) in enumerate(metadata.body.items()):
         chunks.append(f'{"," if index else "{"}"{name}":'.encode())
         if name in _ROW_FIELDS:
             chunks += [b"[", *_list_row_chunks(connection, round_number, name), b"]"]
@@ -147,7 +147,7 @@ def list_record_chunks(connection: Connection, round_number: int) -> list[bytes 
             chunks += list_document_chunks(connection, f"rounds/{round_number}/{name}")
         else:
             chunks.append(bytes(value))
-    unhashed = outline.unhashed_fields
+    unhashed = metadata.unhashed_fields
     return [*chunks, b"}," + msgspec.json.encode(unhashed)[1:] if unhashed else b"}}"]
 
 
@@ -197,7 +197,7 @@ def read_headers(connection: Connection, first: int, limit: int) -> list[Raw]:
     return [Raw(header) for (header,) in rows]
 
 
-def read_outline(connection: Connection, round_number: int) -> RoundOutline | None:
+def read_metadata(connection: Connection, round_number: int) -> RoundMetadata | None:
     """Return the small parts of a round, if it is stored."""
     row = connection.execute(
         "SELECT CAST(header AS BLOB), CAST(body AS BLOB) FROM rounds WHERE round_number = ?",
@@ -211,7 +211,7 @@ def read_outline(connection: Connection, round_number: int) -> RoundOutline | No
         if (chunks := list_document_chunks(connection, f"rounds/{round_number}/{name}"))
     }
     body = msgspec.json.decode(row[1], type=dict[str, Raw])
-    return RoundOutline(Raw(row[0]), body, unhashed_fields)
+    return RoundMetadata(Raw(row[0]), body, unhashed_fields)
 
 
 def read_result(

@@ -13,7 +13,7 @@ from hearthline.coordinator.ledger_tables import count_settlements
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError, check_page
-from hearthline.coordinator.round_tables import FinalRound, read_last_round_number
+from hearthline.coordinator.round_tables import ArchivedRound, read_last_round_number
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, TRANSFER_IDLE_TIMEOUT_S
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
@@ -91,7 +91,7 @@ async def fetch_ledger_changes(
     while snapshot.checkpoint is not None and last_round < snapshot.checkpoint.final_round_number:
         path = f"/internal/v1/next-record?after_round={last_round}"
         data = await peers.send_request(name, path, TRANSFER_IDLE_TIMEOUT_S)
-        yield (final_round := FinalRound.from_json(data))
+        yield (final_round := ArchivedRound.from_json(data))
         last_round = final_round.round_number
     for number in range(settlement_count + 1, snapshot.settlement_count + 1):
         path = f"/v1/settlements/{number}"

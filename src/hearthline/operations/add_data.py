@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hearthline.client.assets import link_base_directory
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.operations.administration import Forecast, fetch_forecast
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDirectory
 from hearthline.pool.files import check_stored_file, lock_file
@@ -34,7 +34,7 @@ class DataAddition(msgspec.Struct, frozen=True):
 
 
 async def add_data(
-    connection: Connection,
+    connection: PoolClients,
     pool: PoolDirectory,
     paths: Sequence[Path],
     overrides: Mapping[str, Any],
@@ -70,7 +70,7 @@ async def add_data(
 
 
 async def withdraw_data(
-    connection: Connection, pool: PoolDirectory, segment_index: int
+    connection: PoolClients, pool: PoolDirectory, segment_index: int
 ) -> Forecast:
     """Stop drawing shards and batches from a segment. Its training file stays public."""
     async with lock_file(pool.path / DATA_LOCK_FILE):
@@ -84,7 +84,7 @@ async def withdraw_data(
     return await fetch_forecast(connection)
 
 
-async def publish_row_trees(connection: Connection, pool: PoolDirectory) -> tuple[RowTree, ...]:
+async def publish_row_trees(connection: PoolClients, pool: PoolDirectory) -> tuple[RowTree, ...]:
     """Upload and return the row tree of every logged segment. Those of version 1 have none yet."""
     trees = []
     for segment in await connection.coordinator.get_segments():
@@ -159,7 +159,7 @@ def _build_segments(
 
 
 async def _publish_segment(
-    connection: Connection, pool: PoolDirectory, segment: DataSegment
+    connection: PoolClients, pool: PoolDirectory, segment: DataSegment
 ) -> DataSegment:
     held_out_path = pool.held_out_directory / segment.held_out_digest
     training_path = pool.public_directory / segment.training.digest
@@ -173,7 +173,7 @@ async def _publish_segment(
 
 
 async def _publish_row_tree(
-    connection: Connection, pool: PoolDirectory, segment: DataSegment
+    connection: PoolClients, pool: PoolDirectory, segment: DataSegment
 ) -> RowTree:
     directory, length = pool.public_directory, pool.genesis.model.sequence_length
     tree = segment.row_tree

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from hearthline.client.storage import StorageClient
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.pool.config_editing import override_parameters, write_parameters
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
@@ -53,7 +53,7 @@ class StorageReport(msgspec.Struct, frozen=True):
     pending_repair_count: int
 
 
-async def fetch_forecast(connection: Connection) -> Forecast:
+async def fetch_forecast(connection: PoolClients) -> Forecast:
     """Return when the pool's held-out data runs out."""
     round_count = (await connection.coordinator.get_status()).remaining_round_count
     return compute_forecast(round_count, await connection.coordinator.get_parameters())
@@ -65,7 +65,7 @@ def compute_forecast(round_count: int, parameters: Parameters) -> Forecast:
     return Forecast(round_count, round_count * round_ms // 1000)
 
 
-async def set_paused(connection: Connection, is_paused: bool, *, wait: bool = False) -> Status:
+async def set_paused(connection: PoolClients, is_paused: bool, *, wait: bool = False) -> Status:
     """Stop or resume opening rounds. With `wait`, a pause returns once no round is open."""
     await connection.append_entry(entries.SetPaused(is_paused))
     status = await connection.coordinator.get_status()
@@ -75,7 +75,10 @@ async def set_paused(connection: Connection, is_paused: bool, *, wait: bool = Fa
 
 
 async def register_validator(
-    connection: Connection, key: PublicKey, amount: int | None = None, deposit_id: str | None = None
+    connection: PoolClients,
+    key: PublicKey,
+    amount: int | None = None,
+    deposit_id: str | None = None,
 ) -> Deposit:
     """Record a deposit of `amount` (default: the minimum stake) once per `deposit_id`."""
     coordinator = connection.coordinator
@@ -113,14 +116,14 @@ def check_quorum_for_newcomer(parameters: Parameters, validator_count: int) -> N
         )
 
 
-async def retire_validator(connection: Connection, key: PublicKey) -> Stake:
+async def retire_validator(connection: PoolClients, key: PublicKey) -> Stake:
     """Stop drawing `key` from the next round on, and return its stake."""
     await connection.append_entry(entries.RetireValidator(key))
     return (await connection.coordinator.get_stakes())[key]
 
 
 async def apply_config(
-    connection: Connection, pool: PoolDirectory, *, is_dry_run: bool = False
+    connection: PoolClients, pool: PoolDirectory, *, is_dry_run: bool = False
 ) -> list[Change]:
     """Log the parameters and storage nodes of pool.toml, and return how they differed."""
     config = pool.config
@@ -130,7 +133,7 @@ async def apply_config(
 
 
 async def apply_assignments(
-    connection: Connection, pool: PoolDirectory, assignments: Sequence[str]
+    connection: PoolClients, pool: PoolDirectory, assignments: Sequence[str]
 ) -> list[Change]:
     """Apply the NAME=VALUE `assignments` to the pool and to pool.toml, and return the changes."""
     parameters = override_parameters(await connection.coordinator.get_parameters(), assignments)
@@ -139,7 +142,11 @@ async def apply_assignments(
 
 
 async def apply_parameters(
-    connection: Connection, pool: PoolDirectory, parameters: Parameters, *, is_dry_run: bool = False
+    connection: PoolClients,
+    pool: PoolDirectory,
+    parameters: Parameters,
+    *,
+    is_dry_run: bool = False,
 ) -> list[Change]:
     """Make `parameters` those of the next round, and return how they differed."""
     previous = await connection.coordinator.get_parameters()
@@ -152,7 +159,7 @@ async def apply_parameters(
 
 
 async def apply_storage_nodes(
-    connection: Connection, nodes: Sequence[StorageNode], *, is_dry_run: bool = False
+    connection: PoolClients, nodes: Sequence[StorageNode], *, is_dry_run: bool = False
 ) -> list[Change]:
     """Make `nodes` the pool's storage nodes, and return how they differed.
 

@@ -12,7 +12,7 @@ from hearthline.client.sessions import create_session
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.restore import copy_database
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
 from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
@@ -52,7 +52,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     files: dict[str, Digest]
 
 
-async def create_backup(connection: Connection, pool: PoolDirectory, path: Path) -> Manifest:
+async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
     """Write to the new directory `path` everything that the log acknowledged before this call."""
     coordinator = connection.coordinator
     with files.fill_empty_directory(path):
@@ -81,7 +81,7 @@ async def create_backup(connection: Connection, pool: PoolDirectory, path: Path)
     return manifest
 
 
-async def _list_required_models(connection: Connection, state: PoolState) -> list[BlobRef]:
+async def _list_required_models(connection: PoolClients, state: PoolState) -> list[BlobRef]:
     """Return the latest model and velocity, and each model that an audit of pending pay needs."""
     round_numbers = {target.round_number for target in state.vesting.list_samples()}
     blobs = [state.model, state.velocity]
@@ -124,7 +124,7 @@ def _copy_pool_files(pool_path: Path, path: Path) -> None:
 
 
 async def _copy_current_database(
-    connection: Connection, pool: PoolDirectory, path: Path
+    connection: PoolClients, pool: PoolDirectory, path: Path
 ) -> PoolState:
     """Copy a database that has reached the current log index to `path`, and return its state."""
     await connection.coordinator.get_status()  # makes the coordinator catch up with the log

@@ -16,7 +16,7 @@ from hearthline.protocol.records import Phase, PoolInfo
 DEFAULT_TIMEOUT_S = 30.0
 
 
-class Connection(NamedTuple):
+class PoolClients(NamedTuple):
     """A pool's description and a client for each of its server roles."""
 
     info: PoolInfo
@@ -57,7 +57,7 @@ async def connect_pool(
     timeout_s: float = DEFAULT_TIMEOUT_S,
     operator_token: str | None = None,
     ca_file: str | None = None,
-) -> AsyncIterator[Connection]:
+) -> AsyncIterator[PoolClients]:
     """Connect to the pool at `urls`, which must have the ID `pool_id` if that is given."""
     async with create_session(ca_file) as session:
         coordinator = CoordinatorClient(
@@ -68,12 +68,12 @@ async def connect_pool(
         peer_token = (await coordinator.get_storage_keys()).peer_token if operator_token else None
         storage = StorageClient(info.storage_nodes, peer_token=peer_token, session=session)
         await storage.follow_status(await coordinator.get_status(), coordinator)
-        yield Connection(info, coordinator, storage)
+        yield PoolClients(info, coordinator, storage)
 
 
 def connect_operator(
     pool: PoolDirectory, timeout_s: float = DEFAULT_TIMEOUT_S
-) -> AbstractAsyncContextManager[Connection]:
+) -> AbstractAsyncContextManager[PoolClients]:
     """Connect to the coordinators in the configuration of `pool`, with the operator token."""
     return connect_pool(
         pool.config.coordinator_urls,

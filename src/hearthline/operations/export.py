@@ -8,7 +8,7 @@ from tempfile import TemporaryDirectory
 import msgspec
 
 from hearthline.client.assets import AssetCache
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.pool.files import fill_empty_directory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef
@@ -28,7 +28,7 @@ class ExportResult(msgspec.Struct, frozen=True):
 
 
 async def export_model(
-    connection: Connection,
+    connection: PoolClients,
     output_directory: Path,
     *,
     round_number: int | None = None,
@@ -93,7 +93,7 @@ def _embed_base_model(base_directory: Path, directory: Path) -> None:
 
 
 async def _write_adapter(
-    connection: Connection,
+    connection: PoolClients,
     model: BlobRef,
     directory: Path,
     base_directory: Path,

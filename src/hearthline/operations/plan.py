@@ -15,7 +15,7 @@ from hearthline.operations.plan_loads import (
 )
 from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
 from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
-from hearthline.protocol.committees.audits import compute_audits_per_round, compute_failure_lead
+from hearthline.protocol.committees.audits import compute_audits_per_round, compute_failure_margin
 from hearthline.protocol.committees.costs import (
     count_replay_tokens,
 )
@@ -96,7 +96,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     token_count = evidence.tokens_per_validator
     token_count += round(colluder_count * jury_share * evidence.tokens_per_update)
     # A round audits no key twice, so few workers leave part of the budget unused.
-    audit_count = compute_audits_per_round(parameters, count, compute_failure_lead(parameters))
+    audit_count = compute_audits_per_round(parameters, count, compute_failure_margin(parameters))
     replay_count = math.ceil(parameters.replays_per_validator * min(1, worker_count / audit_count))
     token_count += replay_count * count_replay_tokens(spec, procedure.shard_sequence_count)
     evaluation_count = token_count / spec.batch_token_count + math.ceil(loss_count * jury_share)

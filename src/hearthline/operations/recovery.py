@@ -6,7 +6,7 @@ from tempfile import TemporaryDirectory
 import msgspec
 
 from hearthline.client.storage import StorageClient
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.operations.recomputation import MissingBlobError, get_outputs, recompute_outputs
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import MAX_REASON_LENGTH, AbandonRound
@@ -30,7 +30,7 @@ class RebuiltBlob(msgspec.Struct, frozen=True):
     digest: Digest
 
 
-async def abandon_round(connection: Connection, round_number: int) -> Abandonment:
+async def abandon_round(connection: PoolClients, round_number: int) -> Abandonment:
     """End the overdue round `round_number` without pay, and pause the pool."""
     coordinator = connection.coordinator
     status = await coordinator.get_status()
@@ -46,7 +46,7 @@ async def abandon_round(connection: Connection, round_number: int) -> Abandonmen
 
 
 async def rebuild_outputs(
-    connection: Connection, round_number: int | None = None
+    connection: PoolClients, round_number: int | None = None
 ) -> list[RebuiltBlob]:
     """Recompute and store the lost outputs of a final round (default: the latest).
 
@@ -84,7 +84,7 @@ async def _list_lost_outputs(storage: StorageClient, header: RoundHeader) -> lis
 
 
 async def _rebuild_round(
-    connection: Connection, round_number: int, names: list[str]
+    connection: PoolClients, round_number: int, names: list[str]
 ) -> list[RebuiltBlob]:
     record = await connection.coordinator.get_record(round_number)
     try:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_file, write_atomically
 from hearthline.pool.settlement_files import find_last_settlement_file, get_settlement_path
@@ -44,7 +44,7 @@ class SettleResult(NamedTuple):
 
 
 async def settle_vested_rewards(
-    connection: Connection,
+    connection: PoolClients,
     pool: PoolDirectory,
     paid_through_round: int | None = None,
     last_settlement: int | None = None,
@@ -116,7 +116,7 @@ def _check_history(
 
 
 async def _write_settlement(
-    connection: Connection, pool: PoolDirectory, number: int
+    connection: PoolClients, pool: PoolDirectory, number: int
 ) -> tuple[RecordedSettlement, Path]:
     settlement = await fetch_recorded_settlement(connection, number)
     path = get_settlement_path(pool, number)
@@ -126,7 +126,7 @@ async def _write_settlement(
     return settlement, path.with_suffix(".csv")
 
 
-async def fetch_recorded_settlement(connection: Connection, number: int) -> RecordedSettlement:
+async def fetch_recorded_settlement(connection: PoolClients, number: int) -> RecordedSettlement:
     """Return settlement `number`, after checking its signature, totals and proofs."""
     settlement, info = await connection.coordinator.get_recorded_settlement(number), connection.info
     is_authentic = is_settlement_authentic(settlement, info.pool_id, info.genesis.pool_key)
@@ -136,7 +136,7 @@ async def fetch_recorded_settlement(connection: Connection, number: int) -> Reco
 
 
 async def fetch_settlement(
-    connection: Connection, first_round: int, last_round: int, allow_revoked_addresses: bool
+    connection: PoolClients, first_round: int, last_round: int, allow_revoked_addresses: bool
 ) -> Settlement:
     """Return the settlement of an inclusive range, after checking its total, root and proofs."""
     settlement = await connection.coordinator.get_settlement(

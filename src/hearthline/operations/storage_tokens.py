@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hearthline.operations.administration import apply_storage_nodes
 from hearthline.operations.backup import STORE_PATTERN, copy_file
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
 from hearthline.pool.config import get_configured_name
 from hearthline.pool.config_editing import write_token_version
@@ -47,7 +47,7 @@ def _copy_authority(pool: PoolDirectory, path: Path) -> None:
         write_atomically(path / relative_path, read_certificates_pem(pool.config.ca_file))
 
 
-async def rotate_storage_token(connection: Connection, pool: PoolDirectory, name: str) -> int:
+async def rotate_storage_token(connection: PoolClients, pool: PoolDirectory, name: str) -> int:
     """Revoke the token of storage node `name`, and return the version of its new one."""
     nodes = {node.name: node for node in connection.info.storage_nodes}
     if name not in (names := dict.fromkeys(map(get_configured_name, nodes.values()))):
@@ -61,6 +61,6 @@ async def rotate_storage_token(connection: Connection, pool: PoolDirectory, name
     return version
 
 
-async def fetch_unused_token_version(connection: Connection) -> int:
+async def fetch_unused_token_version(connection: PoolClients) -> int:
     """Return a token version that no node has had, not even a removed one of the same name."""
     return (await connection.coordinator.get_status()).storage_version

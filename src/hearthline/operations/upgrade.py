@@ -14,7 +14,7 @@ from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
 from hearthline.operations.administration import Change, apply_assignments, list_changes
-from hearthline.operations.connection import Connection
+from hearthline.operations.connection import PoolClients
 from hearthline.operations.init import (
     FORECAST_ROUND_COUNT,
     fit_gradient_batch_count,
@@ -52,7 +52,7 @@ class UpgradeResult(msgspec.Struct, frozen=True):
 
 
 async def upgrade_pool(
-    connection: Connection,
+    connection: PoolClients,
     pool: PoolDirectory,
     assignments: Sequence[str] = (),
     report_line: Callable[[str], None] = lambda line: None,
@@ -79,7 +79,7 @@ async def upgrade_pool(
 
 
 async def _upgrade_version_2(
-    connection: Connection, pool: PoolDirectory, previous: Parameters
+    connection: PoolClients, pool: PoolDirectory, previous: Parameters
 ) -> None:
     """Log the upgrade, with the parameters that keep the pool's capacity and leave time free."""
     budget = math.ceil(previous.scoring.evaluation_budget * _EVALUATION_BUDGET_FACTOR)
@@ -99,7 +99,7 @@ async def _upgrade_version_2(
 
 
 async def _upgrade_version_1(
-    connection: Connection,
+    connection: PoolClients,
     pool: PoolDirectory,
     status: Status,
     assignments: Sequence[str],
@@ -164,7 +164,7 @@ def _fit_parameters(
 
 
 async def _calibrate_current_model(
-    connection: Connection,
+    connection: PoolClients,
     pool: PoolDirectory,
     parameters: Parameters,
     options: ModelOptions,

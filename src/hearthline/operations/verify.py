@@ -9,7 +9,7 @@ import msgspec
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.client.wire import BatchPurpose
-from hearthline.operations.connection import Connection, connect_pool
+from hearthline.operations.connection import PoolClients, connect_pool
 from hearthline.operations.recomputation import (
     MissingBlobError,
     fetch_recorded_blob,
@@ -52,7 +52,7 @@ class RoundVerifier:
     def __init__(
         self, info: PoolInfo, coordinator: CoordinatorClient, storage: StorageClient
     ) -> None:
-        self._connection = Connection(info, coordinator, storage)
+        self._connection = PoolClients(info, coordinator, storage)
         self._genesis = info.genesis
         self._genesis_json = info.genesis_json.encode()
         self._coordinator = coordinator

@@ -37,7 +37,7 @@ class Priority(IntEnum):
     OPERATOR = 4  # has shown a token; the only priority that outlasts its request
 
 
-class Connection(socket.socket):
+class AcceptedSocket(socket.socket):
     """An accepted socket that can be evicted."""
 
     priority: Priority | None = None  # None once it is evicted or closed
@@ -81,11 +81,11 @@ class Connection(socket.socket):
             self.priority = None
 
 
-_connections: dict[int, Connection] = {}  # by descriptor, of all listeners in this process
-_queues: list[OrderedDict[Connection, None]] = [OrderedDict() for _ in Priority]  # oldest first
+_connections: dict[int, AcceptedSocket] = {}  # by descriptor, of all listeners in this process
+_queues: list[OrderedDict[AcceptedSocket, None]] = [OrderedDict() for _ in Priority]  # oldest first
 
 
-def find_connection(transport: asyncio.BaseTransport | None) -> Connection | None:
+def find_connection(transport: asyncio.BaseTransport | None) -> AcceptedSocket | None:
     """Return the connection of `transport`, unless it is closed."""
     transport_socket = transport and transport.get_extra_info("socket")
     return _connections.get(transport_socket.fileno()) if transport_socket else None
@@ -141,7 +141,7 @@ def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
 def _register_connection(accepted: socket.socket, priority: Priority) -> socket.socket:
     if sys.platform == "linux":
         accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
-    connection = Connection(accepted.family, accepted.type, accepted.proto, accepted.detach())
+    connection = AcceptedSocket(accepted.family, accepted.type, accepted.proto, accepted.detach())
     connection.priority = connection.min_priority = priority
     _connections[connection.fileno()] = connection
     _queues[priority][connection] = None

@@ -17,7 +17,7 @@ from hearthline.validator.context import ValidatorContext
 MAX_KEPT_REPLAY_COUNT = 64  # for audits whose report missed the end of a round
 
 
-class Auditor:
+class AuditRunner:
     """Runs one replay at a time, and starts at most `replays_per_validator` in a round."""
 
     def __init__(self, context: ValidatorContext, *, is_exact: bool = True) -> None:

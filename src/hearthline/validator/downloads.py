@@ -27,10 +27,10 @@ class Downloads:
         self._buffers = buffers
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_DOWNLOADS)
 
-    async def fetch_blob(self, blob: BlobRef, *, is_popular: bool = False) -> Buffer:
+    async def fetch_blob(self, blob: BlobRef, *, is_relayed: bool = False) -> Buffer:
         """Download `blob` without keeping it."""
         return await _repeat_fetch(
-            blob, lambda: self._storage.fetch_blob(blob, is_popular=is_popular)
+            blob, lambda: self._storage.fetch_blob(blob, is_relayed=is_relayed)
         )
 
     async def fetch_part(self, blob: BlobRef, part: SumPart) -> Buffer:

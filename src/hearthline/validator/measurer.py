@@ -21,7 +21,7 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.executors import ScorerFactory
 from hearthline.validator.row_checks import RowChecks
-from hearthline.validator.threads import Priority
+from hearthline.validator.threads import JobPriority
 from hearthline.validator.usage import append_line
 
 
@@ -145,7 +145,7 @@ class Measurer:
         data = await self._fetch_file(update, is_high_priority=True)
         requests = [ScoringRequest(update.shard, np.frombuffer(data, np.uint8))]
         create_scorer, _ = await asyncio.shield(self._scorer)
-        async with self._context.threads.reserve_executor(Priority.VOTE) as executor:
+        async with self._context.threads.reserve_executor(JobPriority.VOTE) as executor:
             rows = await executor.call_with_scorer(
                 create_scorer, UpdateScorer.score_updates, requests
             )
@@ -154,8 +154,8 @@ class Measurer:
     async def check_rows(self, update: UpdateRevealed) -> Row:
         """Return the row check of `update`, ahead of the backlog."""
         create_scorer, _ = await asyncio.shield(self._scorer)
-        request = await self._prepare_request(update, Priority.VOTE)
-        async with self._context.threads.reserve_executor(Priority.VOTE) as executor:
+        request = await self._prepare_request(update, JobPriority.VOTE)
+        async with self._context.threads.reserve_executor(JobPriority.VOTE) as executor:
             return await executor.call_with_scorer(
                 create_scorer, UpdateScorer.check_update, request
             )
@@ -175,7 +175,9 @@ class Measurer:
             compute_preview=compute_preview if update.preview else None,
         )
 
-    async def _prepare_request(self, update: UpdateRevealed, priority: Priority) -> ScoringRequest:
+    async def _prepare_request(
+        self, update: UpdateRevealed, priority: JobPriority
+    ) -> ScoringRequest:
         data = await self._fetch_file(update, is_high_priority=True)
         check = await self._row_checks.prepare_check(update, data, priority)
         return ScoringRequest(update.shard, np.frombuffer(data, np.uint8), check)
@@ -191,7 +193,7 @@ class Measurer:
         if key in self._saved_rows:
             return self._saved_rows[key]
         async with self._request_slots:
-            request = await self._prepare_request(update, Priority.ARRIVAL)
+            request = await self._prepare_request(update, JobPriority.ARRIVAL)
             result: asyncio.Future[Row] = asyncio.Future()
             self._queue[update.update_index] = request, result
             self._group.create_task(self._score_batches())
@@ -207,7 +209,7 @@ class Measurer:
     async def _score_batches(self) -> None:
         """Score the oldest queued updates, which are chosen only when an executor is free."""
         while self._is_batch_due():
-            async with self._context.threads.reserve_executor(Priority.SLICE) as executor:
+            async with self._context.threads.reserve_executor(JobPriority.SLICE) as executor:
                 if not self._is_batch_due():
                     return
                 batch = [self._queue.pop(index) for index in list(self._queue)[: self._batch_size]]

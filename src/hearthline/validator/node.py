@@ -20,7 +20,7 @@ from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import Phase, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
-from hearthline.validator.auditor import Auditor
+from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
@@ -83,7 +83,7 @@ async def run_validator(
         recorder = UsageRecorder(context, application[METRICS_REGISTRY])
         if listen is not None:
             await stack.enter_async_context(serve_application(application, listen, None))
-        auditor = Auditor(context, is_exact=is_exact)
+        auditor = AuditRunner(context, is_exact=is_exact)
         stack.push_async_callback(auditor.close)
         await _serve_rounds(
             context, follower, recorder, functools.partial(round_class, context, auditor)

@@ -38,7 +38,7 @@ async def run_preflight(context: ValidatorContext) -> bool:
     await context.threads.run_job(compute_merged_loss, adapter, tokens)
     evaluation_ms = round(1000 * (time.monotonic() - started))
     started = time.monotonic()
-    await context.storage.fetch_blob(genesis.initial_model, is_popular=True)
+    await context.storage.fetch_blob(genesis.initial_model, is_relayed=True)
     download_s = time.monotonic() - started
     bytes_per_s = round(genesis.initial_model.size / download_s)
 

@@ -30,14 +30,14 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.tokens import Tokens
-from hearthline.validator.auditor import Auditor
+from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.buffers import BufferStore
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
 from hearthline.validator.row_checks import RowChecks
 from hearthline.validator.sums import SumComputer, SumValues, list_sum_nodes
-from hearthline.validator.threads import Priority
+from hearthline.validator.threads import JobPriority
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
@@ -52,7 +52,9 @@ _logger = logging.getLogger(__name__)
 class ValidatorRound:
     """Runs from the opening until the round is final."""
 
-    def __init__(self, context: ValidatorContext, auditor: Auditor, opening: RoundOpening) -> None:
+    def __init__(
+        self, context: ValidatorContext, auditor: AuditRunner, opening: RoundOpening
+    ) -> None:
         self.context = context
         self.opening = opening
         self.spec = context.pool.genesis.model
@@ -213,7 +215,7 @@ class ValidatorRound:
         return decode_held_out_batch(self.spec, self.opening.data, batch)
 
     async def _fetch_direction(self, mean: BlobRef) -> NDArray[np.int32]:
-        values = decode_mean(self.spec, await self.downloads.fetch_blob(mean, is_popular=True))
+        values = decode_mean(self.spec, await self.downloads.fetch_blob(mean, is_relayed=True))
         _, velocity = await self._call_once(self._fetch_model)
         momentum = self.opening.procedure.momentum
         return (await asyncio.to_thread(apply_momentum, values, velocity, momentum))[0]
@@ -230,9 +232,9 @@ class ValidatorRound:
                     apply_step, self.spec, adapter, direction, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
-        count, priority = len(threads.executors), Priority.VOTE
+        count, priority = len(threads.executors), JobPriority.VOTE
         if isinstance(task, tasks.StepTask) and not task.step:
-            priority = Priority.BASELINE
+            priority = JobPriority.BASELINE
             if not self._has_previews:  # each job merges the adapter, which is slow for a large one
                 count = max(count, len(tokens) // BASELINE_JOB_SIZE)
         parts = np.array_split(tokens, min(len(tokens), count))
@@ -284,7 +286,7 @@ class ValidatorRound:
             self._call_once(self._fetch_model),
             self.fetch_challenge(),
             self._call_once(self._fetch_batch, event.batch, 0),
-            self.downloads.fetch_blob(event.gradient, is_popular=True),
+            self.downloads.fetch_blob(event.gradient, is_relayed=True),
         )
         create_scorer = functools.partial(
             UpdateScorer,

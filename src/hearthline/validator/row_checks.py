@@ -20,7 +20,7 @@ from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.tokens import Tokens
 from hearthline.validator.buffers import BufferStore
 from hearthline.validator.context import ValidatorContext
-from hearthline.validator.threads import Priority
+from hearthline.validator.threads import JobPriority
 
 # Commitments whose declarations and rows are being fetched, or that wait for the model.
 CONCURRENT_COMMIT_COUNT = 16
@@ -57,7 +57,7 @@ class RowChecks:
         self._revealed_seeds.add(update.check_seed)
 
     async def prepare_check(
-        self, update: UpdateRevealed, data: Buffer, priority: Priority
+        self, update: UpdateRevealed, data: Buffer, priority: JobPriority
     ) -> CheckInputs | None:
         """Return the inputs of the row check of the file `data`; None if it selects no row."""
         (adapter, rules), seed = await self._fetch_inputs(), update.check_seed
@@ -102,7 +102,9 @@ class RowChecks:
             asyncio.Event(),
         )
         try:
-            async with self._context.threads.reserve_executor(Priority.PRECOMPUTATION) as executor:
+            async with self._context.threads.reserve_executor(
+                JobPriority.PRECOMPUTATION
+            ) as executor:
                 if seed in self._revealed_seeds:
                     return
                 self._precomputations[seed] = is_finished

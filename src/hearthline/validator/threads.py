@@ -20,7 +20,7 @@ ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
 
 
-class Priority(enum.IntEnum):
+class JobPriority(enum.IntEnum):
     """The order in which waiting jobs get an executor."""
 
     VOTE = 0
@@ -55,7 +55,7 @@ class ModelThreads:
             self.executors = [ModelExecutor(network, thread_count)]
         self._network = network
         self._idle_executors = list(self.executors)
-        self._waiters: list[tuple[Priority, int, asyncio.Future[ModelExecutor]]] = []  # a heap
+        self._waiters: list[tuple[JobPriority, int, asyncio.Future[ModelExecutor]]] = []  # a heap
         self._sequence_numbers = itertools.count()
         weights = itertools.chain(network.model.parameters(), network.model.buffers())
         self._replay_network = copy.deepcopy(network, {id(tensor): tensor for tensor in weights})
@@ -102,7 +102,7 @@ class ModelThreads:
             self.change_pause_count(-1)
 
     @contextlib.asynccontextmanager
-    async def reserve_executor(self, priority: Priority) -> AsyncIterator[ModelExecutor]:
+    async def reserve_executor(self, priority: JobPriority) -> AsyncIterator[ModelExecutor]:
         """Wait for an executor, behind the earlier callers with the same or a higher `priority`."""
         waiter: asyncio.Future[ModelExecutor] = asyncio.get_running_loop().create_future()
         heapq.heappush(self._waiters, (priority, next(self._sequence_numbers), waiter))
@@ -119,7 +119,7 @@ class ModelThreads:
         self,
         function: Callable[[Network, *ArgumentTs], ResultT],
         *arguments: *ArgumentTs,
-        priority: Priority = Priority.VOTE,
+        priority: JobPriority = JobPriority.VOTE,
     ) -> ResultT:
         """Call the picklable `function` with a network, by default ahead of the backlog."""
         async with self.reserve_executor(priority) as executor:

@@ -17,7 +17,7 @@ from hearthline.protocol.committees.votes import Row, split_sketches
 from hearthline.protocol.crypto import PublicKey, derive_seed, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import RoundOpening
-from hearthline.validator.auditor import Auditor
+from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.round import ValidatorRound
 
@@ -29,7 +29,9 @@ class ColludingRound(ValidatorRound):
     pool_secret: ClassVar[bytes] = b""  # without it, a member does not know the others' committees
     _sent_reports: ClassVar[deque[Report]] = deque(maxlen=4)
 
-    def __init__(self, context: ValidatorContext, auditor: Auditor, opening: RoundOpening) -> None:
+    def __init__(
+        self, context: ValidatorContext, auditor: AuditRunner, opening: RoundOpening
+    ) -> None:
         super().__init__(context, auditor, opening)
         self._index = opening.validators.index(context.key)
         round_seed = derive_seed(self.pool_secret, "round", opening.round_number)

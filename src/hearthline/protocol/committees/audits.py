@@ -33,7 +33,7 @@ from hearthline.protocol.committees.votes import (
     VoteSpec,
     build_sketch_comparator,
     compute_median,
-    compute_penalty_lead,
+    compute_penalty_margin,
     split_sketches,
 )
 from hearthline.protocol.crypto import PublicKey, Seed
@@ -50,15 +50,15 @@ MAX_QUEUE_LENGTH = 2
 _SLASHING_RANGE = (0.1, 0.5)
 
 
-def compute_failure_lead(parameters: Parameters) -> int:
-    """Return the lead of matching replays that a failure needs."""
+def compute_failure_margin(parameters: Parameters) -> int:
+    """Return the margin of matching replays that a failure needs."""
     return max(parameters.first_audit_size, parameters.audit_size) + FAILURE_EXTRA_LEAD
 
 
-def compute_audits_per_round(parameters: Parameters, validator_count: int, lead: int) -> int:
-    """Return how many audits that need `lead` a round ends, if every auditor answers."""
+def compute_audits_per_round(parameters: Parameters, validator_count: int, margin: int) -> int:
+    """Return how many audits that need `margin` a round ends, if every auditor answers."""
     budget = parameters.replays_per_validator * validator_count
-    return max(1, budget // min(lead, validator_count // 2 + 1))
+    return max(1, budget // min(margin, validator_count // 2 + 1))
 
 
 @functools.lru_cache(maxsize=4096)  # finality repeats the comparison that ended each audit
@@ -160,25 +160,25 @@ class Audit(Vote):
         return self.result is not None or (is_overdue and not has_new_report)
 
     def get_max_draw_count(self) -> int:
-        """Allow for the lead of a failure, however small `jury_size` is."""
+        """Allow for the margin of a failure, however small `jury_size` is."""
         parameters = self.registry.parameters
-        return max(parameters.jury_size, 4 * compute_failure_lead(parameters))
+        return max(parameters.jury_size, 4 * compute_failure_margin(parameters))
 
-    def get_required_lead(self, cluster: list[int]) -> int:
-        """Return the requested lead for an undisputed pass, and a larger one otherwise.
+    def get_required_margin(self, cluster: list[int]) -> int:
+        """Return the requested margin for an undisputed pass, and a larger one otherwise.
 
-        An in-round audit always gets the lead of a failure: its update may be revealed last.
+        An in-round audit always gets the margin of a failure: its update may be revealed last.
         """
         parameters, rows = self.registry.parameters, [self.rows[item] for item in cluster]
-        lead = compute_failure_lead(parameters)
+        margin = compute_failure_margin(parameters)
         if self.has_dissent(cluster):
-            return max(lead, compute_penalty_lead(parameters.jury_size))
+            return max(margin, compute_penalty_margin(parameters.jury_size))
         if self.request is None:
-            return lead
+            return margin
         rows += [compute_median(rows)] if rows else []
         sketch = self.request.target.sketch
         is_passed = all(is_replay_matching(self._tolerance, row, sketch) for row in set(rows))
-        return self.request.auditor_count if is_passed else lead
+        return self.request.auditor_count if is_passed else margin
 
     def build_result(self, sketch: bytes) -> AuditResult | None:
         """Return the result for the update with `sketch`, if the replays are conclusive."""
@@ -264,9 +264,12 @@ class Audits:
         if not self._unstarted_audits or not self._unstarted_audits[0].has_budget:
             return
         lengths = Counter(validator for audit in self._open_audits for validator in audit.awaited)
-        # The queues of absent validators never shrink, so only half of all must have room.
-        rooms = sorted(MAX_QUEUE_LENGTH - lengths[index] for index in range(len(registry.keys)))
-        end_count = self._budget.used_count + rooms[len(rooms) // 2] * len(rooms)
+        # The queues of absent validators never shrink, so only half of all must have free slots.
+        free_slot_counts = sorted(
+            MAX_QUEUE_LENGTH - lengths[index] for index in range(len(registry.keys))
+        )
+        median_count = free_slot_counts[len(registry.keys) // 2]
+        end_count = self._budget.used_count + median_count * len(registry.keys)
         # An absent auditor of a carried audit needs two replacements.
         carried_count = sum(audit.is_carried for audit in self._open_audits)
         end_count = min(end_count, self._budget.total_count - 2 * carried_count)
@@ -328,14 +331,14 @@ class Audits:
         self._unstarted_audits.clear()
         return True
 
-    def _count_replays(self, lead: int) -> int:
-        return min(lead, len(self._registry.keys) // 2 + 1)
+    def _count_replays(self, margin: int) -> int:
+        return min(margin, len(self._registry.keys) // 2 + 1)
 
     def _count_in_round_replays(self, commit_count: int) -> int:
         """Return the replays that audit `commit_count` updates, or 0 if they would not fit."""
         registry, parameters = self._registry, self._registry.parameters
         procedure = registry.opening.procedure
-        count = commit_count * self._count_replays(compute_failure_lead(parameters))
+        count = commit_count * self._count_replays(compute_failure_margin(parameters))
         token_count = count_replay_tokens(registry.spec, procedure.shard_sequence_count)
         work_ms = registry.costs.estimate_compute_ms(-(-count // len(registry.keys)) * token_count)
         limit = self._budget.total_count * IN_ROUND_BUDGET_PERCENT // 100

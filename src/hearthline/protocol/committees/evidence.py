@@ -234,11 +234,11 @@ class _EvidenceChecker:
         indexes, checker = review.update_indexes, review.checker
         task_type = MeasureTask if checker is None else RowTask
         input_digest = self._compute_input_digest(task_type, self._list_updates(indexes), checker)
-        lead = reviews.compute_review_lead(self._parameters, review.answers.draw_count)
-        drawn = self._list_committee(review, reviews.compute_review_lead(self._parameters))
+        margin = reviews.compute_review_margin(self._parameters, review.answers.draw_count)
+        drawn = self._list_committee(review, reviews.compute_review_margin(self._parameters))
         shape = (len(indexes), len(reviews.get_tolerance(self._rules, checker)))
         reports = self._decode_reports(review.answers, drawn, lambda _: input_digest, shape)
-        count = min(self._majority, (len(set(drawn) - self._suspended) + lead + 1) // 2)
+        count = min(self._majority, (len(set(drawn) - self._suspended) + margin + 1) // 2)
         _require(len(reports) >= count, f"{len(reports)} validators signed, expected {count}")
         for index, row in zip(indexes, compute_medians(reports.values()).tolist(), strict=True):
             _require((checker, index) not in self._reviewed_rows, f"update {index} has two")
@@ -341,8 +341,9 @@ class _EvidenceChecker:
         changes = (1 if item in signers else -(item not in self._suspended) for item in order)
         # An inconclusive vote ends with a majority of `jury_size` draws.
         is_decided = len(signers) >= self._majority or any(
-            lead >= (1 if count >= self._parameters.jury_size else self._parameters.committee_size)
-            for count, lead in enumerate(itertools.accumulate(changes), 1)
+            margin
+            >= (1 if count >= self._parameters.jury_size else self._parameters.committee_size)
+            for count, margin in enumerate(itertools.accumulate(changes), 1)
         )
         _require(is_decided, "too few of the drawn validators signed an upload")
 
@@ -376,10 +377,12 @@ class _EvidenceChecker:
             target = result.target
             name = f"the audit of {target.shard.worker} in round {target.round_number}"
             count, row = self._replays.pop((target.round_number, target.shard), (0, []))
-            lead = audits.compute_failure_lead(parameters)
+            margin = audits.compute_failure_margin(parameters)
             if result.is_passed and target.round_number < self._opening.round_number:
-                lead = min(parameters.audit_size, parameters.first_audit_size)
-            _require(count >= min(lead, self._majority), f"{name} has only {count} signed replays")
+                margin = min(parameters.audit_size, parameters.first_audit_size)
+            _require(
+                count >= min(margin, self._majority), f"{name} has only {count} signed replays"
+            )
             tolerance = (
                 parameters.audit_tolerance if result.tolerance is UNSET else result.tolerance
             )

@@ -16,7 +16,7 @@ from hearthline.protocol.committees.votes import (
     Vote,
     VoteSpec,
     build_sketch_comparator,
-    compute_penalty_lead,
+    compute_penalty_margin,
     join_sketches,
 )
 from hearthline.protocol.crypto import Signed
@@ -42,11 +42,11 @@ class GradientVote(Vote):
         self._task = GradientTask(self.task_id, batch_index, batch)
         self.draw_missing(len(registry.keys))
 
-    def get_required_lead(self, cluster: list[int]) -> int:
+    def get_required_margin(self, cluster: list[int]) -> int:
         """Return `committee_size`, or more if the result would penalize a validator."""
         parameters = self.registry.parameters
-        lead = compute_penalty_lead(parameters.jury_size) if self.has_dissent(cluster) else 0
-        return max(parameters.committee_size, lead)
+        margin = compute_penalty_margin(parameters.jury_size) if self.has_dissent(cluster) else 0
+        return max(parameters.committee_size, margin)
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept the claim of an int16 vector."""

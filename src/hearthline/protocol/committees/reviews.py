@@ -27,12 +27,13 @@ from hearthline.protocol.committees.votes import (
     VoteResult,
     VoteSpec,
     build_comparator,
-    compute_penalty_lead,
+    compute_penalty_margin,
 )
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringRules
 
-_DRAWS_PER_LEAD = 4  # colluders are a majority of that many draws as rarely as they reach the lead
+# Colluders are a majority of that many draws as rarely as they reach the margin.
+_DRAWS_PER_MARGIN = 4
 
 
 def get_tolerance(rules: ScoringRules, checker: int | None) -> Row:
@@ -40,10 +41,10 @@ def get_tolerance(rules: ScoringRules, checker: int | None) -> Row:
     return rules.tolerance if checker is None else rules.row_tolerance
 
 
-def compute_review_lead(parameters: Parameters, draw_count: int = 0) -> int:
-    """Return the lead that decides a row of a review with `draw_count` draws."""
-    lead = max(parameters.committee_size, compute_penalty_lead(parameters.jury_size))
-    return lead if draw_count < _DRAWS_PER_LEAD * lead else 1
+def compute_review_margin(parameters: Parameters, draw_count: int = 0) -> int:
+    """Return the margin that decides a row of a review with `draw_count` draws."""
+    margin = max(parameters.committee_size, compute_penalty_margin(parameters.jury_size))
+    return margin if draw_count < _DRAWS_PER_MARGIN * margin else 1
 
 
 def build_update_vote_spec(
@@ -84,7 +85,7 @@ class Review(Vote):
         super().__init__(context.registry, order, build_update_vote_spec(context, updates, checker))
         # A small review gets the measurements of a dispute, so that absence does not delay it.
         spare_count = parameters.jury_size // len(updates) if checker is None else 0
-        self.extend_draws(max(compute_review_lead(parameters), spare_count))
+        self.extend_draws(max(compute_review_margin(parameters), spare_count))
 
     def get_row(self, update_index: int) -> Row | None:
         """Return the median for an update, once the review has ended."""
@@ -94,11 +95,11 @@ class Review(Vote):
 
     def get_max_draw_count(self) -> int:
         """Return the draws from which a majority decides a row."""
-        return _DRAWS_PER_LEAD * compute_review_lead(self.registry.parameters)
+        return _DRAWS_PER_MARGIN * compute_review_margin(self.registry.parameters)
 
-    def get_required_lead(self, cluster: list[int]) -> int:
-        """Return the lead for the draws so far."""
-        return compute_review_lead(self.registry.parameters, self.draw_count)
+    def get_required_margin(self, cluster: list[int]) -> int:
+        """Return the margin for the draws so far."""
+        return compute_review_margin(self.registry.parameters, self.draw_count)
 
     def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
         """Keep the answer. Rows are matched separately."""

@@ -1,9 +1,10 @@
 """Votes on one row of numbers: disputes, losses, gradients and audits.
 
-A vote is decided by matching answers that outnumber all its other assignees by a required lead,
+A vote is decided by matching answers that outnumber all its other assignees by a required margin,
 or that are a majority of the pool. An assignee without an answer counts against them, so no
 timing and no number of further draws helps colluders: with a share p of the validators, they ever
-lead by n with probability at most (p / (1 - p)) ** n.
+reach a margin of n with probability at most (p / (1 - p)) ** n.
+docs/protocol.md calls the margin a lead.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
@@ -111,7 +112,7 @@ class VoteSpec:
 
 
 class Vote(OpenTask):
-    """A vote that needs a lead of 1: a majority of its assignees."""
+    """A vote that needs a margin of 1: a majority of its assignees."""
 
     def __init__(self, registry: TaskRegistry, order: Iterator[int], vote_spec: VoteSpec) -> None:
         super().__init__(registry, order)
@@ -155,16 +156,16 @@ class Vote(OpenTask):
     def _count_missing_matches(self, cluster: list[int], absent: Set[int]) -> int:
         registry = self.registry
         match_count = len(cluster) + len(self.awaited - absent)
-        lead = 2 * match_count - len(self.assigned_ms.keys() - registry.suspended)
+        margin = 2 * match_count - len(self.assigned_ms.keys() - registry.suspended)
         majority = (len(registry.keys) - len(registry.suspended)) // 2 + 1
-        return max(0, min(self.get_required_lead(cluster) - lead, majority - match_count))
+        return max(0, min(self.get_required_margin(cluster) - margin, majority - match_count))
 
     def get_max_draw_count(self) -> int:
         """Return the draws after which a split vote is inconclusive."""
         return self.registry.parameters.jury_size
 
-    def get_required_lead(self, cluster: list[int]) -> int:
-        """Return the lead with which the matching answers of `cluster` decide the vote."""
+    def get_required_margin(self, cluster: list[int]) -> int:
+        """Return the margin with which the matching answers of `cluster` decide the vote."""
         return 1
 
     def has_dissent(self, cluster: list[int]) -> bool:
@@ -268,6 +269,6 @@ def open_majority_vote(registry: TaskRegistry, order: Iterator[int], vote_spec: 
     return vote
 
 
-def compute_penalty_lead(jury_size: int) -> int:
-    """Return the lead that 15% colluders reach about as rarely as a majority of `jury_size`."""
+def compute_penalty_margin(jury_size: int) -> int:
+    """Return the margin that 15% colluders reach about as rarely as a majority of `jury_size`."""
     return jury_size // 4 + 1
