@@ -6,12 +6,13 @@ from msgspec.structs import replace
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
+from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import precomputation, tasks
-from hearthline.protocol.committees.costs import compute_row_gradients_size
+from hearthline.protocol.committees.costs import compute_row_gradients_size, count_replay_tokens
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.scoring.rules import compute_rules
-from tests.support.committees import finish_round, list_events, run_until
+from tests.support.committees import finish_round, list_events, predict_draws, run_until
 from tests.support.simulation import build_parameters, create_pool, open_machine
 
 WORKERS = world.build_keys("worker", 60)
@@ -69,3 +70,25 @@ def test_grace_shrinks_only_for_gradients_that_the_slowest_member_has(monkeypatc
     precomputed_ms, unfinished_ms = run_slowest_members(300_000), run_slowest_members(20_000)
     monkeypatch.setattr(precomputation, "MAX_PRECOMPUTED_SIZE", 0)
     assert 2 * precomputed_ms < unfinished_ms == run_slowest_members(300_000)
+
+
+def test_four_colluders_cannot_confirm_false_rows_while_honest_members_compute_whole_rows():
+    scoring, workers = ScoringConfig(evaluation_budget=8), world.build_keys("worker", 350)
+    durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
+    pool = create_pool(13, seats_per_validator=1, scoring=scoring, **durations_ms)
+    members = predict_draws(pool, len(workers)).committees[0]
+    colluders = frozenset(pool.validator_keys[index] for index in members[:4])
+    pool.coalition = Coalition("accuse_workers", colluders, frozenset())
+    pool.start_round(workers, unrevealed=set(workers[30:]))
+    for key in colluders:
+        pool.validators[key].thread._ms_per_unit = 0
+    committees = pool.machine.committees
+    leaves = committees.attempt.waves.leaves
+    run_until(pool, lambda: leaves and leaves[0].confirmations)
+    updates = leaves[0].confirmations[0].updates
+    assert len(updates) == 30 and all(update.has_whole_row for update in updates)
+    token_count = count_replay_tokens(world.SPEC, len(updates))
+    pool.offline = set(pool.validator_keys) - colluders
+    record = pool.run_until_final(committees.registry.costs.estimate_compute_ms(token_count))
+    pool.offline = set()
+    assert not any(update.has_false_row for update in (record or finish_round(pool)).body.updates)

@@ -67,13 +67,16 @@ class AttemptContext:
         self._slice_ms = registry.costs.estimate_compute_ms(self.rules.tokens_per_update)
         self._row_ms = registry.costs.estimate_compute_ms(count_replay_tokens(registry.spec, 1))
 
+    def estimate_measure_ms(self, update: RevealedUpdate) -> int:
+        """Return the model time of `update`'s slice and row check, without precomputation."""
+        return self._slice_ms + self._row_ms if update.has_whole_row else self.measure_ms
+
     def add_arrival(self, validator: int, update: RevealedUpdate) -> None:
         """Add the work on a revealed update to the backlog of `validator`."""
-        compute_ms = self.measure_ms
-        if update.has_whole_row:
-            compute_ms = self._slice_ms + self._row_ms
-        elif self.precomputation.record_arrival(validator, update.update_index, self.backlog):
-            compute_ms = self._slice_ms
+        is_precomputed = not update.has_whole_row and self.precomputation.record_arrival(
+            validator, update.update_index, self.backlog
+        )
+        compute_ms = self._slice_ms if is_precomputed else self.estimate_measure_ms(update)
         self.backlog.add_work(validator, self.registry.clock_ms, self.read_ms, compute_ms)
 
     def estimate_report_ms(self, validator: int) -> int:

@@ -81,7 +81,8 @@ class Confirmation(Agreement):
         A validator that has reported on the leaf has its updates, and no backlog ahead of them.
         """
         context, leaf, clock_ms = self._context, self._leaf, self.registry.clock_ms
-        work_ms = context.measure_ms + (0 if validator in leaf.due_ms else context.read_ms)
+        work_ms = sum(map(context.estimate_measure_ms, self.updates))
+        work_ms += 0 if validator in leaf.due_ms else len(self.updates) * context.read_ms
         assert self.checker is not None and self.progress.start_ms is not None
         latency_ms = leaf.answered_ms[self.checker] - self.progress.start_ms
         latency_ms = min(latency_ms, self.registry.parameters.task_timeout_ms)
@@ -89,7 +90,7 @@ class Confirmation(Agreement):
             validator in leaf.reports and self.registry.opening.protocol_rules.locks_on_prefix
         )
         start_ms = max(clock_ms + latency_ms, 0 if is_ready else leaf.due_ms.get(validator, 0))
-        return start_ms + len(self.updates) * work_ms
+        return start_ms + work_ms
 
 
 class Leaf(Agreement):
