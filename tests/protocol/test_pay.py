@@ -240,3 +240,17 @@ def test_exports_of_lost_rounds_count_as_spent_even_if_their_pay_is_forfeited():
     assert machine.get_status().spent_amount == expected_amount
     study.run_remaining_audits()
     assert machine.get_status().spent_amount >= expected_amount
+
+
+def test_exports_of_lost_rounds_may_have_paid_the_reserved_refunds():
+    study = create_study(round_reward=10**6)
+    pool = study.pool
+    while not pool.machine.pool.vesting.refunds.reserved_amount:
+        study.run_round(HONEST_WORKS | FALSE_WORKS)
+    state = decode_state(pool.machine.get_checkpoint())
+    paid_round = state.next_round_number
+    state.process_operator_entry(entries.SkipRounds(paid_round + 5))
+    state.final_round_number = paid_round + 5
+    expected_amount = state.progress.spent_amount + 10**6 + state.vesting.refunds.reserved_amount
+    assert not state.process_operator_entry(entries.RecordSettlement(1, paid_round, is_paid=True))
+    assert state.progress.spent_amount == expected_amount

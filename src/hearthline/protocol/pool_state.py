@@ -227,6 +227,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             if first <= paid_round <= last:
                 progress, accounts = self.progress, self.vesting.accounts
                 progress.spent_amount += (paid_round - first + 1) * self.parameters.round_reward
+                progress.spent_amount += progress.reserved_amount  # they may have refunded it
                 progress.prepaid_amounts = {key: item.amount for key, item in accounts.items()}
 
     def _upgrade_protocol(
