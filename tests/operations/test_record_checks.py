@@ -94,6 +94,7 @@ def test_header_needs_the_signature_of_the_pool(history):
         ("body.updates", lambda updates: updates * 2, "more than one commitment"),
         ("updates.1.commit.body.sequence_count", 9, "signature is invalid"),
         ("updates.1.reveal.digest", OTHER_DIGEST, "does not match the commitment"),
+        ("updates.1.reveal.declarations_digest", OTHER_DIGEST, "declarations_digest is"),
         ("updates.1.reveal", None, "exactly if it has a reveal"),
         ("updates.1.arrival_ms", 10**9, "but the deadline was"),
         ("updates.1.credit", 1, "credit is 1"),

@@ -163,6 +163,8 @@ def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult
     commitment = compute_commitment(pool_id, opening.model.digest, commit.key, update.reveal)
     if commit.body.commitment != commitment:
         yield "the reveal does not match the commitment"
+    digests = (update.reveal.declarations_digest, commit.body.declarations_digest)
+    yield from compare_values("the reveal's declarations_digest", *digests)
     deadline_ms = record.header.deadlines.reveal_deadline_ms
     if update.arrival_ms is None or update.arrival_ms > deadline_ms:
         yield f"the reveal arrived at {update.arrival_ms} ms, but the deadline was {deadline_ms}"
