@@ -1,7 +1,9 @@
 from devtools.simulation import world
 from hearthline.coordinator.alerts import list_errors
 from hearthline.protocol import entries
-from tests.support.simulation import create_pool
+from hearthline.protocol.committees.entries import AddAssignees
+from tests.support.committees import run_until
+from tests.support.simulation import apply_entry, create_pool
 
 
 def collect_errors(pool):
@@ -24,3 +26,18 @@ def test_stalled_round_is_reported_before_it_is_overdue():
     pool.is_entry_lost = lambda entry: isinstance(entry, entries.ReportEntry)
     assert "Round 1 is delayed" in collect_errors(pool)[0]
     assert not pool.machine.get_status().is_overdue
+
+
+def test_delayed_round_names_no_backup_that_has_just_been_drawn():
+    pool = create_pool(20)
+    pool.start_round(world.build_keys("worker", 1))
+    machine = pool.machine
+    run_until(pool, lambda: machine.time_ms > machine.get_status().reveal_deadline_ms - 300)
+    pool.offline = set(pool.validator_keys)
+    pool.is_entry_lost = lambda entry: isinstance(entry, AddAssignees)
+    run_until(pool, lambda: list(list_errors(machine, machine.get_status())))
+    (leaf,) = machine.committees.attempt.waves.leaves
+    expected = list(list_errors(machine, machine.get_status()))[1]
+    apply_entry(machine, AddAssignees(1, leaf.task_id, 20))
+    assert len(leaf.awaited) == 20 and "validators have not answered" in expected
+    assert list(list_errors(machine, machine.get_status()))[1] == expected

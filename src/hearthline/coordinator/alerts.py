@@ -78,12 +78,19 @@ def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
 
 
 def _list_awaited_validators(registry: TaskRegistry, phase: Phase) -> list[PublicKey]:
-    """Return who has not answered at all or, after the seal, owes an answer to the round.
+    """Return who has not answered at all or, after the seal, has owed an answer for the delay.
 
-    Auditors stay secret, because an audit can outlast the round.
+    Auditors stay secret, because an audit can outlast the round. So do recent assignees, which
+    colluders could otherwise flood before they answer.
     """
     tasks = registry.open_tasks.values() if phase in (Phase.SCORE, Phase.MERGE) else ()
-    awaited = {index for task in tasks if not isinstance(task, Audit) for index in task.awaited}
+    before_ms = registry.clock_ms - _DELAY_TIMEOUT_COUNT * registry.parameters.task_timeout_ms
+    awaited = {
+        index
+        for task in tasks
+        for index in task.awaited
+        if task.assigned_ms[index] <= before_ms and not isinstance(task, Audit)
+    }
     return [
         key
         for index, key in enumerate(registry.keys)
