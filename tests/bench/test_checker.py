@@ -78,7 +78,7 @@ def test_corrupted_event_breaks_one_rule(expected_rule, kind, selector, changes)
     [
         ("P4/partial-round", {"reveal_count": 8}),
         ("P4/partial-round", {"worker_reward": 5 * REWARD}),
-        ("disputes/too-many-juries", {"jury_count": 3}),
+        ("disputes/too-many-juries", {"jury_count": 2}),
     ],
 )
 def test_corrupted_header_breaks_rule(expected_rule, changes):

@@ -1,5 +1,4 @@
 import asyncio
-import json
 import random
 import re
 from collections import Counter
@@ -18,6 +17,7 @@ from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import Refusal
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import LeaveRequest, PayoutAddress, Reservation
+from tests.support.fuzzing import INVALID_VALUES, generate_bodies
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import (
     VERSION_HEADERS,
@@ -27,10 +27,6 @@ from tests.support.synthetic_pool import (
 )
 
 ENTRY_COUNT = "hearthline_log_entries_total"
-INVALID_VALUES = [
-    *(None, True, -1, 2**53 + 1, 2**64, 10**400, 1.5, float("nan"), [], {}, [[[]]]),
-    *("", "\x00", "\ud800", "\u00e9", "A" * 64, "0" * 64, "0" * 64 + "\n", "x" * 2000, "../secret"),
-]
 
 
 async def send_bytes(cluster, method, path, body=None, token=None):
@@ -42,26 +38,6 @@ async def send_bytes(cluster, method, path, body=None, token=None):
         data = await response.read()
     assert response.status != 500, (path, body)
     return "ok" if response.ok else msgspec.json.decode(data, type=Refusal).code
-
-
-def mutate_value(value, rng):
-    if not (isinstance(value, dict | list) and value) or rng.random() < 0.1:
-        return rng.choice(INVALID_VALUES)
-    key = rng.choice(list(value) if isinstance(value, dict) else range(len(value)))
-    value[key] = mutate_value(value[key], rng)
-    if rng.random() < 0.1:
-        del value[key]
-    return value
-
-
-def generate_bodies(message, rng):
-    data = msgspec.json.encode(message)
-    yield from (b"", b"[" * 4000, b'{"unknown":' + b"[" * 3000, b"\xff\xfe" + data, data + data)
-    for _ in range(80):
-        index = rng.randrange(len(data))
-        yield data[:index]
-        yield data[:index] + rng.randbytes(rng.randrange(4)) + data[index + 1 :]
-        yield json.dumps(mutate_value(json.loads(data), rng)).encode()
 
 
 async def test_fuzzed_bodies_never_cause_a_server_error(cluster):

@@ -13,7 +13,8 @@ from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.pay import iterate_paid_answers
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.committees.records import Evidence
+from hearthline.protocol.scoring.measurements import Measurement, ScoringConfig
 from tests.support.committees import predict_draws, run_hostile_round, run_round, split_results
 from tests.support.simulation import create_pool
 
@@ -163,3 +164,21 @@ def test_record_needs_the_signed_review_of_each_conflict(report_count):
         pool.machine.pool_id, pool.machine.spec, replace(record, body=body)
     )
     assert any("conflict" in problem for problem in problems)
+
+
+def test_colluders_lose_pay_by_causing_reviews(monkeypatch):
+    monkeypatch.setitem(STRATEGIES, "honest", lambda assignment: HONEST)
+
+    def count_pay_units(strategy):
+        pool = create_pool(60, seats_per_validator=2, scoring=ScoringConfig(evaluation_budget=10))
+        record = run_hostile_round(pool, strategy, 1000, paused_share=0, has_workers=False)
+        body = record.body
+        evidence = Evidence(
+            leaves=body.evidence.leaves,
+            reviews=body.evidence.reviews,
+            whole_row_indexes=body.evidence.whole_row_indexes,
+        )
+        answers = iterate_paid_answers(world.SPEC, body.opening, body.challenge.rules, evidence)
+        return sum(units for item, units in answers if item.key in pool.coalition.validator_keys)
+
+    assert count_pay_units("avoid_slashing") < count_pay_units("honest")

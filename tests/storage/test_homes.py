@@ -1,6 +1,7 @@
 """Workers that spend a round at their home storage node."""
 
 import asyncio
+import random
 
 import msgspec
 import pytest
@@ -18,6 +19,7 @@ from hearthline.protocol.entries import SetParameters, SetPaused, SetStorageNode
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import compute_commitment
 from hearthline.worker.submission import sign_submission
+from tests.support.fuzzing import generate_bodies
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import PARAMETERS
 
@@ -100,6 +102,18 @@ async def test_declarations_are_stored_only_once_for_a_key_with_a_slot(cluster):
     assert await get_refusal_code(home.submit_commit(request)) == "commit_conflict"
     assert len(list_declaration_holders(cluster, first)) >= 2
     assert not list_declaration_holders(cluster, second)
+
+
+async def test_fuzzed_commits_never_cause_a_server_error(single_node_cluster):
+    cluster, home = single_node_cluster, await single_node_cluster.create_home()
+    await open_round(cluster, home)
+    messages, _ = await reserve_submission(cluster, home)
+    url, statuses = f"{cluster.client.urls['storage-0']}/v1/commits", []
+    for body in generate_bodies(messages.commit_request, random.Random(0)):
+        async with cluster.session.post(url, data=body) as response:
+            statuses.append(response.status)
+    assert max(statuses) < 500 and statuses.count(400) > len(statuses) / 2
+    await home.submit_commit(messages.commit_request)
 
 
 async def test_commit_without_durable_declarations_is_not_logged(cluster):

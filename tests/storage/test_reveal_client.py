@@ -84,13 +84,15 @@ async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator()
 
 
 @pytest.mark.parametrize("is_connected", [True, False], ids=["overload", "log-outage"])
-async def test_client_does_not_repeat_an_upload_while_all_nodes_are_slow(is_connected):
+async def test_client_neither_repeats_nor_floods_an_upload_while_all_nodes_are_slow(is_connected):
+    start_s = time.monotonic()
     names = await upload_to_two_nodes(
         lambda name, count: UploadState(SIZE, True, is_connected),
         lambda name, upload_names, count: count >= 4,
         deadline_s=600,
     )
     assert names == ["a"]
+    assert time.monotonic() - start_s > 3 * storage_reveals.MIN_PROBE_INTERVAL_S  # for 4 probes
 
 
 async def test_client_with_a_slow_uplink_compares_one_other_node_and_stays():

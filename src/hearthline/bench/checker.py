@@ -154,13 +154,14 @@ def _check_totals(history: History, final: FinalRound) -> Iterator[Violation]:
 
 def _check_disputes(history: History, final: FinalRound) -> Iterator[Violation]:
     """Honest validators are never convicted, and each jury costs a colluder its pay or stake."""
-    for outcome in history.select_events(ValidatorOutcome, final.header.round_number):
+    outcomes = history.select_events(ValidatorOutcome, final.header.round_number)
+    for outcome in outcomes:
         is_honest = outcome.validator_index < history.plan.honest_validator_count
         if is_honest and (outcome.suspension_reason or outcome.slashed):
             message = f"honest validator {outcome.validator_index}: {outcome.suspension_reason}"
             yield Violation("disputes/honest-convicted", message)
     colluder_count = history.plan.scenario.colluder_count
-    if final.header.jury_count > 2 * colluder_count:
+    if final.header.jury_count > colluder_count + sum(bool(item.slashed) for item in outcomes):
         message = f"{final.header.jury_count} juries for {colluder_count} colluders"
         yield Violation("disputes/too-many-juries", message)
 
