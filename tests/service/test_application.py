@@ -121,7 +121,7 @@ async def test_incomplete_bodies_share_a_memory_limit(port, monkeypatch):
 
 @pytest.mark.parametrize("data", [b"", b"GET /healthz HTTP/1.1\r\nHost:"])
 async def test_connection_without_a_complete_first_request_is_closed(monkeypatch, data):
-    monkeypatch.setattr("hearthline.service.application._KEEPALIVE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("hearthline.service.application.KEEPALIVE_TIMEOUT_S", 0.5)
     async with serve_application(create_application("test"), "127.0.0.1:0") as port:
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         writer.write(data)

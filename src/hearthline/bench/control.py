@@ -12,6 +12,12 @@ from typing import Literal
 import msgspec
 
 from hearthline.bench.plan import REFERENCE_COUNT, MachineContext
+from hearthline.bench.timing import (
+    COMMIT_MARGIN_MS,
+    COORDINATOR_LINGER_S,
+    NOTICE_INTERVAL_S,
+    POLL_INTERVAL_S,
+)
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
@@ -32,10 +38,6 @@ Barrier = Literal["ready", "finished"]
 
 _TRAINING_TIME_FACTOR = 1.4
 _REPLAY_TIME_SHARE = 0.6  # of a key's training and update file
-_COMMIT_MARGIN_MS = 3000
-_POLL_INTERVAL_S = 0.5
-_NOTICE_INTERVAL_S = 15.0
-_COORDINATOR_LINGER_S = 5.0  # in which the other machines read the last barrier
 
 
 class RunControl:
@@ -59,13 +61,13 @@ class RunControl:
 
     async def wait_for_barrier(self, barrier: Barrier) -> list[int]:
         """Wait until every machine has reached `barrier`, and return their values."""
-        values, notice_time_s = [], time.monotonic() + _NOTICE_INTERVAL_S
+        values, notice_time_s = [], time.monotonic() + NOTICE_INTERVAL_S
         for index in range(len(self._plan.machines)):
             while (value := await self._read_barrier(barrier, index)) is None:
                 if time.monotonic() >= notice_time_s:
                     self._report_message(f"machine {index} is not {barrier}")
-                    notice_time_s += _NOTICE_INTERVAL_S
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                    notice_time_s += NOTICE_INTERVAL_S
+                await asyncio.sleep(POLL_INTERVAL_S)
             values.append(value)
         return values
 
@@ -73,7 +75,7 @@ class RunControl:
         """Wait until no machine needs this one's servers. Coordinators are the last to stop."""
         await self.wait_for_barrier("finished")
         if self._context.share.coordinators:
-            await asyncio.sleep(_COORDINATOR_LINGER_S)
+            await asyncio.sleep(COORDINATOR_LINGER_S)
 
     async def operate_pool(self, start_time_s: float) -> None:
         """Open round 1, replace the colluders for each later round, and stop after the last."""
@@ -100,7 +102,7 @@ class RunControl:
         if scenario.in_round_audits:
             parameters = self._fit_in_round_audits(parameters, training_ms)
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
-            margin_ms = _COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
+            margin_ms = COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
             # From round 2 on, validators replay shards on the same cores during the commit window.
             replays_per_key = min(
                 parameters.first_audit_size,

@@ -14,14 +14,11 @@ from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms
+from hearthline.bench.timing import LEADER_LOOKUP_MARGIN_S, MAX_FAULT_OVERTIME_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.pool.config import PoolConfig
 from hearthline.protocol.records import Phase
-
-# A fault without a duration ends this long after the deadline, in case the round needs the node.
-_MAX_OVERTIME_S = 300.0
-_LEADER_LOOKUP_LEAD_S = 0.5  # all machines name the leader before one of them kills it
 
 
 class _Health(msgspec.Struct):
@@ -126,7 +123,7 @@ class FaultInjector:
         if prefix != LEADER or not self._context.share.coordinators:
             return fault.target
         is_deadline = fault.anchor.endswith("deadline")
-        offset_s = fault.offset_s - _LEADER_LOOKUP_LEAD_S if is_deadline else 0.0
+        offset_s = fault.offset_s - LEADER_LOOKUP_MARGIN_S if is_deadline else 0.0
         moment = (fault.round_number, fault.anchor, offset_s)
         await self._watcher.wait_for_anchor(*moment)
         if moment not in self._leader_lookups:
@@ -144,5 +141,5 @@ class FaultInjector:
             self._watcher.status.reveal_deadline_ms - self._watcher.coordinator.get_pool_time_ms()
         )
         with suppress(TimeoutError):
-            async with asyncio.timeout(max(0, remaining_ms) / 1000 + _MAX_OVERTIME_S):
+            async with asyncio.timeout(max(0, remaining_ms) / 1000 + MAX_FAULT_OVERTIME_S):
                 await self._watcher.wait_for_phase(fault.round_number, Phase.FINAL)

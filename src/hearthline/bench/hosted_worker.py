@@ -22,6 +22,7 @@ from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import summarize_statement
 from hearthline.bench.schedule import BURST_SHARE, compute_last_send_margin_ms
 from hearthline.bench.tampering import SubmissionPlan
+from hearthline.bench.timing import ANSWER_TIMEOUT_S, DEADLINE_POLL_INTERVAL_S, MAX_LATENESS_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
 from hearthline.client.home import HomeClient
@@ -38,10 +39,6 @@ from hearthline.protocol.records import (
     RoundOpening,
     compute_header_digest,
 )
-
-_MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s
-_STATUS_INTERVAL_S = 0.01
-_ANSWER_TIMEOUT_S = 10.0  # after the round is final
 
 
 class HostedWorker:
@@ -219,13 +216,13 @@ class HostedWorker:
         """Wait until a coordinator has shown a pool time after the reveal deadline."""
         watcher = self._watcher
         rng = self._context.plan.create_rng("lateness", round_number, self.index)
-        lateness_s = _MAX_LATENESS_S * rng.random() ** 3
+        lateness_s = MAX_LATENESS_S * rng.random() ** 3
         while True:
             await watcher.wait_for_anchor(round_number, "reveal_deadline", lateness_s)
             status = await watcher.coordinator.get_status()
             if status.round_number > round_number or status.now_ms > status.reveal_deadline_ms:
                 return
-            await asyncio.sleep(_STATUS_INTERVAL_S)
+            await asyncio.sleep(DEADLINE_POLL_INTERVAL_S)
 
     async def _send_request(
         self, round_number: int, request: Coroutine[Any, Any, Signed[Receipt]]
@@ -236,7 +233,7 @@ class HostedWorker:
             is_final = False
             while not task.done() and not is_final:
                 is_final = self._watcher.has_reached(round_number, Phase.FINAL)
-                await asyncio.wait([task], timeout=_ANSWER_TIMEOUT_S)
+                await asyncio.wait([task], timeout=ANSWER_TIMEOUT_S)
             return (ACKNOWLEDGED, task.result().body) if task.done() else (UNANSWERED, None)
         except RefusedError as error:
             return error.code, None

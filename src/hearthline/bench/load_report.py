@@ -9,11 +9,9 @@ import numpy as np
 
 from hearthline.bench.events import MachineSample, RoleUsage, ServerSample, StageSeen
 from hearthline.bench.history import History
+from hearthline.bench.timing import LOOP_WINDOW_MS, PEAK_OFFSET_S
 
 Report = dict[str, Any]
-
-_PEAK_OFFSET_S = -10  # from the deadline; connections count from then on
-_LOOP_WINDOW_MS = 5000
 
 
 def summarize_load(history: History, round_number: int) -> Report:
@@ -22,7 +20,7 @@ def summarize_load(history: History, round_number: int) -> Report:
     connection_counts: dict[str, Counter[str]] = defaultdict(Counter)
     for sample in history.select_events(ServerSample, round_number):
         by_node[sample.node].append(sample)
-        if sample.deadline_offset_s >= _PEAK_OFFSET_S:
+        if sample.deadline_offset_s >= PEAK_OFFSET_S:
             connection_counts[sample.node.partition("-")[0]].update(sample.connection_counts)
     percents = {node: _compute_peak_loop_percent(by_node[node]) for node in sorted(by_node)}
     storage_percents = [percents.pop(node) for node in by_node if node.startswith("storage")]
@@ -39,11 +37,11 @@ def summarize_load(history: History, round_number: int) -> Report:
 
 
 def _compute_peak_loop_percent(samples: Sequence[ServerSample]) -> int:
-    """Return the highest load of one server's event loop in any _LOOP_WINDOW_MS."""
+    """Return the highest load of one server's event loop in any LOOP_WINDOW_MS."""
     times_ms = np.cumsum([0, *(sample.duration_ms for sample in samples)])
     cpu_ms = np.cumsum([0, *(sample.loop_cpu_ms for sample in samples)])
-    window_cpu_ms = cpu_ms - np.interp(times_ms - _LOOP_WINDOW_MS, times_ms, cpu_ms)
-    return round(100 * float(window_cpu_ms.max()) / _LOOP_WINDOW_MS)
+    window_cpu_ms = cpu_ms - np.interp(times_ms - LOOP_WINDOW_MS, times_ms, cpu_ms)
+    return round(100 * float(window_cpu_ms.max()) / LOOP_WINDOW_MS)
 
 
 def _summarize_seconds(samples: Sequence[MachineSample]) -> list[Report]:

@@ -14,8 +14,9 @@ from hearthline.bench.history import Recorder
 from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.outputs import read_last_warnings, read_tail, write_history, write_log_tails
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.resources import SAMPLE_INTERVAL_S, ResourceSampler
+from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.server_metrics import sample_server
+from hearthline.bench.timing import POLL_INTERVAL_S, SAMPLE_INTERVAL_S
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.local.pool import bypass_proxies
 from hearthline.local.signals import run_until_signal
@@ -24,7 +25,6 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase, RoundHeader, Status
 from hearthline.service.connections import raise_open_file_limit
 
-_POLL_INTERVAL_S = 0.2
 _CLIENT_ROLES = ("generator", "probe", "verifier")
 _VALIDATOR_READY_TEXT = b"self-test passed"
 
@@ -316,4 +316,4 @@ class _Machine:
 
 async def _poll_until(condition: Callable[[], bool]) -> None:
     while not condition():
-        await asyncio.sleep(_POLL_INTERVAL_S)
+        await asyncio.sleep(POLL_INTERVAL_S)

@@ -18,6 +18,7 @@ from hearthline.bench.events import (
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import summarize_statement
+from hearthline.bench.timing import READ_INTERVAL_S, READ_TIMEOUT_S
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
@@ -32,9 +33,6 @@ from hearthline.protocol.records import (
     Status,
     compute_header_digest,
 )
-
-_READ_INTERVAL_S = 0.1
-_READ_TIMEOUT_S = 5.0
 
 
 class _Summary(msgspec.Struct):
@@ -138,9 +136,7 @@ class CoordinatorReader:
         self._watcher = watcher
         self._recorder = recorder
         self._name = coordinator.name
-        self._client = CoordinatorClient(
-            coordinator.url, session=session, timeout_s=_READ_TIMEOUT_S
-        )
+        self._client = CoordinatorClient(coordinator.url, session=session, timeout_s=READ_TIMEOUT_S)
         self._reads: dict[tuple[int, Phase], _PhaseReads] = defaultdict(_PhaseReads)
         self._last_read: StatusRead | None = None
         self._header_reads: set[HeaderRead] = set()
@@ -159,7 +155,7 @@ class CoordinatorReader:
                     reads.durations_ms.append(self._recorder.get_time_ms() - start_ms)
                     reads.failure_count += 1
                     self._checked_round_number = 0
-                await asyncio.sleep(_READ_INTERVAL_S)
+                await asyncio.sleep(READ_INTERVAL_S)
         finally:
             self._record_summary()
 

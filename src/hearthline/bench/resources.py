@@ -12,8 +12,6 @@ import psutil
 from hearthline.bench.events import MachineSample, RoleUsage
 from hearthline.local.processes import ProcessGroup
 
-SAMPLE_INTERVAL_S = 1.0
-
 
 @dataclass
 class _ProcessUsage:

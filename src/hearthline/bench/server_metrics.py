@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from hearthline.bench.events import ServerSample
 from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.resources import SAMPLE_INTERVAL_S
+from hearthline.bench.timing import SAMPLE_INTERVAL_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.sessions import create_session
 from hearthline.protocol.records import Phase

@@ -6,12 +6,10 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
+from hearthline.coordinator.timing import TIMER_MARGIN_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 T = TypeVar("T")
-
-# uvloop's timers can be this early, and a caller that waits for the remainder would spin.
-_TIMER_MARGIN_S = 0.0015
 
 
 class Waiters:
@@ -35,7 +33,7 @@ class Waiters:
         futures[future] = None
         timer = None
         if timeout_s is not None:
-            timer = loop.call_later(timeout_s + _TIMER_MARGIN_S, _resolve_future, future)
+            timer = loop.call_later(timeout_s + TIMER_MARGIN_S, _resolve_future, future)
         self.waiter_count += 1
         try:
             await future

@@ -4,13 +4,16 @@ import asyncio
 import gc
 
 from hearthline.coordinator.replica import Replica
-from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, MAX_BATCH_INTERVAL_S
+from hearthline.coordinator.timing import (
+    MAINTENANCE_INTERVAL_S,
+    MAX_BATCH_INTERVAL_S,
+    PEAK_WINDOW_MS,
+)
 from hearthline.protocol.records import Phase
 
 # Python's 700 promotes the objects of every waiting request, which causes full collections.
 YOUNG_OBJECT_COUNT = 20_000
 _PEAK_OBJECT_COUNT = 2_000_000  # more than the end of a round with 20,000 workers allocates
-_PEAK_LEAD_MS = 15_000  # before the reveal deadline
 
 
 async def schedule_collections(replica: Replica) -> None:
@@ -25,7 +28,7 @@ async def schedule_collections(replica: Replica) -> None:
         is_revealing = status.phase is Phase.REVEAL
         if is_revealing:
             replica.archive.release_round()
-        is_busy = replica.machine.is_finalizing or (is_revealing and remaining_ms < _PEAK_LEAD_MS)
+        is_busy = replica.machine.is_finalizing or (is_revealing and remaining_ms < PEAK_WINDOW_MS)
         gc.set_threshold(_PEAK_OBJECT_COUNT if is_busy or was_busy else YOUNG_OBJECT_COUNT)
         was_busy = is_busy
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)

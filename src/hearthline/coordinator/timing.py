@@ -20,3 +20,6 @@ MAX_BARRIER_TIMEOUT_S = 10.0  # the timeout grows with the barriers of an overlo
 FLUSH_INTERVAL_S = 1.0  # of the database, for which no acknowledgement waits
 MAINTENANCE_INTERVAL_S = 3.0  # of trims, repairs and other work that nothing waits for
 TRANSFER_IDLE_TIMEOUT_S = 15.0  # a peer reads a whole snapshot before it sends the first byte
+
+TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
+PEAK_WINDOW_MS = 15_000  # before the reveal deadline, in which garbage collection is deferred

@@ -26,13 +26,12 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, Refu
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import encode_response
+from hearthline.service.timing import KEEPALIVE_TIMEOUT_S, SHUTDOWN_TIMEOUT_S
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 
 _ACCEPTED_CONNECTIONS = web.AppKey("accepted_connections", Counter)
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
-_KEEPALIVE_TIMEOUT_S = 3600.0  # connections last from round to round; eviction bounds their number
-_SHUTDOWN_TIMEOUT_S = 0.25
 _READ_BUFFER_SIZE = 2**16  # aiohttp buffers twice this, and one read, of a body that waits
 
 # aiohttp logs a traceback for malformed HTTP and for a send timeout, so anyone could fill the log.
@@ -138,8 +137,8 @@ async def serve_application(
         access_log=None,
         auto_decompress=False,
         read_bufsize=read_buffer_size,
-        keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
-        shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()
     assert runner.server is not None

@@ -9,6 +9,8 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from enum import IntEnum
 
+from hearthline.service.timing import SEND_TIMEOUT_MS
+
 try:
     import resource
 except ImportError:  # Windows
@@ -19,7 +21,6 @@ else:
 ACCEPT_LIMIT_FRACTION = 0.9  # of RLIMIT_NOFILE; the rest is for files and outbound connections
 INTERNAL_LIMIT_FRACTION = 0.95  # so that the internal port never waits for an eviction
 RESERVED_FRACTION = 0.15  # per priority; a new connection is idle until its request is parsed
-SEND_TIMEOUT_MS = 60_000  # aiohttp itself waits forever for a client that has stopped reading
 LISTEN_BACKLOG = 8192
 ACCEPTS_PER_ITERATION = 32  # of the event loop, so that a burst cannot stall open connections
 

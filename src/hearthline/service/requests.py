@@ -11,10 +11,10 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.service.timing import BODY_TIMEOUT_S
 
 T = TypeVar("T")
 
-BODY_TIMEOUT_S = 5.0
 MAX_ERROR_LENGTH = 300
 SMALL_BODY_SIZE = 2**14  # bodies up to this size are exempt from MAX_BUFFERED_SIZE
 MAX_BUFFERED_SIZE = 2**27
