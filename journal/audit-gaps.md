@@ -51,7 +51,7 @@ A default shard takes 35% of the commit window, so eight replays never fitted: `
 A rule based on `evaluation_time_ms` was rejected: that is three times the measured time, and allows less than one replay. `init`
 fits `replays_per_validator` to its own machine instead, which gives 2, and 343 s. A validator that is over a quarter slower has
 less than 20% free. With 20,000 workers, a newcomer now waits 50 rounds instead of 28, and the last key of a launch 151 instead of 82.
-Shorter shards are the way to shorten that.
+Shorter shards shorten both, and the [audit order](audit-order.md) the first.
 
 A split that follows each round's work would let Sybils move pay between workers and validators. So `init` fixes
 `validator_percent` where a token earns both the same: for three validators, 70 with short shards and 21 with default ones. In a

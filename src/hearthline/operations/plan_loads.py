@@ -96,9 +96,7 @@ class ValidatorLoad:
         self._buffer_size = read_size + min(gradients_size, MAX_PRECOMPUTED_SIZE)
         slice_tokens = count * evidence.slice_sequence_count * evidence.slice_length
         self._pass_s = slice_tokens / spec.batch_token_count * parameters.evaluation_time_ms / 1000
-        self._cpu_s = count * (
-            rates.VALIDATOR_CPU_S_PER_UPDATE + size * rates.VALIDATOR_CPU_S_PER_BYTE
-        )
+        self._cpu_s = count * size * rates.VALIDATOR_CPU_S_PER_BYTE
         self.check_s = self._cpu_s / deployment.validator_core_count
         link_s = self.download_size / parameters.validator_bytes_per_s
         self._link_backlog_s = compute_backlog_s(link_s, parameters)
@@ -171,7 +169,8 @@ class StorageLoad:
         self._written_size = written_size
         self.sync_rate = factor * self.round_size * peak_share  # previews and sums get no fsync
         self._link_rate = factor * (copied_size * peak_share + max(receive_rate, read_rate))
-        self._cores = factor * (cpu_s * peak_share + read_rate * rates.STORAGE_CPU_S_PER_READ_BYTE)
+        loopback_cores = cpu_s * peak_share + read_rate * rates.STORAGE_CPU_S_PER_READ_BYTE
+        self._cores = factor * rates.NETWORK_CPU_FACTOR * loopback_cores
         # By option: the load of all machines, and the capacity of one, in the option's unit.
         self._loads = {
             "--storage-mbit": (self._link_rate / 125e3, parameters.storage_bytes_per_s / 125e3),

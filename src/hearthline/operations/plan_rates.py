@@ -1,14 +1,13 @@
 """The measured rates of `plan`, by benchmark. `benchmarks.plan_accuracy` checks them on any run."""
 
-# benchmarks.storage_throughput, with TLS
-STORAGE_CPU_S_PER_REVEAL = 0.02
-STORAGE_CPU_S_PER_WRITTEN_BYTE = 4.7e-9  # receiving, checking, syncing and forwarding
-STORAGE_CPU_S_PER_READ_BYTE = 2.5e-9
-PREVIEW_CPU_S_PER_BYTE = 13e-9  # of the update
+# benchmarks.storage_throughput, with TLS on loopback
+STORAGE_CPU_S_PER_REVEAL = 0.021  # with the requests for its copies and reads
+STORAGE_CPU_S_PER_WRITTEN_BYTE = 2.6e-9  # receiving, checking, syncing and forwarding
+STORAGE_CPU_S_PER_READ_BYTE = 0.86e-9
+PREVIEW_CPU_S_PER_BYTE = 1.5e-9  # of the update
 
 # benchmarks.arrival_cost; without the model pass, which `evaluation_time_ms` describes
-VALIDATOR_CPU_S_PER_UPDATE = 0.01
-VALIDATOR_CPU_S_PER_BYTE = 5e-9  # of the update
+VALIDATOR_CPU_S_PER_BYTE = 8e-9  # of the update
 
 # benchmarks.large_model
 WORKER_MEMORY_PER_PARAMETER = 8.3
@@ -17,6 +16,7 @@ DISK_BYTES_PER_PARAMETER = 2.15
 
 # hearthline bench with benchmarks/scenarios/tenth-storm.toml, in two sites 80 ms apart
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
+NETWORK_CPU_FACTOR = 2.2  # the CPU time of storage nodes there, relative to loopback
 FINALIZATION_S = 4.5  # of dependent steps after the reveal deadline
 MODEL_PROCESS_MEMORY = 650_000_000
 STORAGE_PROCESS_MEMORY = 430_000_000

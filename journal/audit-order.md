@@ -1,0 +1,35 @@
+# A newcomer's wait with two replays per validator
+
+**Problem.** To leave validators 20% of a round, default shards get two replays instead of eight
+([audit gaps](audit-gaps.md)). At 50 workers per validator a newcomer then waited 50 rounds, where the limit is 30.
+
+| Option | Wait, calculated | A validator's work, of 432 s allowed |
+|---|---|---|
+| Two replays | 50 | 343 s |
+| A fractional budget of 2.6, with the measured scoring cost | 39 | 432 s on average, 490 s in some rounds |
+| Four replays | 25 | 637 s |
+| `audit_size=1` | 25 | 343 s; nobody could contradict a colluder |
+| **A higher priority for keys without held pay** | 20 | 343 s |
+
+An active key's priority grows with the cube of its age, so a factor of 16 gives 40% of the wait. Leads and draws do not change.
+
+`python -m benchmarks.vested_pay --workers 1000 --validators 20 --rounds 400 --replays 2 --newcomer-round 260 --colluding 0 --honest H`,
+one run each. With H = 0.95, the other keys have the benchmark's cheating and one-round strategies.
+
+| Factor | H = 1: newcomers' median (longest) | Between later audits | H = 0.95: newcomers' median (longest) | Between later audits |
+|---|---|---|---|---|
+| 1 | 52 | 52 | 59 | 57 |
+| 8 | 26.5 (33) | 51 | 36 | 71 |
+| **16** | **21 (30)** | **52** | **32 (44)** | **76** |
+
+I first chose 8, whose calculated wait is 25. But keys that started together stay bunched, and a newcomer behind them took 33.
+
+The price: a key that always fails never holds pay, so it too is audited sooner, at nine replays each time. That lengthens
+established keys' interval by a third in the last column. In exchange, its awards are forfeited sooner.
+
+With `--workers 400 --validators 40 --rounds 30 --replays 2 --seed 2` and 15% colluders, no key that always cheats vested anything
+with either 1 or 16. Occasional cheats earned 0.59-0.98 and 0.62-0.98 per trained update.
+
+**What no order can mend.** When all keys start at once, each needs six replays, and the last waits 168 rounds (`plan`: at least 151;
+0.2.0 gave 82, with validators that never rest). With 15% colluders that are replaced in every round, 3.6 first audits passed per round instead of 6.
+With 40 MB updates, `init` shortens shards to keep previews; five replays then fit, and the calculated waits are 8, 20 and 61 rounds.
