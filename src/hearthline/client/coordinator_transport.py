@@ -14,6 +14,12 @@ import aiohttp
 from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.client.stream import StreamGroup
+from hearthline.client.timing import (
+    COORDINATOR_TIMEOUT_S,
+    MAX_COORDINATOR_BACKOFF_S,
+    MAX_COORDINATOR_TIMEOUT_S,
+    WARNING_INTERVAL_S,
+)
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, SIGNATURE_HEADER
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -22,16 +28,11 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
 
-# Of silence over HTTP, beyond a long poll's wait. It exceeds an election and doubles with each
-# expiry, so that slow coordinators get few new connections.
-RESPONSE_TIMEOUT_S = 2.0
-MAX_RESPONSE_TIMEOUT_S = 60.0
 
-_MAX_BACKOFF_S = RESPONSE_TIMEOUT_S / 4
 _BULK_TIMEOUT_FACTOR = 4
-_IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=RESPONSE_TIMEOUT_S / 2)
+_IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=COORDINATOR_TIMEOUT_S / 2)
 _UPLOAD_TIMEOUT = aiohttp.ClientTimeout(
-    sock_connect=_BULK_TIMEOUT_FACTOR * RESPONSE_TIMEOUT_S, sock_read=MAX_RESPONSE_TIMEOUT_S
+    sock_connect=_BULK_TIMEOUT_FACTOR * COORDINATOR_TIMEOUT_S, sock_read=MAX_COORDINATOR_TIMEOUT_S
 )
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 _RETRIES_PER_WARNING = 20
@@ -125,7 +126,7 @@ class CoordinatorTransport:
         self, request: Request, decode: Callable[[bytes], T], failures: dict[str, str]
     ) -> T:
         """Make one attempt at a time, and keep the latest reason of each target in `failures`."""
-        timeout_s = RESPONSE_TIMEOUT_S * (_BULK_TIMEOUT_FACTOR if request.is_bulk else 1)
+        timeout_s = COORDINATOR_TIMEOUT_S * (_BULK_TIMEOUT_FACTOR if request.is_bulk else 1)
         retry_count = 0
         while True:
             target, streams = self.urls[0], self.streams
@@ -140,13 +141,13 @@ class CoordinatorTransport:
                 if isinstance(error, RefusedError) and not error.code.is_retryable:
                     raise
                 if has_timed_out := isinstance(error, TimeoutError):
-                    timeout_s = min(2 * timeout_s, MAX_RESPONSE_TIMEOUT_S)
+                    timeout_s = min(2 * timeout_s, MAX_COORDINATOR_TIMEOUT_S)
                 failures[target] = "no response" if has_timed_out else describe_error(error)
             self._demote_url(target)
-            await asyncio.sleep(compute_backoff_s(retry_count, _MAX_BACKOFF_S))
+            await asyncio.sleep(compute_backoff_s(retry_count, MAX_COORDINATOR_BACKOFF_S))
             retry_count += 1
             if retry_count >= _RETRIES_PER_WARNING and time.monotonic() >= self._next_warning_s:
-                self._next_warning_s = time.monotonic() + _RETRIES_PER_WARNING * _MAX_BACKOFF_S
+                self._next_warning_s = time.monotonic() + WARNING_INTERVAL_S
                 _logger.warning("retrying: %s", _describe_failures(request, failures))
 
     async def _fetch_body(self, url: str, request: Request, timeout_s: float) -> bytes:

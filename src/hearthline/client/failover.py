@@ -18,6 +18,12 @@ from typing import Any, Generic, TypeVar
 import aiohttp
 import msgspec
 
+from hearthline.client.timing import (
+    MAX_RETRY_DELAY_S,
+    MIN_RETRY_DELAY_S,
+    SUSPICION_S,
+    WARNING_INTERVAL_S,
+)
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 ResultT = TypeVar("ResultT")
@@ -26,15 +32,11 @@ ResultT = TypeVar("ResultT")
 REQUEST_ERRORS = (RefusedError, aiohttp.ClientError, OSError, msgspec.DecodeError, UnicodeError)
 
 _DATE_AND_NAME_VERIFY_CODES = (9, 10, 62, 64)  # OpenSSL: not yet valid, expired, wrong host or IP
-STALL_TIMEOUT_S = 0.5  # a new TLS connection between continents, or an fsync
 
-_FIRST_BACKOFF_S = 0.05
-_SUSPICION_S = 3.0
 _MAX_RETRY_TOKENS = 8.0
 _TOKENS_PER_SUCCESS = 0.1
 _RECENT_SUCCESS_COUNT = 16
 _STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
-_WARNING_INTERVAL_S = 10.0
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 _logger = logging.getLogger(__name__)
@@ -47,7 +49,7 @@ class FailoverPolicy:
     stall_timeout_s: float  # the least time without progress before the next node is tried
     abandon_timeout_s: float = 15.0  # without progress before an attempt is cancelled
     retry_timeout_s: float = 0.0  # for this long, a failed node is tried again after all others
-    max_backoff_s: float = 1.0
+    max_backoff_s: float = MAX_RETRY_DELAY_S
     required_count: int = 1
     min_count: int | None = None  # suffices once every other node has failed or stalled
     skips_not_found: bool = False  # whether another node may have what one node lacks
@@ -81,7 +83,7 @@ class NodeHealth:
 
     def suspect_node(self, name: str) -> None:
         """Try `name` after the other nodes for a few seconds."""
-        self._suspected_until[name] = time.monotonic() + _SUSPICION_S
+        self._suspected_until[name] = time.monotonic() + SUSPICION_S
 
     def record_success(self, request: NodeRequest) -> None:
         """Record that `request` has succeeded."""
@@ -158,7 +160,7 @@ class FailoverOperation(Generic[ResultT]):
                 wake_s = min(self._check_progress(), self._start_attempts())
                 if self._has_enough_results():
                     return self._results
-                timeout_s = min(wake_s - time.monotonic(), _WARNING_INTERVAL_S)
+                timeout_s = min(wake_s - time.monotonic(), WARNING_INTERVAL_S)
                 if self._running:
                     done, _ = await asyncio.wait(
                         self._running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
@@ -258,15 +260,15 @@ class FailoverOperation(Generic[ResultT]):
 
     def _warn_of_failures(self, description: str) -> None:
         now_s, health = time.monotonic(), self._health
-        is_due = now_s - max(self._start_s, health.last_warning_s) >= _WARNING_INTERVAL_S
+        is_due = now_s - max(self._start_s, health.last_warning_s) >= WARNING_INTERVAL_S
         if is_due and self._failures:
             health.last_warning_s = now_s
             _logger.warning("retrying: %s", self.describe_failure(description))
 
 
-def compute_backoff_s(retry_count: int, max_backoff_s: float = 1.0) -> float:
+def compute_backoff_s(retry_count: int, max_backoff_s: float = MAX_RETRY_DELAY_S) -> float:
     """Return the jittered, exponential delay that follows `retry_count` failed retries."""
-    backoff_s = min(max_backoff_s, _FIRST_BACKOFF_S * 2.0 ** min(retry_count, 30))
+    backoff_s = min(max_backoff_s, MIN_RETRY_DELAY_S * 2.0 ** min(retry_count, 30))
     return backoff_s * _RANDOM.uniform(0.5, 1.0)
 
 

@@ -12,6 +12,7 @@ from hearthline.client.home_transport import HomeTransport, ResultT
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_reveals import RevealUpload
+from hearthline.client.timing import MAX_QUEUE_DELAY_S, OVERTIME_WAIT_MS
 from hearthline.client.wire import (
     MAX_WAIT_MS,
     CommitRequest,
@@ -29,11 +30,8 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 
 MAX_FORWARDED_ITEMS_SIZE = 2**18
 
-# How long a poll lasts beyond the next deadline. A silent home costs this and a response timeout.
-_OVERTIME_WAIT_MS = 2000
 # All workers reserve at once. Leaving a home that is only busy would add to every node's load.
 _QUEUE_DELAY_SHARE = 0.25
-_MAX_QUEUE_DELAY_S = 15.0
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 _PUBLICATION_DECODER = Decoder(_PublicationResponse)
@@ -162,15 +160,15 @@ class HomeClient(HomeTransport):
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
         delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
         return await self.send_request(
-            path, decode, message, queue_delay_s=min(delay_s, _MAX_QUEUE_DELAY_S)
+            path, decode, message, queue_delay_s=min(delay_s, MAX_QUEUE_DELAY_S)
         )
 
     def _choose_wait_ms(self) -> int:
         if (status := self.latest_status) is None:
-            return _OVERTIME_WAIT_MS
+            return OVERTIME_WAIT_MS
         is_commit = status.phase is Phase.COMMIT
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
-        return min(max(0, deadline_ms - self.get_pool_time_ms()) + _OVERTIME_WAIT_MS, MAX_WAIT_MS)
+        return min(max(0, deadline_ms - self.get_pool_time_ms()) + OVERTIME_WAIT_MS, MAX_WAIT_MS)
 
     async def _fetch_publication(
         self, query: str, wait_ms: int, has_fallback: bool = False

@@ -21,17 +21,15 @@ from hearthline.client.failover import (
 from hearthline.client.sessions import read_response
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.client.timing import HOME_TIMEOUT_S, WARNING_INTERVAL_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import PoolInfo
 
 ResultT = TypeVar("ResultT")
 
-# Beyond a long poll's wait. It doubles with each failure, so an outage causes few connections.
-RESPONSE_TIMEOUT_S = 1.5
 _MAX_DOUBLING_COUNT = 4
 _BODY_TIMEOUT_FACTOR = 3  # a node sends a mean only while no voter or peer waits
-_WARNING_INTERVAL_S = 10.0
 _RACED_NODES_PER_SITE = 2  # one of them may be down
 
 _logger = logging.getLogger(__name__)
@@ -97,11 +95,11 @@ class HomeTransport:
         With `has_fallback`, this raises `unavailable` once every node has failed.
         """
         body = None if message is None else msgspec.json.encode(message)
-        warning_s = time.monotonic() + _WARNING_INTERVAL_S
+        warning_s = time.monotonic() + WARNING_INTERVAL_S
         timeout_count = failure_count = 0
         while True:
             node = self.list_nodes()[0]
-            timeout_s = queue_delay_s + RESPONSE_TIMEOUT_S * 2 ** min(
+            timeout_s = queue_delay_s + HOME_TIMEOUT_S * 2 ** min(
                 timeout_count, _MAX_DOUBLING_COUNT
             )
             try:
@@ -110,7 +108,7 @@ class HomeTransport:
                 if isinstance(error, RefusedError) and not _is_fault_of_node(error):
                     raise
                 if time.monotonic() >= warning_s:
-                    warning_s = time.monotonic() + _WARNING_INTERVAL_S
+                    warning_s = time.monotonic() + WARNING_INTERVAL_S
                     _logger.warning("retrying after %s failed: %s", node.url, describe_error(error))
                 has_timed_out = isinstance(error, TimeoutError)
             self._nodes.sort(key=node.__eq__)
@@ -121,7 +119,7 @@ class HomeTransport:
                 if has_fallback:
                     raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
                 with contextlib.suppress(TimeoutError):  # the operator may have replaced them all
-                    async with asyncio.timeout(RESPONSE_TIMEOUT_S):
+                    async with asyncio.timeout(HOME_TIMEOUT_S):
                         self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
 
     async def _find_nearest_node(self, nodes: list[StorageNode]) -> StorageNode | None:
@@ -130,7 +128,7 @@ class HomeTransport:
             return nodes[0]
 
         async def reach_node(node: StorageNode) -> StorageNode:
-            await self._fetch_body(node, "/healthz", None, 0, RESPONSE_TIMEOUT_S)
+            await self._fetch_body(node, "/healthz", None, 0, HOME_TIMEOUT_S)
             return node
 
         tasks = [

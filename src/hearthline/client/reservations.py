@@ -7,16 +7,14 @@ from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
+from hearthline.client.timing import MAX_TICKET_SEARCH_S, MIN_RETRY_DELAY_S, TICKET_MARGIN_S
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reservation
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import compute_ticket, count_ticket_bits
 
-_MAX_SEARCH_S = 1.0  # between two requests, which tell whether searching can still win a slot
 _NONCES_PER_STEP = 128
-_SUBMISSION_MARGIN_S = 0.25  # before the draw, for the last ticket to reach the log
-_MIN_DELAY_S = 0.02
 _UNREACHABLE_BITS = 256
 
 
@@ -42,7 +40,9 @@ async def reserve_slot(
                 return slot.body.shard_seed
         except RefusedError as error:
             if error.code is ErrorCode.TICKET_TOO_WEAK:
-                await asyncio.to_thread(search.improve_ticket, opening.ticket_bits, _MAX_SEARCH_S)
+                await asyncio.to_thread(
+                    search.improve_ticket, opening.ticket_bits, MAX_TICKET_SEARCH_S
+                )
                 continue
             if error.code is not ErrorCode.POOL_FULL:
                 raise
@@ -52,13 +52,13 @@ async def reserve_slot(
         if status.round_number != opening.round_number:
             remaining_s = 0.0
         is_contested |= refusal is not None or status.ticket_bits > opening.ticket_bits
-        if is_contested and remaining_s > _SUBMISSION_MARGIN_S:
-            duration_s = min(_MAX_SEARCH_S, remaining_s - _SUBMISSION_MARGIN_S)
+        if is_contested and remaining_s > TICKET_MARGIN_S:
+            duration_s = min(MAX_TICKET_SEARCH_S, remaining_s - TICKET_MARGIN_S)
             await asyncio.to_thread(search.improve_ticket, _UNREACHABLE_BITS, duration_s)
         elif refusal is not None:
             raise RefusedError.from_refusal(refusal)
         else:
-            await asyncio.sleep(max(remaining_s, 0) + _MIN_DELAY_S)
+            await asyncio.sleep(max(remaining_s, 0) + MIN_RETRY_DELAY_S)
 
 
 class _TicketSearch:

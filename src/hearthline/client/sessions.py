@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from hearthline.client.timing import IDLE_CONNECTION_TIMEOUT_S
 from hearthline.pool.config import is_loopback_url
 from hearthline.pool.tls import create_client_context
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
@@ -21,7 +22,6 @@ if sys.platform == "darwin":
 else:
     _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
 
-_IDLE_TIMEOUT_S = 3000.0  # connections stay warm from round to round; servers wait longer
 _TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 _REMEDIES = {
     407: "put the proxy's user name and password into its URL",
@@ -40,7 +40,10 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
     context = create_client_context(ca_file) if ca_file else True
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(
-            limit=0, ssl=context, socket_factory=_create_socket, keepalive_timeout=_IDLE_TIMEOUT_S
+            limit=0,
+            ssl=context,
+            socket_factory=_create_socket,
+            keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         ),
         cookie_jar=aiohttp.DummyCookieJar(),
         request_class=_create_request_class(urllib.request.getproxies()),

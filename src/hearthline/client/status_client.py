@@ -10,6 +10,7 @@ from msgspec import Raw
 
 from hearthline.client.coordinator_transport import CoordinatorTransport, Request
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
+from hearthline.client.timing import HTTP_WAIT_MS, PUBLICATION_WAIT_MS, STREAM_WAIT_MS
 from hearthline.client.wire import (
     Publication,
     PublicationResponse,
@@ -25,10 +26,6 @@ from hearthline.protocol.records import (
 
 T = TypeVar("T")
 
-# Each expiry of a long poll corrects the pool time.
-_HTTP_WAIT_MS = 500  # a paused coordinator is noticed only after this wait
-_STREAM_WAIT_MS = 8000
-_PUBLICATION_WAIT_MS = 2000  # workers read its counts, which do not change its version
 
 # `msgspec.json.decode` analyzes a type other than a Struct again in every call.
 create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
@@ -125,7 +122,7 @@ class StatusClient:
         With `after_version`, wait briefly for a greater version first, and return no lower one.
         """
         while True:
-            wait_ms = min(self.choose_wait_ms(), _PUBLICATION_WAIT_MS) * (after_version is not None)
+            wait_ms = min(self.choose_wait_ms(), PUBLICATION_WAIT_MS) * (after_version is not None)
             path = f"/v1/publication?after_version={after_version or 0}&wait_ms={wait_ms}"
             send_ms = get_monotonic_ms()
             response = await self.send_request(
@@ -156,7 +153,7 @@ class StatusClient:
     def choose_wait_ms(self) -> int:
         """Return the duration of a long poll."""
         streams = self._transport.streams
-        return _STREAM_WAIT_MS if streams is not None and streams.is_accepted else _HTTP_WAIT_MS
+        return STREAM_WAIT_MS if streams is not None and streams.is_accepted else HTTP_WAIT_MS
 
     async def send_request(
         self,

@@ -23,7 +23,6 @@ from blake3 import blake3
 
 from hearthline.client.failover import (
     REQUEST_ERRORS,
-    STALL_TIMEOUT_S,
     FailoverOperation,
     FailoverPolicy,
     NodeRequest,
@@ -34,6 +33,7 @@ from hearthline.client.storage_transport import (
     read_file,
     split_buffer,
 )
+from hearthline.client.timing import STALL_TIMEOUT_S, SUM_STALL_TIMEOUT_S
 from hearthline.client.warmup import warm_reader
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
@@ -51,7 +51,6 @@ JOIN_NODE_COUNT = 3
 MAX_ITEM_COUNT = 4096
 MAX_ITEMS_SIZE = 2**24
 
-_SUM_STALL_TIMEOUT_S = 1.5  # includes the time to log the sum
 # A node answers a file's upload when its copies exist, and shows no progress until then.
 _FILE_STALL_S_PER_BYTE = 2e-7
 _RELAY_ATTEMPT_COUNT = 2
@@ -107,7 +106,7 @@ class StorageClient(StorageTransport):
 
         names = [*self.sort_by_distance(names), *self.sort_by_distance(self.urls)]
         description = f"the sum of task {message.body.task_id}"
-        await self._run_with_failover(names, run_attempt, description, _SUM_STALL_TIMEOUT_S)
+        await self._run_with_failover(names, run_attempt, description, SUM_STALL_TIMEOUT_S)
 
     def rank_join_nodes(self, spec: ModelSpec, round_number: int) -> list[str]:
         """Return one live node of each host; the first JOIN_NODE_COUNT derive the round's mean.
@@ -333,7 +332,7 @@ class StorageClient(StorageTransport):
             return await self.put_chunks(attempt, target, read_file(path), blob.size, BlobRef)
 
         names = self.placement.rank_nodes(blob.digest)
-        stall_timeout_s = 2 * _SUM_STALL_TIMEOUT_S + blob.size * _FILE_STALL_S_PER_BYTE
+        stall_timeout_s = 2 * SUM_STALL_TIMEOUT_S + blob.size * _FILE_STALL_S_PER_BYTE
         return await self._run_with_failover(
             names, run_attempt, f"a record of {path}", stall_timeout_s
         )

@@ -16,13 +16,11 @@ from hearthline.client.failover import (
     compute_backoff_s,
 )
 from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
+from hearthline.client.timing import MIN_PROBE_INTERVAL_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-
-# Before a probe, and for its answer. Two silent nodes in a row fit the default `failover_ms`.
-MIN_PROBE_INTERVAL_S = 1.0
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5

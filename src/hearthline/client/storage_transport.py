@@ -20,6 +20,7 @@ from hearthline.client.failover import (
     NodeRequest,
 )
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
+from hearthline.client.timing import RESUME_TIMEOUT_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -31,7 +32,6 @@ ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
 CHUNK_SIZE = 256 * 1024
-RESUME_TIMEOUT_S = 3.0  # without bytes of a body before its remainder is requested again
 
 _RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 

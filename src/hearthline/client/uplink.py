@@ -10,15 +10,17 @@ import aiohttp
 
 from hearthline.client.home_transport import HomeTransport
 from hearthline.client.storage_transport import StorageTransport
+from hearthline.client.timing import (
+    MIN_UPLINK_PROBE_S,
+    OPTIONAL_TRANSFER_TIMEOUT_S,
+    UPLINK_CONNECT_TIMEOUT_S,
+)
 from hearthline.protocol.errors import RefusedError
 
 PROBE_PATH = "/v1/uplink-probes"
 MAX_PROBE_SIZE = 2**22
 
 _PROBE_SIZES = [1 << exponent for exponent in range(14, 23, 2)]
-_MIN_DURATION_S = 2.0  # latency, slow start and bursts distort a shorter transfer
-_CONNECT_TIMEOUT_S = 2.0
-_PROBE_TIMEOUT_S = 10.0
 _MAX_ATTEMPT_COUNT = 3
 _CONFIRMATION_COUNT = 2  # one low rate may be the storage node's fault
 
@@ -39,15 +41,15 @@ async def measure_uplink(home: HomeTransport, sufficient_rate: float) -> float |
 
 
 async def _measure_node(storage: StorageTransport, name: str, sufficient_rate: float) -> float:
-    async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+    async with asyncio.timeout(UPLINK_CONNECT_TIMEOUT_S):
         await _send_probe(storage, name, 0)
     for size in _PROBE_SIZES:
         start_s = time.monotonic()
         with contextlib.suppress(TimeoutError):  # the rate is then an upper bound
-            async with asyncio.timeout(_PROBE_TIMEOUT_S):
+            async with asyncio.timeout(OPTIONAL_TRANSFER_TIMEOUT_S):
                 await _send_probe(storage, name, size)
         duration_s = time.monotonic() - start_s
-        if duration_s >= _MIN_DURATION_S or size >= sufficient_rate * _MIN_DURATION_S:
+        if duration_s >= MIN_UPLINK_PROBE_S or size >= sufficient_rate * MIN_UPLINK_PROBE_S:
             return size / duration_s
     # The link is too fast for the largest probe to show a limit.
     return max(sufficient_rate, size / duration_s)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage_transport import StorageTransport
+from hearthline.client.timing import OPTIONAL_TRANSFER_TIMEOUT_S
 
 WARMUP_PATH = "/v1/warmup"
 PEER_WARMUP_PATH = "/internal/v1/warmup"
@@ -24,7 +25,6 @@ _CONNECTION_COUNT = 64  # in a small pool, for a reader's concurrent downloads
 _MAX_CONNECTIONS_PER_NODE = 8
 _CONCURRENT_NODE_COUNT = 32
 _SAMPLES_PER_SITE = 3
-_TIMEOUT_S = 10.0
 
 
 class Warmup(NamedTuple):
@@ -78,7 +78,7 @@ async def _transfer_bytes(
         data = io.BytesIO(bytes(upload_size)) if upload_size else None
         with contextlib.suppress(*REQUEST_ERRORS):
             async with (
-                asyncio.timeout(_TIMEOUT_S),
+                asyncio.timeout(OPTIONAL_TRANSFER_TIMEOUT_S),
                 transport.open_response(warmup.name, method, path, data=data) as response,
             ):
                 sizes.append(sum([len(chunk) async for chunk in response.content.iter_any()]))

@@ -6,12 +6,12 @@ from collections.abc import AsyncGenerator
 from aiohttp import web
 
 from hearthline.client.failover import (
-    STALL_TIMEOUT_S,
     FailoverOperation,
     FailoverPolicy,
     NodeRequest,
 )
 from hearthline.client.storage_transport import read_file
+from hearthline.client.timing import STALL_TIMEOUT_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError

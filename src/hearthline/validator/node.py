@@ -11,6 +11,7 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.retries import wait_for_pool
 from hearthline.client.storage import StorageClient
+from hearthline.client.timing import MAX_RETRY_DELAY_S
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
@@ -25,7 +26,7 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
-from hearthline.validator.timing import RESTART_DELAY_S, UPGRADE_POLL_INTERVAL_S
+from hearthline.validator.timing import UPGRADE_POLL_INTERVAL_S
 from hearthline.validator.usage import UsageRecorder
 
 _logger = logging.getLogger(__name__)
@@ -118,7 +119,7 @@ class _StatusFollower:
                 await storage.follow_status(self._status, coordinator)
             except RefusedError as error:
                 _logger.warning("cannot read the pool's status: %s", error)
-                await asyncio.sleep(RESTART_DELAY_S)
+                await asyncio.sleep(MAX_RETRY_DELAY_S)
             self._changed.set()
             # After the seal, sums and transfers need the processor even while the model is idle.
             is_sealed = self._status.phase in (Phase.SCORE, Phase.MERGE)
@@ -147,6 +148,6 @@ async def _serve_rounds(
             served_number = number
         except* (RefusedError, OSError) as errors:
             _logger.warning("restarting round %d after: %s", number, errors.exceptions[0])
-            await asyncio.sleep(RESTART_DELAY_S)
+            await asyncio.sleep(MAX_RETRY_DELAY_S)
         except* HearthlineError as errors:
             raise errors.exceptions[0] from None

@@ -1,6 +1,5 @@
 """A validator's durations. All others come from the pool's parameters."""
 
-RESTART_DELAY_S = 1.0  # after a refusal or an I/O error, so that a lasting one does not spin
 UPGRADE_POLL_INTERVAL_S = 5.0  # the wait is for an operator's command
 # For a handshake, TCP's slow start and the node's own fetch, which say nothing about bandwidth.
 DOWNLOAD_SETUP_TIME_S = 10.0

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hearthline.client.accounts import warn_about_missing_address
+from hearthline.client.timing import MAX_RETRY_DELAY_S
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
@@ -14,7 +15,6 @@ from hearthline.service import serve_application
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
 from hearthline.worker.earnings import describe_account
 from hearthline.worker.monitoring import WorkerMonitor
-from hearthline.worker.timing import DISK_RETRY_DELAY_S
 
 _logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ async def run_worker(
                 outcome = outcome or await _run_round(worker, monitor)
             except OSError as error:
                 _logger.warning("cannot use the disk; retrying: %s", error)
-                await asyncio.sleep(DISK_RETRY_DELAY_S)
+                await asyncio.sleep(MAX_RETRY_DELAY_S)
                 continue
             monitor.record_outcome(outcome, worker.earnings)
             outcome_count += 1

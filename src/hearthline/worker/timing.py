@@ -4,7 +4,6 @@ import time
 from collections.abc import Callable
 
 RECEIPT_TIMEOUT_S = 2.0  # for an upload, after the reveal deadline and after the round's end
-DISK_RETRY_DELAY_S = 1.0
 
 # Building the update file takes about one more pass over the trained rows.
 _INITIAL_FILE_TIME_RATIO = 1.0
