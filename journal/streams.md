@@ -37,6 +37,14 @@ with other load, with a shorter reveal window, and with the workers' calls made 
 The goal for the loop was 60%. In local profiles of the last seconds, applying the log took 30-40% of the
 samples. Moving TLS and framing to another process would not reduce that part, and was not built.
 
+Overload, in one local run each with all of these changes and two early waves. No reveal was refused:
+
+| | New connections | Acknowledgement p99 | Last result | Busiest loop in 5 s |
+|---|---|---|---|---|
+| Two coordinators killed | 0 | 1.2 s | 1.9 s | 75% |
+| All paused from 2 s before the deadline for 5 s | 0 | 5.4 s | 7.2 s | 65% |
+| 60,000 workers, with the crash | 1 | 12.1 s | 16.1 s | 90% |
+
 ## Three more loops that turned slowness into work
 
 1. **Workers changed homes after 1.5 s.** All reserve at once when a round opens. With overloaded homes,
