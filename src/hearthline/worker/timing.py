@@ -8,7 +8,7 @@ RECEIPT_TIMEOUT_S = 2.0  # for an upload, after the reveal deadline and after th
 # Building the update file takes about one more pass over the trained rows.
 _INITIAL_FILE_TIME_RATIO = 1.0
 _MIN_FILE_TIME_RATIO = 0.5  # a loop that idled in one round may compute throughout the next
-_FILE_TIME_SAFETY_FACTOR = 1.25  # a late commit loses the whole round
+_FILE_TIME_SAFETY_FACTOR = 1.2  # a late commit loses the whole round
 
 
 def compute_commit_margin_s(commit_window_ms: int) -> float:
