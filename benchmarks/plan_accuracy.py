@@ -118,7 +118,9 @@ def compare_loads(report, arguments):
     yield "storage cores, mean", role.peak_core_count / rates.BUSIEST_NODE_FACTOR, measured
     cpu_s = [usage["cpu_s"] for usage in list_usages(report, "storage")]
     yield "storage, busiest / mean", rates.BUSIEST_NODE_FACTOR, max(cpu_s) / np.mean(cpu_s)
-    yield "storage process memory", rates.STORAGE_PROCESS_MEMORY, get_peak_memory(report, "storage")
+    memory = rates.STORAGE_PROCESS_MEMORY
+    memory += scenario.workers * rates.STORAGE_MEMORY_PER_WORKER / role.machine_count
+    yield "storage process memory", memory, get_peak_memory(report, "storage")
 
     role, names = plan.roles["coordinator"], ("coordinator", "etcd")[: scenario.coordinators]
     measured = compute_peak_cores(report, *names) / scenario.coordinators

@@ -36,6 +36,16 @@ blobs, 31 GB per machine. If the kernel wrote all unsynced bytes during the burs
 
 ## Accuracy
 
-`python -m benchmarks.plan_accuracy REPORT` compares eleven figures. In the fitted run, they are between -12% and +22%. A pool of 40
-workers with 0.08 MB updates and no network delay is far outside: most loads are overestimated, by up to 3.5 times, and storage cores are
-0.07 instead of 0.12. The plan has no term for the network's delay or for idle storage nodes.
+`python -m benchmarks.plan_accuracy REPORT` compares eleven figures. In the fitted run, they were between -12% and +22%. The first test was
+`large-updates.toml` on 126 machines, where six were within 30%:
+
+| Figure | Error | Change afterwards |
+|---|---|---|
+| Links; storage cores; busiest storage node | 0%; -13%; -3% | |
+| A validator's evaluations; its bytes; coordinator cores | -7%; -24%; -17% | |
+| Validator cores | +161% | Updates now arrive no faster than the link allows. |
+| Memory of a validator; a storage process; a coordinator | -57%; +109%; -34% | Terms for the update size and for a node's workers, and a higher base, fitted to both runs |
+| Deadline to model | 18 s for 45 | None. The run had 63 storage nodes, which `plan` refuses, and lost 48 reveals. Its leaf sums took 18 s. |
+
+A pool of 40 workers with 0.08 MB updates and no network delay was far outside, mostly overestimated. The plan has no term for the
+network's delay or for idle storage nodes.

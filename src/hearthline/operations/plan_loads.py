@@ -113,10 +113,13 @@ class ValidatorLoad:
         """Return what a validator needs. Its model passes count as one core."""
         deployment, weight_count = self._deployment, self._deployment.model_parameter_count
         memory = rates.MODEL_PROCESS_MEMORY + weight_count * rates.VALIDATOR_MEMORY_PER_PARAMETER
+        memory += deployment.update_size * rates.VALIDATOR_MEMORY_PER_UPDATE_BYTE
+        link_share_per_s = deployment.parameters.validator_bytes_per_s / self.download_size
+        arrival_share_per_s = min(deployment.peak_share_per_s, link_share_per_s)
         spilled_size = max(0, self._buffer_size - MEMORY_LIMIT)
         return RolePlan(
             machine_count=deployment.validator_count,
-            peak_core_count=(self._cpu_s + self._pass_s) * deployment.peak_share_per_s,
+            peak_core_count=(self._cpu_s + self._pass_s) * arrival_share_per_s,
             memory_bytes=round(memory) + self._buffer_size - spilled_size,
             disk_bytes=round(weight_count * rates.DISK_BYTES_PER_PARAMETER) + spilled_size,
             peak_bytes_per_s=round(self.download_size * deployment.peak_share_per_s),
@@ -195,6 +198,7 @@ class StorageLoad:
         share = min(rates.BUSIEST_NODE_FACTOR / count, 1 / min(count, self._copy_count))
         daily_size = 0 if self.retained_size else self.round_size * rounds_per_day
         memory = math.ceil(self._cores / count) * rates.STORAGE_PROCESS_MEMORY
+        memory += self._deployment.worker_count * rates.STORAGE_MEMORY_PER_WORKER // count
         return RolePlan(
             machine_count=count,
             peak_core_count=self._cores / count,

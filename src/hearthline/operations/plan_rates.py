@@ -14,13 +14,15 @@ WORKER_MEMORY_PER_PARAMETER = 8.3
 VALIDATOR_MEMORY_PER_PARAMETER = 9.6
 DISK_BYTES_PER_PARAMETER = 2.15
 
-# hearthline bench with benchmarks/scenarios/tenth-storm.toml, in two sites 80 ms apart
+# hearthline bench with tenth-storm.toml and large-updates.toml, in two sites 80 ms apart
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
 NETWORK_CPU_FACTOR = 2.2  # the CPU time of storage nodes there, relative to loopback
 FINALIZATION_S = 4.5  # of dependent steps after the reveal deadline
 MODEL_PROCESS_MEMORY = 650_000_000
-STORAGE_PROCESS_MEMORY = 430_000_000
-COORDINATOR_MEMORY = 150_000_000  # here and below, with its etcd member
+VALIDATOR_MEMORY_PER_UPDATE_BYTE = 70  # beyond its buffers
+STORAGE_PROCESS_MEMORY = 130_000_000
+STORAGE_MEMORY_PER_WORKER = 3_000_000
+COORDINATOR_MEMORY = 200_000_000  # here and below, with its etcd member
 COORDINATOR_MEMORY_PER_WORKER = 40_000
 COORDINATOR_IDLE_CORES = 0.4
 COORDINATOR_CPU_S_PER_REVEAL = 0.0014
