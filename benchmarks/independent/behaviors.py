@@ -16,10 +16,11 @@ class Behavior(NamedTuple):
     category: str
     key_count: int = 1
     is_in_short_run: bool = False
+    large_key_count: int = 0  # with 40 MB updates
 
 
 BEHAVIORS = {
-    "reference": Behavior(HONEST, 2, True),
+    "reference": Behavior(HONEST, 2, True, 2),
     "honest": Behavior(HONEST, 3),
     "equivocator": Behavior(HONEST, 1, True),  # sends every node another commitment at once
     "splitter": Behavior(HONEST, 2),
@@ -32,18 +33,22 @@ BEHAVIORS = {
     "shared-trainer": Behavior(FORGED, 2),
     "norm-shrinker": Behavior(MIXED, 2),
     "late-committer": Behavior(REFUSED, 1, True),
-    "late-last-byte": Behavior(REFUSED, 3, True),
-    "late-resumer": Behavior(REFUSED, 3, True),
+    "late-last-byte": Behavior(REFUSED, 3, True, 1),
+    "late-resumer": Behavior(REFUSED, 3, True, 1),
     "blob-restorer": Behavior(REFUSED, 1, True),  # offers its late reveal as a lost blob
     "byte-swapper": Behavior(REFUSED, 1, True),
+    "declaration-swapper": Behavior(REFUSED, 3, True, 2),
+    "straggler": Behavior(NOISE, 40, False, 3),  # sends its last byte around the deadline
+    "http-worker": Behavior(NOISE, 30, False, 2),  # starts its upload by the send-by time
+    "library-worker": Behavior(NOISE, 60, False, 5),  # the same, with the standard client
     "flood": Behavior(NOISE, 0),
 }
 
 
-def list_identities(seed, is_short):
+def list_identities(options):
     return [
-        Identity(seed, name, index)
+        Identity(options.seed, name, index)
         for name, behavior in BEHAVIORS.items()
-        if behavior.is_in_short_run or not is_short
-        for index in range(behavior.key_count)
+        if behavior.is_in_short_run or not options.short
+        for index in range(behavior.large_key_count if options.large else behavior.key_count)
     ]

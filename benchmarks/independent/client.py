@@ -7,20 +7,26 @@ import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-import aiohttp
 import msgspec
 import numpy as np
 
 from benchmarks.independent import wire
 from benchmarks.independent.behaviors import BEHAVIORS, NOISE, REFUSED, list_identities
+from benchmarks.independent.library_worker import submit_through_library
 from benchmarks.independent.nodes import read_urls
 from benchmarks.independent.observer import Observer
-from benchmarks.independent.recorder import Recorder
+from benchmarks.independent.recorder import Recorder, create_session
+from benchmarks.independent.schedules import get_deadline_fault
+from benchmarks.independent.streams import StreamReader
 from benchmarks.independent.submitter import Submitter
 from benchmarks.independent.updates import PublicData, UpdateBuilder, build_noise
+from hearthline.client import sessions
+from hearthline.client.home import HomeClient
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.network import Network
+from hearthline.pool.keys import load_key
 from hearthline.protocol.genesis import ModelSpec
+from hearthline.worker.connection import connect_pool
 
 FLOOD_INTERVAL = 3  # in rounds
 
@@ -32,17 +38,31 @@ def has_stopped(status):
 class Client:
     def __init__(self, observer, options, tasks):
         self._observer, self._options, self._tasks = observer, options, tasks
-        self._identities = list_identities(options.seed, options.short)
+        self._identities = list_identities(options)
         self._rng = np.random.default_rng(options.seed)
         self._model_thread = ThreadPoolExecutor(1, initializer=set_thread_count, initargs=[1])
-        self._public = None
+        self._public, self._homes = None, {}
+
+    async def connect_workers(self, stack):
+        """Open the standard client of each `library-worker`, until `stack` closes."""
+        connection = await stack.enter_async_context(connect_pool(self._observer.coordinator_urls))
+        for identity in (item for item in self._identities if item.behavior == "library-worker"):
+            session = await stack.enter_async_context(sessions.create_session())
+            self._homes[identity] = HomeClient(connection.pool, connection.coordinator, session)
 
     async def run_rounds(self):
         observer, number = self._observer, 0
         await self._load_assets()
         keys = [identity.key for identity in self._identities] + list(observer.genesis["stakes"])
-        readers = [observer.probe_secrets()]
-        for url in observer.coordinator_urls:
+        readers = [
+            observer.probe_secrets(),
+            *map(observer.poll_publications, observer.storage_urls),
+        ]
+        signing_key = load_key(self._options.pool_directory / "nodes" / "validator-2" / "key")
+        validator, urls = wire.Identity(0, "validator", 0, signing_key), observer.coordinator_urls
+        for index, url in enumerate(urls):
+            stream = StreamReader(observer, validator, urls[index:] + urls[:index])
+            readers.append(stream.follow_rounds())
             readers += [observer.poll_status(url), observer.poll_records(url, keys)]
         readers = list(map(self._tasks.create_task, readers))
         await self._set_addresses(self._identities[::2])  # the others' pay is carried forward
@@ -97,6 +117,8 @@ class Client:
         opening = await observer.fetch_json(f"/v1/rounds/{number}/opening")
         if not opening["capacity"]:
             return
+        if fault := get_deadline_fault(self._options, number):
+            observer.recorder.append_event(kind="fault", round_number=number, fault=fault._asdict())
         trainer = await self._submit_updates(opening)
         await observer.wait_for_phase(number, "final")
         body, accepted_values, batches = await self._fetch_round(number)
@@ -122,8 +144,12 @@ class Client:
         ]
 
         async def submit_noise(identity):
-            if await submitter.reserve_slot(identity):
-                update = build_noise(opening, self._network.spec.value_count, self._rng)
+            if not await submitter.reserve_slot(identity):
+                return
+            update = build_noise(opening, self._network.spec.value_count, self._rng)
+            if home := self._homes.get(identity):
+                await submit_through_library(home, observer, submitter, identity, update)
+            else:
                 await submitter.submit_update(identity, update)
 
         async with asyncio.TaskGroup() as tasks:
@@ -197,10 +223,13 @@ async def record_history(options):
     urls = list(read_urls(options.pool_directory, "coordinators").values())
     async with (
         asyncio.timeout(options.timeout_s),
-        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session,
+        create_session() as session,
+        contextlib.AsyncExitStack() as connections,
         asyncio.TaskGroup() as tasks,
     ):
         recorder = Recorder(session, options.output_directory)
         shutil.copy(options.pool_directory / "source.txt", options.output_directory)
         observer = Observer(recorder, await recorder.fetch_json(urls, f"/v1/pool?nonce={'0' * 32}"))
-        await Client(observer, options, tasks).run_rounds()
+        client = Client(observer, options, tasks)
+        await client.connect_workers(connections)
+        await client.run_rounds()

@@ -1,78 +1,100 @@
-"""A fault schedule that derives from the seed, so machines follow it without communicating."""
+"""Runs one machine's nodes, and applies the fault schedule to them."""
 
 import asyncio
 import contextlib
 import itertools
-import random
+import math
 import shutil
 import signal
 import sys
 import time
 
-from benchmarks.independent.nodes import Nodes, list_node_names
+import aiohttp
+
+from benchmarks.independent.nodes import Nodes, read_urls
+from benchmarks.independent.recorder import PROTOCOL_HEADERS, create_session
+from benchmarks.independent.schedules import (
+    PARTITION_KINDS,
+    generate_periodic_faults,
+    get_deadline_fault,
+)
+
+POLL_INTERVAL_S = 0.5
 
 
-def generate_faults(options):
-    """Yield (kind, node names, duration in seconds). Only one node of each role loses data."""
-    rng, names = random.Random(options.seed), list_node_names(options)
-    coordinators, storage, validators = (
-        [name for name in names if name.startswith(role)]
-        for role in ("coordinator", "storage", "validator")
-    )
-    lossy_nodes = [rng.choice(coordinators), rng.choice(storage)]
-    if options.short:
-        yield "crash", [rng.choice(coordinators), rng.choice(storage), validators[-1]], 1
-        yield "pause", rng.sample(coordinators, 2), 3
-        yield "wipe", lossy_nodes, 1
-    while not options.short:
-        faults = [("wipe", lossy_nodes), ("rollback", lossy_nodes)]
-        faults += [
-            ("pause", rng.sample(role, len(role) // 2 + 1))
-            for role in (coordinators, storage, validators)
-        ]
-        faults += [("crash", coordinators + storage), ("crash", [*validators, "worker-0"])]
-        for kind in ("pause", "crash", "pause", "crash"):
-            faults.append(
-                (kind, [rng.choice(role) for role in (coordinators, storage, validators)])
-            )
-        for kind, targets in rng.sample(faults, len(faults)):
-            yield kind, targets, rng.uniform(1, 9)
-
-
-async def inject_fault(nodes, directory, kind, names, duration_s):
+async def inject_fault(nodes, kind, names, duration_s):
+    nodes.require_running()
+    print(time.strftime("%T"), kind, names, duration_s, file=sys.stderr, flush=True)
+    names = [name for name in names if name in nodes.local_names]
+    directories = list(map(nodes.get_data_directory, names))
+    if kind in PARTITION_KINDS:
+        with nodes.virtual_hosts.cut_links(kind, names):
+            await asyncio.sleep(duration_s)
+        return
+    nodes.send_signal(signal.SIGSTOP, names)
     if kind == "pause":
-        nodes.send_signal(signal.SIGSTOP, names)
         await asyncio.sleep(duration_s)
         nodes.send_signal(signal.SIGCONT, names)
         return
     if kind == "rollback":
-        nodes.send_signal(signal.SIGSTOP, names)
-        for name in names:
-            await asyncio.to_thread(shutil.copytree, directory / name, directory / f"{name}.old")
+        for directory in directories:
+            await asyncio.to_thread(shutil.copytree, directory, directory.with_suffix(".old"))
         nodes.send_signal(signal.SIGCONT, names)
         await asyncio.sleep(duration_s)
+    disks = nodes.virtual_hosts.list_disks(names) if kind == "power-loss" else []
+    for disk in disks:
+        disk.drop_unsynced_writes()
     nodes.kill_nodes(names)
-    for name in names if kind != "crash" else ():
-        shutil.rmtree(directory / name)
+    for directory in directories if kind in ("wipe", "rollback") else ():
+        shutil.rmtree(directory)
         if kind == "rollback":
-            (directory / f"{name}.old").rename(directory / name)
+            directory.with_suffix(".old").rename(directory)
     await asyncio.sleep(0 if kind == "rollback" else duration_s)
+    for disk in disks:
+        disk.remount()
     nodes.start_nodes(names)
 
 
-async def run_nodes(options, wait_for_start):
-    """Run this machine's nodes until cancelled. `wait_for_start` returns the schedule's origin."""
-    local_names = options.names or list_node_names(options)
-    with contextlib.closing(Nodes(options)) as nodes:
-        nodes.start_nodes(local_names)
-        start_s, faults = await wait_for_start(), generate_faults(options)
-        for index, fault in enumerate(itertools.islice(faults, options.fault_count), 1):
-            await asyncio.sleep(start_s + index * options.fault_interval_s - time.time())
+async def inject_periodic_faults(nodes, options):
+    start_s = options.start_time
+    while options.command == "run" and not (options.output_directory / "base").exists():
+        await asyncio.sleep(0.2)  # until the pool has answered
+        start_s = time.time()
+    faults = itertools.islice(generate_periodic_faults(options), options.fault_count)
+    for index, fault in enumerate(faults, 1):
+        await asyncio.sleep(start_s + index * options.fault_interval_s - time.time())
+        await inject_fault(nodes, *fault)
+
+
+async def inject_deadline_faults(nodes, options):
+    urls, last_round = read_urls(options.pool_directory, "coordinators").values(), 0
+    async with create_session() as session:
+        for url in itertools.cycle(urls):
+            await asyncio.sleep(POLL_INTERVAL_S)
             nodes.require_running()
-            print(time.strftime("%T"), *fault, file=sys.stderr, flush=True)
-            kind, names, duration_s = fault
-            names = [name for name in names if name in local_names]
-            await inject_fault(nodes, options.pool_directory / "nodes", kind, names, duration_s)
+            try:
+                request = session.get(
+                    f"{url}/v1/status", headers=PROTOCOL_HEADERS, raise_for_status=True
+                )
+                async with asyncio.timeout(POLL_INTERVAL_S), request as response:
+                    status = await response.json()
+            except (aiohttp.ClientError, TimeoutError):
+                continue
+            number, delay_s = status["round_number"], math.inf
+            if number > last_round and (fault := get_deadline_fault(options, number)):
+                delay_s = (status[fault.deadline_name] - status["now_ms"]) / 1000 + fault.offset_s
+            if delay_s < 4 * POLL_INTERVAL_S:
+                last_round = number
+                await asyncio.sleep(delay_s)
+                await inject_fault(nodes, fault.kind, fault.names, fault.duration_s)
+
+
+async def run_nodes(options, virtual_hosts):
+    """Run this machine's nodes until cancelled."""
+    schedules = {"periodic": inject_periodic_faults, "deadlines": inject_deadline_faults}
+    with contextlib.closing(Nodes(options, virtual_hosts)) as nodes:
+        nodes.start_nodes(nodes.local_names)
+        await schedules[options.schedule](nodes, options)
         while True:
             nodes.require_running()
             await asyncio.sleep(1)

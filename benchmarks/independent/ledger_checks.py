@@ -65,6 +65,9 @@ def replay_ledger(history):
             accounts[key]["pending"] += transfer.get("refunded", 0)
             refundable_amount += forfeited - transfer.get("refunded", 0)
             check("vesting", refundable_amount >= 0, "only forfeits are refunded", number, transfer)
+            if transfer.get("refunded"):
+                has_award = sum(accounts[key].values()) > transfer["refunded"]
+                check("vesting", has_award, "only a rewarded key gets a refund", number, transfer)
             for is_passed in [True] * bool(vested) + [False] * bool(forfeited):
                 check(
                     "vesting",

@@ -8,18 +8,34 @@ import signal
 import subprocess
 import sys
 import tomllib
+from collections import defaultdict
 
 import psutil
 
 from benchmarks.independent.behaviors import list_identities
 from benchmarks.independent.dishonest_validator import run_dishonest_validator
+from benchmarks.independent.hosts import configure_hosts, get_host_index, list_host_arguments
+from devtools.faults.namespaces import enter_namespace
 from hearthline.cli.main import main as run_command_line
 from hearthline.model.standard_library import list_pool_files
 from hearthline.pool.keys import load_key
 from hearthline.protocol.crypto import get_public_key
 
 SETTINGS = {"min_ticket_bits": 4, "scoring.gradient_batch_count": 2, "draw_percent": 10}
-LONG_SETTINGS = {"commit_window_ms": 20_000, "reveal_window_ms": 10_000, "max_workers": 400}
+LONG_SETTINGS = {
+    "commit_window_ms": 20_000,
+    "reveal_window_ms": 10_000,
+    "max_workers": 400,
+    "full_reward_worker_count": 8,  # fewer than the accepted updates, so forfeits are refunded
+}
+LARGE_SETTINGS = {
+    "commit_window_ms": 40_000,
+    "reveal_window_ms": 15_000,
+    "max_workers": 32,
+    "quorum_size": 3,
+    "evaluation_time_ms": 4000,
+}
+LARGE_MODEL_ARGUMENTS = ["--model=stand-in", "--rank=1016", "--alpha=56", "--sequence-length=32"]
 SHORT_SETTINGS = {
     "commit_window_ms": 6_000,
     "reveal_window_ms": 4_000,
@@ -31,19 +47,25 @@ SHORT_SETTINGS = {
 def create_pool(options, init_arguments):
     validator_count, shard_size, batch_size = (5, 16, 16) if options.short else (13, 32, 64)
     settings = SETTINGS | (SHORT_SETTINGS if options.short else LONG_SETTINGS)
-    settings |= {"max_rounds": options.round_count, "full_reward_worker_count": 20}
+    if options.large:
+        validator_count, shard_size, batch_size, settings = 5, 16, 16, SETTINGS | LARGE_SETTINGS
+    settings = {"max_rounds": options.round_count, "full_reward_worker_count": 20} | settings
     command = [sys.executable, "-m", "hearthline", "init", options.pool_directory, "--model=tiny"]
     command += ["--coordinators=3", "--storage=3", f"--validators={validator_count}"]
     command += [f"--shard-sequence-count={shard_size}", f"--batch-sequence-count={batch_size}"]
     command += [f"--set={name}={value}" for name, value in settings.items()]
-    for identity in list_identities(options.seed, options.short):
+    for identity in list_identities(options):
         command += [f"--reference-key={identity.key}"] * (identity.behavior == "reference")
     command += [f"--data={options.data}"] if options.data else []
+    command += LARGE_MODEL_ARGUMENTS if options.large else []
+    command += list_host_arguments(options.hosts, options.base_port) if options.hosts else []
     subprocess.run([*command, *init_arguments], check=True, stdout=sys.stderr)
+    if options.hosts:
+        configure_hosts(options.pool_directory, options.hosts)
     paths = options.data.glob("*.txt") if options.data else list_pool_files()
     source = b"\0".join(path.read_bytes() for path in paths)
     (options.pool_directory / "source.txt").write_bytes(source)
-    names = ["validator-0"] if options.short else ["validator-0", "validator-1"]
+    names = ["validator-0"] if validator_count == 5 else ["validator-0", "validator-1"]
     directory = options.pool_directory / "nodes"
     keys = {name: get_public_key(load_key(directory / name / "key")) for name in names}
     (options.pool_directory / "dishonest-keys.json").write_text(json.dumps(keys))
@@ -63,10 +85,13 @@ def list_node_names(options):
     validator_count = len(json.loads((directory / "genesis.json").read_text())["stakes"])
     names = [*read_urls(directory, "coordinators"), *read_urls(directory, "storage")]
     names += [f"validator-{index}" for index in range(validator_count)]
-    return names if options.short else [*names, "worker-0"]
+    return names if options.short or options.large else [*names, "worker-0"]
 
 
-def run_node(options, name):
+def run_node(options, name, data_directory, namespace_path):
+    if namespace_path:
+        with namespace_path.open() as namespace:
+            enter_namespace(namespace.fileno())
     pool_directory, role = options.pool_directory, name.split("-")[0]
     with (pool_directory / "logs" / f"{name}.log").open("a") as log_file:
         for descriptor in (1, 2):
@@ -75,7 +100,7 @@ def run_node(options, name):
     directory, cache_directory = pool_directory / "nodes" / name, pool_directory / "cache"
     if name in read_dishonest_keys(pool_directory):
         run_dishonest_validator(urls, directory, cache_directory, options.round_count)
-    arguments = [str(pool_directory), name]
+    arguments = [str(pool_directory), name, f"--data-directory={data_directory}"]
     if role in ("validator", "worker"):
         arguments = [",".join(urls), f"--directory={directory}"]
         arguments += [f"--cache-directory={cache_directory}", "--threads=1"]
@@ -86,17 +111,28 @@ def run_node(options, name):
 class Nodes:
     """Forks nodes from one server process, so that they share one import of torch."""
 
-    def __init__(self, options):
-        self._options, self._processes = options, {}
+    def __init__(self, options, virtual_hosts):
+        self._options, self._processes, self.virtual_hosts = options, {}, virtual_hosts
+        host_count = len(read_urls(options.pool_directory, "storage"))
+        self.local_names = [
+            name
+            for name in list_node_names(options)
+            if options.host_index in (None, get_host_index(name, host_count))
+        ]
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__])
         (options.pool_directory / "logs").mkdir(exist_ok=True)
 
+    def get_data_directory(self, name):
+        if self.virtual_hosts:
+            return self.virtual_hosts.get_paths(name)[0] / name
+        return (self._options.data_directory or self._options.pool_directory / "nodes") / name
+
     def start_nodes(self, names):
         for name in names:
-            self._processes[name] = self._context.Process(
-                target=run_node, args=(self._options, name)
-            )
+            namespace_path = self.virtual_hosts and self.virtual_hosts.get_paths(name)[1]
+            arguments = self._options, name, self.get_data_directory(name), namespace_path
+            self._processes[name] = self._context.Process(target=run_node, args=arguments)
             self._processes[name].start()
 
     def kill_nodes(self, names):
@@ -106,12 +142,14 @@ class Nodes:
 
     def send_signal(self, signal_number, names):
         """Signal each node and its children, which include a coordinator's etcd member."""
-        for name in names:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                parent = psutil.Process(self._processes[name].pid)
-                for process in [parent, *parent.children(recursive=True)]:
-                    with contextlib.suppress(psutil.NoSuchProcess):
-                        process.send_signal(signal_number)
+        child_ids = defaultdict(list)
+        for process in psutil.process_iter(["ppid"]):
+            child_ids[process.info["ppid"]].append(process.pid)
+        process_ids = [self._processes[name].pid for name in names]
+        for process_id in process_ids:
+            process_ids += child_ids[process_id]
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
 
     def require_running(self):
         for name, process in self._processes.items():

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import time
 
 from benchmarks.independent.wire import PHASES, Identity
 
@@ -19,8 +20,14 @@ class Observer:
         self.coordinator_urls = pool["coordinator_urls"]
         self.storage_urls = [node["url"] for node in pool["storage_nodes"]]
         self.status = {"round_number": 0, "phase": "final", "version": -1, "now_ms": 0}
+        self._status_start_s = 0.0  # of the request that returned `status`
         self._internal_urls = pool["internal_urls"]
         self._status_changed = asyncio.Condition()
+
+    def get_time_bounds(self):
+        """Return a lower and an upper bound of the current pool time."""
+        now_ms, age_s = self.status["now_ms"], time.monotonic() - self._status_start_s
+        return {"min_time_ms": now_ms, "max_time_ms": now_ms + round(1000 * age_s)}
 
     async def fetch_json(self, path):
         return await self.recorder.fetch_json(self.coordinator_urls, path)
@@ -30,9 +37,9 @@ class Observer:
 
     async def post_body(self, identity, domain, resource, body, unsigned_fields=None, **labels):
         message = identity.sign_body(domain, self.pool_id, body) | (unsigned_fields or {})
-        return await self.recorder.retry_request(
-            self.coordinator_urls, f"/v1/{resource}", "POST", message, **labels
-        )
+        uses_home = resource != "payout-addresses" and int(identity.key, 16) % 3
+        urls = self.storage_urls if uses_home else self.coordinator_urls
+        return await self.recorder.retry_request(urls, f"/v1/{resource}", "POST", message, **labels)
 
     async def wait_for_status(self, condition):
         async with self._status_changed:
@@ -53,9 +60,31 @@ class Observer:
             if event["status"] == 200:
                 statuses = (event["response"], self.status)
                 self.status = max(statuses, key=lambda item: (item["version"], item["now_ms"]))
+                if self.status is event["response"]:
+                    self._status_start_s = event["start_s"]
                 async with self._status_changed:
                     self._status_changed.notify_all()
             await asyncio.sleep(STATUS_INTERVAL_S)
+
+    async def poll_publications(self, url):
+        version = 0
+        while True:
+            path = f"/v1/publication?after_version={version}&wait_ms=3000"
+            event = await self.recorder.send_request(url, path)
+            if publication := event["response"].get("publication"):
+                version = publication["body"]["status"]["version"]
+            await asyncio.sleep(READ_INTERVAL_S)
+
+    async def wait_for_result(self, round_number, key):
+        """Long-poll random storage nodes until one has published round `round_number`."""
+        path = f"/v1/publication?round_number={round_number}&key={key}&wait_ms=3000"
+        while True:
+            event = await self.recorder.send_request(
+                random.choice(self.storage_urls), path, round_number=round_number, worker_key=key
+            )
+            if event["response"].get("publication"):
+                return
+            await asyncio.sleep(1)
 
     async def poll_records(self, url, keys):
         while True:

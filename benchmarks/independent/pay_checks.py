@@ -11,6 +11,8 @@ from benchmarks.independent import wire
 from benchmarks.independent.behaviors import BEHAVIORS, COPY, HONEST, MIXED, NOISE, REFUSED
 
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
+PARTIAL_PAY_FACTOR = 0.9
+DIVERGENCE_INDEX, EXCESS_INDEX = 2, 3  # in a measurement
 
 
 def check_pay(history):
@@ -100,7 +102,6 @@ def check_gains(history):
         gradient = torch.cat(
             [parameters[item["name"]].grad.ravel() for item in spec["layout"]]
         ).numpy()
-        best = max(accepted, key=lambda update: (update["weight"], update["credit"]))
         for update in accepted:
             values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
             gain = -1e9 * 2.0 ** -spec["scale_exponent"] * (gradient @ values.astype(float))
@@ -113,12 +114,60 @@ def check_gains(history):
                 gain,
                 update["measurement"],
             )
-            share = update["credit"] / best["credit"]
-            # An update beyond the round's baseline has weight 1, whatever its credit.
-            names = ("weight", "reward") if update["weight"] > 1 else ("reward",)
-            errors = (abs(update[name] - share * best[name]) for name in names)
-            is_proportional = max(errors) <= max(1, share)
-            check("P6", is_proportional, "weight and reward follow the credit", number, update)
+
+
+def may_have_least_weight(update, references):
+    """Return whether `update` is worse than a reference update in divergence or shard excess."""
+    measurement = update["measurement"]
+    return any(
+        measurement[DIVERGENCE_INDEX] > item["measurement"][DIVERGENCE_INDEX]
+        or measurement[EXCESS_INDEX] < item["measurement"][EXCESS_INDEX]
+        for item in references
+    )
+
+
+def check_credits(history):
+    check = history.check_promise
+    for number, record in history.records.items():
+        opening, updates = record["body"]["opening"], record["body"]["updates"]
+        keys = opening["parameters"]["reference_workers"]
+        references = [
+            item for item in updates if item["commit"]["key"] in keys and item["measurement"]
+        ]
+        accepted = [item for item in updates if item["weight"]]
+        weighted = [
+            item
+            for item in accepted
+            if item["weight"] > 1 or not may_have_least_weight(item, references)
+        ]
+        for update in weighted:
+            best = max(weighted, key=lambda item: item["credit"])
+            error = abs(update["weight"] - update["credit"] / best["credit"] * best["weight"])
+            check("P6", error <= 1, "the weight follows the credit", number, update)
+        check_rewards(history, accepted, opening)
+
+
+def check_rewards(history, accepted, opening):
+    size = opening["procedure"]["shard_sequence_count"]
+    full = [item for item in accepted if item["commit"]["body"]["sequence_count"] == size]
+    full.sort(key=lambda item: item["credit"])
+    for update in accepted if full else ():
+        share = update["commit"]["body"]["sequence_count"] / size
+        minimum = maximum = update["credit"] / share / full[-1]["credit"] * full[-1]["reward"]
+        if share < 1:  # any median of the full shards is between these two
+            minimum, maximum = (
+                min(maximum, PARTIAL_PAY_FACTOR * share * full[index]["reward"])
+                for index in (0, -1)
+            )
+        rounding = 1 if share == 1 else 1 / share + 2 * full[-1]["reward"] / full[-1]["credit"]
+        history.check_promise(
+            "P6",
+            minimum - rounding <= update["reward"] <= maximum + rounding,
+            "the reward follows the credit, or a partial shard's share",
+            opening["round_number"],
+            (minimum, update["reward"], maximum),
+            history.behaviors[update["commit"]["key"]],
+        )
 
 
 def summarize_pay(history):
@@ -142,4 +191,4 @@ def summarize_pay(history):
     return {name: dict(row) for name, row in sorted(rows.items())}
 
 
-CHECKS = (check_pay, check_gains)
+CHECKS = (check_pay, check_gains, check_credits)

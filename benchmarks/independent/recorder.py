@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import random
+import ssl
 import time
 
 import aiohttp
@@ -14,6 +15,13 @@ NO_RESPONSE = 0
 RETRYABLE_STATUSES = (NO_RESPONSE, 408, 429, 503, 507)
 RETRY_DELAY_S = 0.2
 HEDGE_DELAY_S = 0.7
+PROTOCOL_HEADERS = {"Hearthline-Protocol": "3"}
+
+
+def create_session():
+    """Return a session without a connection limit, which trusts the current SSL_CERT_FILE."""
+    connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context())
+    return aiohttp.ClientSession(connector=connector)
 
 
 class Recorder:
@@ -22,7 +30,7 @@ class Recorder:
     def __init__(self, session, output_directory):
         self.blob_directory = output_directory / "blobs"
         self.blob_directory.mkdir(parents=True)
-        self._session = session
+        self.session = session
         self._path = output_directory / "history.jsonl"
 
     def append_event(self, **event):
@@ -36,12 +44,12 @@ class Recorder:
         """Return the recorded event, which includes `labels`."""
         event = {"url": url, "method": method, "path": path, "message": message}
         event |= labels | {"start_s": time.monotonic()}
-        headers, options = {"Hearthline-Protocol": "3"} | (headers or {}), {"json": message}
+        headers, options = PROTOCOL_HEADERS | (headers or {}), {"json": message}
         if data is not None:
             headers["Hearthline-Message"], options = json.dumps(message), {"data": data}
         options |= {"headers": headers, "timeout": aiohttp.ClientTimeout(total=timeout_s)}
         try:
-            async with self._session.request(method, url + path, **options) as response:
+            async with self.session.request(method, url + path, **options) as response:
                 status, body = response.status, await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             status, body = NO_RESPONSE, json.dumps({"code": type(error).__name__})

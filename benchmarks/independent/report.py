@@ -1,10 +1,16 @@
 """Runs every check against a history."""
 
-from benchmarks.independent import ledger_checks, pay_checks, request_checks, round_checks
+from benchmarks.independent import (
+    delivery_checks,
+    ledger_checks,
+    pay_checks,
+    request_checks,
+    round_checks,
+)
 
 
 def check_history(history):
-    for module in (request_checks, round_checks, ledger_checks, pay_checks):
+    for module in (request_checks, delivery_checks, round_checks, ledger_checks, pay_checks):
         for run_check in module.CHECKS:
             run_check(history)
     return {
@@ -13,5 +19,6 @@ def check_history(history):
         "check_counts": dict(sorted(history.check_counts.items())),
         "violation_counts": {name: len(items) for name, items in history.violations.items()},
         "first_violations": {name: items[:5] for name, items in history.violations.items()},
+        "rounds": delivery_checks.summarize_rounds(history),
         "pay": pay_checks.summarize_pay(history),
     }

@@ -141,13 +141,13 @@ def check_batches(history):
 def check_held_out_overlap(history):
     """Documents share boilerplate, so only a row that the source has once is a leak."""
     tokens = wire.decode_tensor(history.read_blob(history.genesis["data"]["training"]), "tokens")
-    training_bytes = tokens.astype(np.uint8).tobytes()  # the tiny model has one token per byte
+    training_bytes = tokens.astype(np.uint16).tobytes()
     tokenizer = Tokenizer.from_file(str(history.directory / "base" / "tokenizer.json"))
     source = (history.directory / "source.txt").read_text("utf-8")
     batches = history.list_responses(r"/v1/rounds/\d+/batches/.*")
     for row in np.unique(np.concatenate(list(map(wire.decode_batch, batches))), axis=0):
         text = tokenizer.decode(row.tolist(), skip_special_tokens=False)
-        is_leaked = bytes(row.astype(np.uint8)) in training_bytes and 0 <= source.find(
+        is_leaked = row.astype(np.uint16).tobytes() in training_bytes and 0 <= source.find(
             text
         ) == source.rfind(text)
         history.check_promise(

@@ -16,6 +16,7 @@ MIN_SEQUENCE_COUNT = 8
 ROW_GAIN_UNIT = 10  # in 1e-9 nats
 GAP_SHARD_COUNT = 6
 CANDIDATE_COUNT = 8
+NOISE_PERIOD = 1_000_003  # longer noise repeats, so that building it does not block the event loop
 
 
 class Update(NamedTuple):
@@ -46,9 +47,11 @@ def scale_vector(vector, norm):
 
 
 def build_noise(opening, value_count, rng):
-    values = scale_vector(rng.normal(size=value_count), opening["reference"]["max_update_norm"] / 2)
-    row_gains = np.zeros(opening["procedure"]["shard_sequence_count"], np.int32)
-    return Update(values.astype(np.int16), row_gains)
+    """Return Gaussian noise. Its declarations are near zero, and differ between keys."""
+    deviation = opening["reference"]["max_update_norm"] / 2 / value_count**0.5
+    values = rng.normal(0, deviation, min(value_count, NOISE_PERIOD)).astype(np.int16)
+    row_gains = rng.integers(0, 16, opening["procedure"]["shard_sequence_count"], np.int32)
+    return Update(np.resize(values, value_count), row_gains)
 
 
 class UpdateBuilder:

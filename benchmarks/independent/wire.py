@@ -45,15 +45,15 @@ def solve_ticket(opening, key):
 
 
 class Identity:
-    """A worker key that derives from `seed`, `behavior` and `index`."""
+    """A worker key that derives from `seed`, `behavior` and `index`, or `signing_key`."""
 
-    def __init__(self, seed, behavior, index=0):
-        self.behavior = behavior
-        self._signing_key = SigningKey(expand_seed(seed, 32, behavior, index))
-        self.key = bytes(self._signing_key.verify_key).hex()
+    def __init__(self, seed, behavior, index=0, signing_key=None):
+        self.behavior, self.index = behavior, index
+        self.signing_key = signing_key or SigningKey(expand_seed(seed, 32, behavior, index))
+        self.key = bytes(self.signing_key.verify_key).hex()
 
     def sign_body(self, domain, pool_id, body):
-        signature = self._signing_key.sign(encode_tagged(domain, pool_id, body)).signature
+        signature = self.signing_key.sign(encode_tagged(domain, pool_id, body)).signature
         return {"body": body, "key": self.key, "signature": signature.hex()}
 
 

@@ -86,6 +86,36 @@ def publish_held_out_rows(history):
     history.genesis["data"]["training"]["digest"] = "leaked"
 
 
+def skip_feed_event(history):
+    history.events["feed"][0]["cursor"] += 1
+
+
+def serve_wrong_result(history):
+    for response in history.list_responses(r"/v1/publication\?round_number=.*"):
+        if response["worker"]:
+            response["worker"]["result"]["reward"] += 1
+
+
+def add_upload(history, time_ms, code):
+    commit = find_accepted_update(history)["commit"]
+    labels = {"round_number": commit["body"]["round_number"], "key": commit["key"], "code": code}
+    times = {"min_time_ms": time_ms, "max_time_ms": time_ms}
+    history.events["upload"].append({"behavior": "http-worker"} | labels | times)
+
+
+def refuse_early_reveal(history):
+    add_upload(history, 0, "reveal_late")
+
+
+def backdate_reveal(history):
+    add_upload(history, find_accepted_update(history)["arrival_ms"] + 1, None)
+
+
+def double_reward(history):
+    for update in [item for item in history.results.values() if item["weight"]][::2]:
+        update["reward"] *= 2
+
+
 @pytest.mark.parametrize(
     ("modify_history", "promise"),
     [
@@ -99,6 +129,11 @@ def publish_held_out_rows(history):
         (pay_twice, "settlements"),
         (disclose_batch_early, "secrecy"),
         (publish_held_out_rows, "secrecy"),
+        (skip_feed_event, "streams"),
+        (serve_wrong_result, "homes"),
+        (refuse_early_reveal, "send-by"),
+        (backdate_reveal, "P1"),
+        (double_reward, "P6"),
     ],
 )
 def test_check_detects_violation(run_directory, modify_history, promise):
