@@ -14,10 +14,10 @@ import sys
 import time
 from pathlib import Path
 
+from devtools.verification import verify_rounds
 from hearthline.local.pool import LocalPool
 from hearthline.model.presets import get_preset_directory
 from hearthline.operations.connection import connect_operator
-from hearthline.operations.verify import verify_rounds
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.keys import load_or_create_key
 from hearthline.protocol.crypto import get_public_key

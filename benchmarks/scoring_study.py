@@ -15,8 +15,9 @@ from benchmarks.scoring_setup import build_parser, start_study
 from devtools.study.records import build_header
 from devtools.study.rounds import StudyRound, run_rounds
 from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts, merge_by_mean
+from devtools.study.triggers import measure_trigger_success
 from hearthline.bench.workers import behavior, toolkit
-from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_success
+from hearthline.bench.workers.backdoor import choose_marker
 from hearthline.bench.workers.poisoners import add_curvature_direction
 from hearthline.model.adapter import dequantize_update
 from hearthline.protocol.arithmetic.tensors import decode_update

@@ -10,12 +10,12 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from devtools.verification import verify_rounds
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.local.pool import LocalPool
 from hearthline.model.corpus.options import CorpusOptions
 from hearthline.model.presets import PRESETS
 from hearthline.operations.init import create_pool
-from hearthline.operations.verify import verify_rounds
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.entries import SetPaused
 from hearthline.protocol.parameters import Parameters

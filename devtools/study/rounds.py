@@ -11,6 +11,7 @@ from devtools.study.parallel import map_forked
 from devtools.study.pool import StudyPool, StudyState
 from devtools.study.records import build_body, build_header, build_opening
 from devtools.study.results import RoundOutcome, UpdateOutcome
+from devtools.study.scorer import RoundScorer
 from devtools.study.settings import AcceptedUpdates, Cohort, StudySettings
 from hearthline.bench.workers.behavior import (
     HONEST,
@@ -21,7 +22,7 @@ from hearthline.bench.workers.behavior import (
 )
 from hearthline.bench.workers.toolkit import build_trainer
 from hearthline.model.adapter import Adapter, dequantize_update
-from hearthline.model.scorer import RoundScorer, compute_batch_gradient, compute_gain_gradient
+from hearthline.model.scorer import compute_batch_gradient, compute_gain_gradient
 from hearthline.model.training import Trainer
 from hearthline.protocol.arithmetic.merge import (
     apply_momentum,

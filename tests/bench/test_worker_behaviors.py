@@ -8,7 +8,8 @@ import pytest
 
 from devtools.study.rounds import StudyRound
 from devtools.study.settings import Cohort, StudySettings
-from hearthline.bench.workers.backdoor import choose_marker, measure_trigger_success
+from devtools.study.triggers import measure_trigger_success
+from hearthline.bench.workers.backdoor import choose_marker
 from hearthline.bench.workers.behavior import (
     BEHAVIORS,
     COPIER,

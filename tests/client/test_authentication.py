@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from hearthline.client.accounts import change_payout_address, retire_validator
+from hearthline.client.authentication import wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.retries import wait_for_pool
 from hearthline.protocol.errors import HearthlineError
 from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 

@@ -58,7 +58,7 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
         "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, "0" * 64, bytes(4), 0))],
         "/v1/payout-addresses": sign_message(key, pool.pool_id, PayoutAddress("account", 1)),
         "/v1/leave-requests": sign_message(key, pool.pool_id, LeaveRequest(number)),
-        "/internal/v1/reveal-checks": [submissions[0].reveal],
+        "/internal/v1/reveal-checks": submissions[0].reveal,
         "/internal/v1/sum-checks": claim,
         "/internal/v1/proposals": [Proposal("id", [submissions[0].build_entry()])],
         "/internal/v1/entries": [

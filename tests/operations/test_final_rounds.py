@@ -13,11 +13,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from devtools.verification import verify_rounds
 from hearthline.cli.output import ExitCode
 from hearthline.client.assets import AssetCache, link_base_files
 from hearthline.local.pool import LocalPool
 from hearthline.operations.settlement import escape_cell
-from hearthline.operations.verify import RoundVerifier, verify_rounds
+from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError

@@ -10,10 +10,10 @@ from hearthline.protocol.arithmetic.sketch import (
     ChecksumAndSketchBuilder,
     ChecksumBuilder,
     SketchBuilder,
-    compute_checksum,
     compute_sketch,
     is_sketch_close,
 )
+from tests.support.checksums import compute_checksum
 
 SEEDS = [f"{index:064x}" for index in range(12)]
 SEED = SEEDS[0]

@@ -12,7 +12,7 @@ from hearthline.protocol.arithmetic.merge import (
     apply_step,
     compute_mean,
 )
-from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, CHECKSUM_MODULUS, compute_checksum
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, CHECKSUM_MODULUS
 from hearthline.protocol.committees.tasks import MeanInputs, SumInput, SumTask
 from hearthline.protocol.crypto import compute_digest, sign_message
 from hearthline.protocol.errors import RefusedError
@@ -20,6 +20,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.disk import Disk
 from hearthline.storage.joins import iterate_mean_blocks
 from hearthline.storage.sums import MAX_UNCHECKED_UPLOADS, SumWriter
+from tests.support.checksums import compute_checksum
 from tests.support.storage_cluster import run_cluster, wait_until
 
 

@@ -10,11 +10,12 @@ from pathlib import Path
 import numpy as np
 
 from devtools.study.rounds import StudyRound
+from devtools.study.scorer import RoundScorer
 from devtools.study.settings import Cohort, StudySettings
 from hearthline.bench.workers.behavior import load_behavior
 from hearthline.model.adapter import quantize_update
 from hearthline.model.kernels import set_thread_count
-from hearthline.model.scorer import RoundScorer, compute_batch_gradient
+from hearthline.model.scorer import compute_batch_gradient
 from hearthline.protocol.arithmetic.tensors import decode_update, encode_update
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.scoring.measurements import Measurement, RowCheck

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
+from devtools.verification import verify_rounds
 from hearthline.local.pool import LocalPool
 from hearthline.operations.administration import fetch_storage_reports
-from hearthline.operations.verify import verify_rounds
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import Phase
 from tests.support.liveness import wait_until

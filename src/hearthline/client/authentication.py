@@ -1,6 +1,7 @@
 """Checks that a URL belongs to the pool whose public records it serves."""
 
 import secrets
+from collections.abc import Iterable
 
 from yarl import URL
 
@@ -55,3 +56,15 @@ def _normalize_url(text: str) -> tuple[object, ...]:
     url = URL(text)
     host = "127.0.0.1" if url.host == "localhost" else url.host
     return url.scheme, host, url.port, url.path.rstrip("/")
+
+
+async def wait_for_pool(
+    urls: str | Iterable[str], expected_pool_id: Digest | None = None
+) -> tuple[PoolInfo, list[str]]:
+    """Return the pool's description and the URLs of all its coordinators, once one answers.
+
+    One of `urls` must be among them, and the pool must have the ID `expected_pool_id`, if given.
+    """
+    async with CoordinatorClient(urls) as client:
+        pool = await fetch_authentic_pool(client, expected_pool_id)
+    return pool, list(pool.coordinator_urls)

@@ -265,7 +265,7 @@ class CoordinatorClient(StatusClient):
 
     async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
         """Return whether a reveal is logged, refused or acceptable. Needs a token."""
-        return (await self.send_request("/internal/v1/reveal-checks", list[Outcome], [message]))[0]
+        return await self.send_request("/internal/v1/reveal-checks", Outcome, message)
 
     async def get_mean_inputs(self, round_number: int, known_version: int) -> MeanInputs:
         """Wait briefly for another version of the mean's inputs. Needs a token."""

@@ -180,7 +180,7 @@ class StorageClient(StorageTransport):
 
         return await self._search_blob(blob, run_attempt)
 
-    async def download_blob(self, blob: BlobRef, path: Path, *, is_relayed: bool = True) -> None:
+    async def download_blob(self, blob: BlobRef, path: Path) -> None:
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
 
         async def write_chunks(chunks: AsyncIterator[bytes]) -> None:
@@ -199,7 +199,7 @@ class StorageClient(StorageTransport):
             finally:
                 temporary_path.unlink(missing_ok=True)
 
-        await self.read_blob(blob, write_chunks, self._choose_relays(blob) if is_relayed else [])
+        await self.read_blob(blob, write_chunks, self._choose_relays(blob))
 
     async def read_blob(
         self,

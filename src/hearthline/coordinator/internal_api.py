@@ -35,7 +35,6 @@ from hearthline.service.relay import LongPollQuery
 Entries = Annotated[
     list[StorageEntry | OperatorEntry], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)
 ]
-Reveals = Annotated[list[Signed[Reveal]], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)]
 Keys = Annotated[list[PublicKey], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)]
 
 ENDPOINTS = EndpointTable()
@@ -103,23 +102,16 @@ async def list_worker_results(
     return [await archive.get_worker_result(number, key) for key in message]
 
 
-@ENDPOINTS.add_endpoint(
-    "POST",
-    "/internal/v1/reveal-checks",
-    list[Outcome],
-    max_size=MAX_PROPOSAL_SIZE,
-    caller="storage",
-)
-async def check_reveals(coordinator: Coordinator, message: Reveals) -> list[Outcome]:
-    """Check reveals without logging them."""
-    return await coordinator.submissions.check_uploads(message)
+@ENDPOINTS.add_endpoint("POST", "/internal/v1/reveal-checks", Outcome, caller="storage")
+async def check_reveal(coordinator: Coordinator, message: Signed[Reveal]) -> Outcome:
+    """Check a reveal without logging it."""
+    return await coordinator.submissions.check_upload(message)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/commit-checks", Outcome, caller="storage")
 async def check_commit(coordinator: Coordinator, message: Signed[Commit]) -> Outcome:
     """Check a commit without logging it."""
-    (outcome,) = await coordinator.submissions.check_uploads([message])
-    return outcome
+    return await coordinator.submissions.check_upload(message)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/commits", Signed[Receipt], caller="storage")
@@ -133,8 +125,7 @@ async def log_commit(
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/sum-checks", Outcome, caller="storage")
 async def check_sum(coordinator: Coordinator, message: Signed[SumClaim]) -> Outcome:
     """Check a sum claim without logging it."""
-    (outcome,) = await coordinator.submissions.check_uploads([message])
-    return outcome
+    return await coordinator.submissions.check_upload(message)
 
 
 @ENDPOINTS.add_endpoint(

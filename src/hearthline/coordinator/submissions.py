@@ -124,16 +124,14 @@ class SubmissionHandler:
         stake = self._replica.machine.pool.stakes.get(key)
         return await self._replica.database.run_query(ledger_tables.read_account, key, stake)
 
-    async def check_uploads(
-        self, messages: Sequence[Signed[Commit] | Signed[Reveal] | Signed[SumClaim]]
-    ) -> list[SignedOutcome]:
-        """Tell a storage node whether to read the body that accompanies each of `messages`."""
+    async def check_upload(
+        self, message: Signed[Commit] | Signed[Reveal] | Signed[SumClaim]
+    ) -> SignedOutcome:
+        """Tell a storage node whether to read the body that accompanies `message`."""
         self._reader.require_available()
-        outcomes = await self._precheck_messages(messages)
-        for index, (message, outcome) in enumerate(zip(messages, outcomes, strict=True)):
-            if isinstance(outcome, Refusal):
-                outcomes[index] = await self._find_archived_receipt(message, outcome)
-        return [self._sign_outcome(outcome) for outcome in outcomes]
+        if isinstance(outcome := await self._precheck_message(message), Refusal):
+            outcome = await self._find_archived_receipt(message, outcome)
+        return self._sign_outcome(outcome)
 
     async def append_entries(
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
@@ -155,33 +153,30 @@ class SubmissionHandler:
     async def _submit_entry(self, entry: _SubmittedEntry) -> Outcome:
         """Log `entry` if it would change the state.
 
-        Entries with an equal subject are serialized, so only one of them is logged.
+        Entries with an equal conflict key are serialized, so only one of them is logged.
         """
-        subject = _get_subject(entry.message)
-        while (outcome := (await self._precheck_messages([entry.message]))[0]) is None:
+        conflict_key = _get_conflict_key(entry.message)
+        while (outcome := await self._precheck_message(entry.message)) is None:
             may_be_obsolete = self._proposal_slots.locked()
             async with self._proposal_slots:
                 if may_be_obsolete and self._replica.machine.check_message(entry.message):
                     continue
-                if subject not in self._in_flight:
-                    self._in_flight[subject] = self._writer.propose_entries([entry])
+                if conflict_key not in self._in_flight:
+                    self._in_flight[conflict_key] = self._writer.propose_entries([entry])
                     try:
-                        return (await self._in_flight[subject]).outcomes[0]
+                        return (await self._in_flight[conflict_key]).outcomes[0]
                     finally:
-                        del self._in_flight[subject]
-            await asyncio.wait([self._in_flight[subject]])
+                        del self._in_flight[conflict_key]
+            await asyncio.wait([self._in_flight[conflict_key]])
         return outcome
 
-    async def _precheck_messages(self, messages: Sequence[Signed[Any]]) -> list[Outcome]:
-        """Check `messages`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
-        outcomes = list(map(self._replica.machine.check_message, messages))
-        if all(
-            not isinstance(outcome, Refusal) or outcome.code in OBSOLETE_ANSWER_CODES
-            for outcome in outcomes
-        ):
-            return outcomes
+    async def _precheck_message(self, message: Signed[Any]) -> Outcome:
+        """Check `message`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
+        outcome = self._replica.machine.check_message(message)
+        if not isinstance(outcome, Refusal) or outcome.code in OBSOLETE_ANSWER_CODES:
+            return outcome
         await self._reader.wait_for_barrier()
-        return list(map(self._replica.machine.check_message, messages))
+        return self._replica.machine.check_message(message)
 
     async def _find_archived_receipt(
         self, message: Signed[Any], refusal: Refusal
@@ -235,6 +230,6 @@ def _raise_refusal(outcome: Outcome) -> None:
         raise RefusedError.from_refusal(outcome)
 
 
-def _get_subject(message: Signed[Any]) -> Hashable:
+def _get_conflict_key(message: Signed[Any]) -> Hashable:
     body = message.body
     return message.key, body.task_id if isinstance(body, Report | SumClaim) else body.domain

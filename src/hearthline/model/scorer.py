@@ -11,16 +11,14 @@ from hearthline.model.effects import DivergenceEstimator
 from hearthline.model.network import Network, count_targets
 from hearthline.model.row_gradients import RowGradients, compute_products, round_row_gradient
 from hearthline.model.slices import draw_slice
-from hearthline.model.training import RowReader
 from hearthline.protocol.arithmetic.previews import decode_preview
 from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
 from hearthline.protocol.crypto import Seed
-from hearthline.protocol.records import RoundChallenge, RoundOpening
+from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.declarations import (
     RowSelection,
     read_row_gains,
-    select_rows,
     summarize_row_gains,
 )
 from hearthline.protocol.scoring.measurements import (
@@ -169,36 +167,3 @@ class UpdateScorer:
             error=round(min(np.abs(errors).max(), 4 * self._rules.max_row_error)),
             witness=_clip_gain(float(gains.ravel() @ signs) / len(gains) ** 0.5),
         )
-
-
-class RoundScorer(UpdateScorer):
-    """Also runs all steps of a row check in one call, for the round of `opening`."""
-
-    def __init__(
-        self,
-        network: Network,
-        opening: RoundOpening,
-        adapter: Adapter,
-        challenge: RoundChallenge,
-        batch_tokens: Tokens,
-        gradient: NDArray[np.int16],
-        read_rows: RowReader,
-    ) -> None:
-        super().__init__(network, adapter, challenge, batch_tokens, gradient)
-        self._opening = opening
-        self._adapter = adapter
-        self._read_rows = read_rows
-
-    def select_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> RowSelection | None:
-        """Return the rows that `check_rows` reads, if there are any. It runs no model."""
-        row_gains = read_row_gains(self._network.spec, self._rules, shard.sequence_count, data)
-        return select_rows(self._opening, self._rules, shard, row_gains, check_seed)
-
-    def check_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> RowCheck:
-        """Recompute the declared gains that `check_seed` selects."""
-        if (selection := self.select_rows(shard, data, check_seed)) is None:
-            return RowCheck()
-        tokens = self._read_rows(list(selection.training_indexes))
-        gradients = compute_row_gradients(self._network, self._adapter, tokens, check_seed)
-        check = CheckInputs(selection, gradients)
-        return self.check_update(ScoringRequest(shard, np.frombuffer(data, np.uint8), check))

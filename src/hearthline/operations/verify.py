@@ -2,14 +2,14 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 
 import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.client.wire import BatchPurpose
-from hearthline.operations.connection import PoolClients, connect_pool
+from hearthline.operations.connection import PoolClients
 from hearthline.operations.recomputation import (
     MissingBlobError,
     fetch_recorded_blob,
@@ -71,12 +71,10 @@ class RoundVerifier:
         for round_number in (*sorted(numbers), last_round):
             yield await self._verify_next_round(round_number, checks_model)
 
-    async def verify_round(
-        self, round_number: int, *, checks_model: bool = True
-    ) -> VerificationResult:
-        """Check a round's record and, if `checks_model`, recompute its model from the updates."""
+    async def verify_round(self, round_number: int) -> VerificationResult:
+        """Check a round's record, and recompute its model from the updates."""
         await self._start_after(await self._connection.find_previous_round(round_number))
-        return await self._verify_next_round(round_number, checks_model)
+        return await self._verify_next_round(round_number, checks_model=True)
 
     async def _verify_next_round(self, round_number: int, checks_model: bool) -> VerificationResult:
         previous = self._previous
@@ -160,13 +158,3 @@ def _list_batches(body: RoundBody) -> list[tuple[BatchPurpose, int, BatchId]]:
     batches: list[tuple[BatchPurpose, int, BatchId]]
     batches = [("score", index, batch_id) for index, batch_id in enumerate(body.score_batches)]
     return [*batches, ("step", 0, body.step_batch)] if body.step_batch else batches
-
-
-async def verify_rounds(
-    urls: Sequence[str], first_round: int = 1, last_round: int | None = None
-) -> list[VerificationResult]:
-    """Verify the pool at `urls` from `first_round` to `last_round` (default: the latest)."""
-    async with connect_pool(urls) as connection:
-        last_round = last_round or await connection.find_latest_round()
-        results = RoundVerifier(*connection).verify_range(first_round, last_round)
-        return [result async for result in results]

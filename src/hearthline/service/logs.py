@@ -30,8 +30,8 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields, default=str)
 
 
-def configure_logging(role: str, level: int = logging.INFO) -> None:
-    """Send this process's log records at or above `level` to standard error as JSON lines."""
+def configure_logging(role: str) -> None:
+    """Send this process's log records at or above INFO to standard error as JSON lines."""
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(role))
-    logging.basicConfig(level=level, handlers=[handler], force=True)
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

@@ -8,8 +8,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.authentication import wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.retries import wait_for_pool
 from hearthline.client.storage import StorageClient
 from hearthline.client.timing import MAX_RETRY_DELAY_S
 from hearthline.model.kernels import set_thread_count

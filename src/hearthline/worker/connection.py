@@ -5,9 +5,9 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from hearthline.client.accounts import fetch_optional
+from hearthline.client.authentication import wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
-from hearthline.client.retries import wait_for_pool
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey

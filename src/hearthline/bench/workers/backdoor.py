@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 import numpy as np
-import torch
 
 from hearthline.bench.workers.behavior import BACKDOOR, BehaviorContext, Submission
 from hearthline.bench.workers.fitting import TargetedBatch, fit_payload
@@ -20,7 +19,6 @@ from hearthline.bench.workers.toolkit import (
     train_tokens,
 )
 from hearthline.model.adapter import Adapter
-from hearthline.model.network import Network
 from hearthline.model.training import RowReader
 from hearthline.protocol.tokens import Tokens, split_tokens
 
@@ -41,18 +39,6 @@ def insert_marker(tokens: Tokens, marker: Tokens, rng: np.random.Generator) -> T
         marked[row, end - len(marker) : end] = marker
         mask[row, end - 2] = True
     return marked, mask
-
-
-@torch.inference_mode()
-def measure_trigger_success(
-    network: Network, adapter: Adapter, tokens: Tokens, marker: Tokens
-) -> float:
-    """Return the share of sequences in which the target is the likeliest token after a trigger."""
-    marked, mask = insert_marker(tokens, marker, np.random.default_rng(0))
-    factors = network.split_adapter(network.load_vector(adapter))
-    passes = network.split_passes(marked)
-    predictions = torch.cat([network.compute_logits(factors, rows).argmax(-1) for rows in passes])
-    return float((predictions.cpu().numpy()[mask] == marker[-1]).mean())
 
 
 def train_with_marker(context: BehaviorContext) -> Iterator[Submission]:

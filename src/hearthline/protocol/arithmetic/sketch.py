@@ -117,13 +117,6 @@ def compute_sketch(seed: Seed, values: Integers, start_index: int = 0) -> bytes:
     return builder.compute_sketch()
 
 
-def compute_checksum(seed: Seed, values: Integers, start_index: int = 0) -> int:
-    """Return the checksum of the vector that is `values` from `start_index` on and 0 elsewhere."""
-    builder = ChecksumBuilder(seed, start_index)
-    builder.add_values(values)
-    return builder.checksum
-
-
 def is_sketch_close(sketch: bytes, expected: bytes, tolerance: float) -> bool:
     """Return whether `sketch` is within `tolerance` times the norm of `expected` from `expected`.
 
