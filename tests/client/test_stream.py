@@ -37,7 +37,7 @@ class ScriptedCoordinator:
 @pytest.fixture
 async def sites(monkeypatch):
     """Yield a group of streams that has found its near coordinator, and both coordinators."""
-    monkeypatch.setattr(stream, "STALL_TIMEOUT_S", 60)
+    monkeypatch.setattr(stream, "STREAM_STALL_TIMEOUT_S", 60)
     coordinators = [ScriptedCoordinator(b"near", 0), ScriptedCoordinator(b"far", 0.5)]
     async with contextlib.AsyncExitStack() as stack:
         group = stream.StreamGroup(await stack.enter_async_context(create_session()), {})

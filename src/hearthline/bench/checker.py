@@ -94,26 +94,26 @@ def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Vio
     for commit in history.select_events(CommitAttempt, round_number):
         if commit.outcome != ACKNOWLEDGED:
             continue
-        subject = f"the acknowledged commit of worker {commit.worker_index}"
+        description = f"the acknowledged commit of worker {commit.worker_index}"
         update_indexes[commit.update_index] += 1
         if not commit.is_valid:
-            yield Violation("P1/invalid-acknowledged", f"{subject} has an invalid signature")
+            yield Violation("P1/invalid-acknowledged", f"{description} has an invalid signature")
         if commit.sent_pool_ms > deadlines.commit_deadline_ms:
-            yield Violation("P1/late-acknowledged", f"{subject} was sent after the deadline")
+            yield Violation("P1/late-acknowledged", f"{description} was sent after the deadline")
         if update_indexes[commit.update_index] > 1:
-            yield Violation("P3/index-reused", f"{subject} repeats index {commit.update_index}")
+            yield Violation("P3/index-reused", f"{description} repeats index {commit.update_index}")
         if (result := results.get(commit.worker_index)) and result.commitment != commit.commitment:
-            yield Violation("P3/acknowledged-lost", f"{subject} is not in the record")
+            yield Violation("P3/acknowledged-lost", f"{description} is not in the record")
     for reveal in history.select_events(RevealAttempt, round_number):
         if reveal.outcome != ACKNOWLEDGED:
             continue
-        subject = f"the acknowledged reveal of worker {reveal.worker_index}"
+        description = f"the acknowledged reveal of worker {reveal.worker_index}"
         if not reveal.is_valid:
-            yield Violation("P1/invalid-acknowledged", f"{subject} is invalid")
+            yield Violation("P1/invalid-acknowledged", f"{description} is invalid")
         if reveal.is_late or reveal.scheduled_pool_ms > deadlines.reveal_deadline_ms:
-            yield Violation("P1/late-acknowledged", f"{subject} was sent after the deadline")
+            yield Violation("P1/late-acknowledged", f"{description} was sent after the deadline")
         if (result := results.get(reveal.worker_index)) and result.digest != reveal.digest:
-            yield Violation("P3/acknowledged-lost", f"{subject} is not in the record")
+            yield Violation("P3/acknowledged-lost", f"{description} is not in the record")
 
 
 def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Violation]:
@@ -127,8 +127,8 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if commit is None or not (result.weight or result.reward):
             continue
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
-            subject = f"the accepted update of worker {result.worker_index}"
-            yield Violation("P1/refused-accepted", f"{subject} was refused or never sent")
+            description = f"the accepted update of worker {result.worker_index}"
+            yield Violation("P1/refused-accepted", f"{description} was refused or never sent")
         if commit.label in unpaid_labels:
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
@@ -194,11 +194,13 @@ def _check_headers(history: History) -> Iterator[Violation]:
         for final in history.select_events(FinalRound)
     ]
     for read in history.select_events(HeaderRead) + probe_reads:
-        subject = f"round {read.round_number} read from {read.source}"
+        description = f"round {read.round_number} read from {read.source}"
         if read.digest is None:
-            yield Violation("P4/final-round-missing", f"{subject} is missing after it was final")
+            yield Violation(
+                "P4/final-round-missing", f"{description} is missing after it was final"
+            )
         elif not digests.get(read.round_number, read.digest).startswith(read.digest):
-            yield Violation("P2/header-changed", f"{subject} has another digest, {read.digest}")
+            yield Violation("P2/header-changed", f"{description} has another digest, {read.digest}")
     for status in history.select_events(StatusRead):
         final_number = status.round_number - (status.phase is not Phase.FINAL)
         latest = headers.get(final_number)
@@ -236,12 +238,12 @@ def _check_vesting(history: History) -> Iterator[Violation]:
             labels[commit.worker_index].add(commit.label)
     for result in history.select_events(ResultRead):
         key_labels = labels.get(result.worker_index, {HONEST})  # a reference worker has none
-        subject = f"round {result.round_number}: worker {result.worker_index}"
+        description = f"round {result.round_number}: worker {result.worker_index}"
         if result.vested and HONEST not in key_labels:
-            message = f"{subject} ({min(key_labels)}) vested {result.vested}"
+            message = f"{description} ({min(key_labels)}) vested {result.vested}"
             yield Violation("P6/attacker-vested", message)
         if result.forfeited and key_labels == {HONEST}:
-            yield Violation("P6/honest-forfeited", f"{subject} forfeited {result.forfeited}")
+            yield Violation("P6/honest-forfeited", f"{description} forfeited {result.forfeited}")
 
 
 def _check_status_order(history: History) -> Iterator[Violation]:

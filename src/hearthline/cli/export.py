@@ -8,7 +8,6 @@ import typer
 
 from hearthline.cli.connections import run_connected
 from hearthline.cli.options import (
-    BULK_TIMEOUT_S,
     CacheDirectoryOption,
     JsonOption,
     PoolIdOption,
@@ -16,6 +15,7 @@ from hearthline.cli.options import (
     UrlArgument,
 )
 from hearthline.cli.output import print_fields, print_json
+from hearthline.operations.timing import BULK_TIMEOUT_S
 
 
 def export_round(

@@ -14,7 +14,6 @@ if TYPE_CHECKING:
     from nacl.signing import SigningKey
 
 DEFAULT_TIMEOUT_S = 10.0
-BULK_TIMEOUT_S = 30.0
 
 UrlArgument = Annotated[
     str, typer.Argument(metavar="URL", help="A coordinator's URL, or several separated by commas.")

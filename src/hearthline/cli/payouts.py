@@ -8,7 +8,6 @@ import typer
 
 from hearthline.cli.connections import query_pool, run_as_operator, run_connected
 from hearthline.cli.options import (
-    BULK_TIMEOUT_S,
     DEFAULT_TIMEOUT_S,
     JsonOption,
     PoolArgument,
@@ -18,6 +17,7 @@ from hearthline.cli.options import (
     get_default_directory,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.operations.timing import BULK_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.operations.connection import PoolClients

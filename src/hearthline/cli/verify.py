@@ -6,13 +6,13 @@ import typer
 
 from hearthline.cli.connections import run_connected
 from hearthline.cli.options import (
-    BULK_TIMEOUT_S,
     JsonOption,
     PoolIdOption,
     TimeoutOption,
     UrlArgument,
 )
 from hearthline.cli.output import ExitCode, escape_text, print_json
+from hearthline.operations.timing import BULK_TIMEOUT_S
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:

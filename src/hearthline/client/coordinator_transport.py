@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import zip_longest
@@ -11,7 +10,12 @@ from typing import NamedTuple, TypeVar
 
 import aiohttp
 
-from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.failover import (
+    REQUEST_ERRORS,
+    SYSTEM_RANDOM,
+    compute_backoff_s,
+    describe_error,
+)
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.client.stream import StreamGroup
 from hearthline.client.timing import (
@@ -34,7 +38,6 @@ _IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=COORDINATOR_TIMEOUT_S / 2)
 _UPLOAD_TIMEOUT = aiohttp.ClientTimeout(
     sock_connect=_BULK_TIMEOUT_FACTOR * COORDINATOR_TIMEOUT_S, sock_read=MAX_COORDINATOR_TIMEOUT_S
 )
-_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 _RETRIES_PER_WARNING = 20
 
 _logger = logging.getLogger(__name__)
@@ -199,7 +202,7 @@ class CoordinatorTransport:
         for url in new_urls:
             if not url.lower().startswith(("http://", "https://")):
                 raise HearthlineError(f"URL {url!r} must start with http:// or https://")
-        return _RANDOM.sample(new_urls, len(new_urls))
+        return SYSTEM_RANDOM.sample(new_urls, len(new_urls))
 
     def _demote_url(self, url: str) -> None:
         self.urls.sort(key=url.__eq__)

@@ -37,7 +37,7 @@ _MAX_RETRY_TOKENS = 8.0
 _TOKENS_PER_SUCCESS = 0.1
 _RECENT_SUCCESS_COUNT = 16
 _STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
-_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
+SYSTEM_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 _logger = logging.getLogger(__name__)
 
@@ -269,7 +269,7 @@ class FailoverOperation(Generic[ResultT]):
 def compute_backoff_s(retry_count: int, max_backoff_s: float = MAX_RETRY_DELAY_S) -> float:
     """Return the jittered, exponential delay that follows `retry_count` failed retries."""
     backoff_s = min(max_backoff_s, MIN_RETRY_DELAY_S * 2.0 ** min(retry_count, 30))
-    return backoff_s * _RANDOM.uniform(0.5, 1.0)
+    return backoff_s * SYSTEM_RANDOM.uniform(0.5, 1.0)
 
 
 def describe_error(error: Exception) -> str:

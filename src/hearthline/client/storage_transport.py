@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import random
 import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from http import HTTPStatus
@@ -16,6 +15,7 @@ import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import (
+    SYSTEM_RANDOM,
     NodeHealth,
     NodeRequest,
 )
@@ -32,8 +32,6 @@ ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
 CHUNK_SIZE = 256 * 1024
-
-_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 
 class StorageTransport:
@@ -87,7 +85,7 @@ class StorageTransport:
     def sort_by_distance(self, names: Iterable[str]) -> list[str]:
         """Return `names` in random order, but healthy, near and then warm nodes first."""
         sites, names = self.placement.sites, list(names)
-        _RANDOM.shuffle(names)
+        SYSTEM_RANDOM.shuffle(names)
         names.sort(key=lambda name: (sites.get(name, "") != self.site, name not in self.warm_names))
         return self.health.sort_nodes(names)
 

@@ -18,6 +18,7 @@ import aiohttp
 import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.timing import NEAR_MARGIN_S, STREAM_IDLE_INTERVAL_S, STREAM_STALL_TIMEOUT_S
 from hearthline.client.wire import (
     FRAME_SIZE,
     KEEPALIVE_INTERVAL_S,
@@ -30,10 +31,6 @@ from hearthline.client.wire import (
     ReplyFrame,
 )
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
-
-IDLE_INTERVAL_S = 5.0  # bounds a handshake and its backoff; an idle stream is pinged after two
-STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay; about as long as an election
-NEAR_MARGIN_S = 0.02  # coordinators whose round trips differ by less share the clients
 
 _DELAY_DECAY = 0.5  # per ping
 _CHECK_INTERVAL_S = 0.4 * KEEPALIVE_INTERVAL_S
@@ -50,7 +47,7 @@ class _Stream:
         self.failure: str | None = "not connected"  # None while the coordinator has a quorum
         self.calls: dict[int, Call] = {}  # unanswered, by ID
         self.received_s = self.refused_s = self.ping_s = -math.inf
-        self.round_trip_s = IDLE_INTERVAL_S  # the least observed
+        self.round_trip_s = STREAM_IDLE_INTERVAL_S  # the least observed
         self.latency_s = 0.0  # of the latest ping
         self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
         self.tiebreaker = random.SystemRandom().random()
@@ -60,12 +57,12 @@ class _Stream:
 
     def is_responsive(self, now_s: float) -> bool:
         """Return whether the coordinator has just reported a quorum."""
-        timeout_s = STALL_TIMEOUT_S + self._delay_s
+        timeout_s = STREAM_STALL_TIMEOUT_S + self._delay_s
         return self.failure is None and now_s - self.received_s < timeout_s
 
     def is_healthy(self, now_s: float) -> bool:
         """Return whether the coordinator is responsive and has not just asked for a retry."""
-        return self.is_responsive(now_s) and now_s - self.refused_s > STALL_TIMEOUT_S
+        return self.is_responsive(now_s) and now_s - self.refused_s > STREAM_STALL_TIMEOUT_S
 
     def send_call(self, call: Call) -> None:
         """Send `call` with the others of this event-loop iteration, unless it is under way."""
@@ -87,7 +84,9 @@ class _Stream:
         if frame.answers_ping:
             self.latency_s = delay_s = self.received_s - self.ping_s
             self.round_trip_s = min(self.round_trip_s, delay_s)
-            self._delay_s = min(max(delay_s, _DELAY_DECAY * self._delay_s), IDLE_INTERVAL_S / 4)
+            self._delay_s = min(
+                max(delay_s, _DELAY_DECAY * self._delay_s), STREAM_IDLE_INTERVAL_S / 4
+            )
             self._is_ping_unanswered = False
 
     def record_close(self, reason: str) -> None:
@@ -131,7 +130,7 @@ class StreamGroup:
     @property
     def is_connected(self) -> bool:
         """Whether a coordinator with a quorum sends keepalives."""
-        return self._active.is_responsive(time.monotonic() - IDLE_INTERVAL_S / 2)
+        return self._active.is_responsive(time.monotonic() - STREAM_IDLE_INTERVAL_S / 2)
 
     def add_coordinator(self, urls: Sequence[str]) -> None:
         """Keep a stream to the first reachable of `urls`, unless the last is already known."""
@@ -189,7 +188,7 @@ class StreamGroup:
                 self._repeat_calls(stream)
             is_used = stream in candidates or stream.calls
             is_silent = now_s - stream.received_s > 1.5 * KEEPALIVE_INTERVAL_S
-            if (is_used and is_silent) or now_s - stream.ping_s > 2 * IDLE_INTERVAL_S:
+            if (is_used and is_silent) or now_s - stream.ping_s > 2 * STREAM_IDLE_INTERVAL_S:
                 stream.send_ping()
 
     def _repeat_calls(self, stream: _Stream) -> None:
@@ -215,11 +214,11 @@ class StreamGroup:
                 stream.urls.append(stream.urls.pop(0))
             if failure_count % len(stream.urls) == 0:
                 is_urgent = self.is_accepted and not self.is_connected
-                max_backoff_s = STALL_TIMEOUT_S if is_urgent else IDLE_INTERVAL_S
+                max_backoff_s = STREAM_STALL_TIMEOUT_S if is_urgent else STREAM_IDLE_INTERVAL_S
                 await asyncio.sleep(compute_backoff_s(failure_count, max_backoff_s))
 
     async def _run_connection(self, stream: _Stream) -> None:
-        async with asyncio.timeout(IDLE_INTERVAL_S):
+        async with asyncio.timeout(STREAM_IDLE_INTERVAL_S):
             socket = await self._session.ws_connect(
                 stream.urls[0].rstrip("/") + STREAM_PATH,
                 headers=self._headers,

@@ -27,3 +27,7 @@ MIN_PROBE_INTERVAL_S = 1.0  # of a reveal; two silent nodes in a row fit the def
 OPTIONAL_TRANSFER_TIMEOUT_S = 10.0  # of a warmup or an uplink probe, which a round can do without
 UPLINK_CONNECT_TIMEOUT_S = 2.0  # a node that answers later would make the uplink seem slow
 MIN_UPLINK_PROBE_S = 2.0  # latency, slow start and bursts distort a shorter transfer
+
+STREAM_IDLE_INTERVAL_S = 5.0  # bounds a handshake and its backoff; a ping follows two of them
+STREAM_STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay; about as long as an election
+NEAR_MARGIN_S = 0.02  # coordinators whose round trips differ by less share the clients

@@ -19,7 +19,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.records import RoundRecord
 
-_CACHED_OUTLINE_COUNT = 128  # auditors read the openings of many earlier rounds
+_CACHED_METADATA_COUNT = 128  # auditors read the openings of many earlier rounds
 
 
 class _LatestRound:
@@ -49,7 +49,7 @@ class Archive:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._latest: _LatestRound | None = None
-        self._metadata_cache = TaskCache[RoundMetadata](_CACHED_OUTLINE_COUNT)
+        self._metadata_cache = TaskCache[RoundMetadata](_CACHED_METADATA_COUNT)
 
     def add_round(self, record: RoundRecord) -> None:
         """Store the record of a final round."""

@@ -100,8 +100,8 @@ class TaskCache(Generic[T]):
 class RateLimiter:
     """A token bucket that holds `burst_size` tokens and gains `rate_per_s` a second."""
 
-    def __init__(self, subject: str, rate_per_s: float, burst_size: int) -> None:
-        self._subject = subject
+    def __init__(self, description: str, rate_per_s: float, burst_size: int) -> None:
+        self._description = description
         self._rate_per_s = rate_per_s
         self._burst_size = burst_size
         self._token_count = float(burst_size)
@@ -116,7 +116,7 @@ class RateLimiter:
         if self._token_count < 1:
             raise RefusedError(
                 ErrorCode.OVERLOADED,
-                f"{self._subject} are limited to {self._rate_per_s:g} per second; retry later",
+                f"{self._description} are limited to {self._rate_per_s:g} per second; retry later",
             )
         self._token_count -= 1
 

@@ -1,4 +1,4 @@
-"""Small reads for the dashboard, in place of whole records and ledgers."""
+"""Small reads for the dashboard, instead of whole records and ledgers."""
 
 import time
 from contextlib import closing

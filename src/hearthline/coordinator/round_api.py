@@ -130,8 +130,8 @@ async def get_batch(coordinator: Coordinator, parameters: _BatchQuery) -> Raw:
         batch_ids = batches.score if parameters.purpose == "score" else (batches.step,)
         return batch_ids[parameters.index] if parameters.index < len(batch_ids) else None
 
-    subject = f"{parameters.purpose} batch {parameters.index}"
-    batch_id = await _get_disclosed(coordinator, parameters.round_number, subject, select_batch)
+    description = f"{parameters.purpose} batch {parameters.index}"
+    batch_id = await _get_disclosed(coordinator, parameters.round_number, description, select_batch)
     segment = coordinator.replica.machine.pool.data[batch_id[0]]
     return await coordinator.held_out.get_batch(segment, *batch_id)
 
@@ -214,7 +214,10 @@ async def _get_result(coordinator: Coordinator, query: _KeyQuery, kind: ResultKi
 
 
 async def _get_disclosed(
-    coordinator: Coordinator, number: int, subject: str, select: Callable[[_Disclosure], T | None]
+    coordinator: Coordinator,
+    number: int,
+    description: str,
+    select: Callable[[_Disclosure], T | None],
 ) -> T:
     for needs_barrier in (False, True):
         if needs_barrier:
@@ -222,7 +225,7 @@ async def _get_disclosed(
         disclosure = await _find_disclosure(coordinator, number)
         if disclosure is not None and (value := select(disclosure)) is not None:
             return value
-    raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} has not disclosed its {subject}")
+    raise RefusedError(ErrorCode.NOT_FOUND, f"round {number} has not disclosed its {description}")
 
 
 async def _find_disclosure(coordinator: Coordinator, round_number: int) -> _Disclosure | None:

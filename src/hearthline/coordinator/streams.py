@@ -190,7 +190,7 @@ class _StreamSession:
                     await self._slots.acquire()
                     self._tasks.add(task := asyncio.create_task(self._answer_call(call)))
                     task.add_done_callback(self._tasks.discard)
-                    if self._principal is None:  # validators take turns, so none can delay the rest
+                    if self._principal is None:  # round-robin, so no validator delays the rest
                         await asyncio.sleep(0)
                 if not frame.calls:
                     await asyncio.sleep(0)

@@ -7,10 +7,10 @@ import aiohttp
 
 from hearthline.client.failover import describe_error
 from hearthline.client.sessions import read_response
+from hearthline.local.timing import HEALTH_TIMEOUT_S
 from hearthline.protocol.errors import RefusedError
 
 HEALTHY = "healthy"
-_TIMEOUT_S = 2.0
 
 
 async def check_health(session: aiohttp.ClientSession, urls: Iterable[str]) -> dict[str, str]:
@@ -18,12 +18,12 @@ async def check_health(session: aiohttp.ClientSession, urls: Iterable[str]) -> d
 
     async def check_node(url: str) -> tuple[str, str]:
         try:
-            async with asyncio.timeout(_TIMEOUT_S), session.get(f"{url}/healthz") as response:
+            async with asyncio.timeout(HEALTH_TIMEOUT_S), session.get(f"{url}/healthz") as response:
                 await read_response(response)
         except RefusedError as error:
             return url, error.refusal.message
         except TimeoutError:
-            return url, f"no response within {_TIMEOUT_S:g} s"
+            return url, f"no response within {HEALTH_TIMEOUT_S:g} s"
         except aiohttp.ClientConnectorCertificateError as error:
             return url, describe_error(error)
         except aiohttp.ClientError as error:

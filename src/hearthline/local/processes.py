@@ -11,9 +11,9 @@ from typing import Self
 import psutil
 
 from hearthline.local.fork_server import ForkServer, NodeSpec, signal_group
+from hearthline.local.timing import STOP_TIMEOUT_S
 from hearthline.protocol.errors import HearthlineError
 
-STOP_TIMEOUT_S = 5.0
 _TORCH_MODULES = (
     "hearthline.model",  # pins the kernels, so it precedes torch
     "torch",

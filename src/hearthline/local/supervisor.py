@@ -12,12 +12,11 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.local.health import check_health
 from hearthline.local.pool import LocalPool
+from hearthline.local.timing import STABLE_UPTIME_S, SUPERVISOR_POLL_INTERVAL_S
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Status
 
 RUNNING = "running"
-_POLL_INTERVAL_S = 1.0
-_STABLE_UPTIME_S = 60.0
 _MAX_CONSECUTIVE_FAILURES = 3
 
 
@@ -50,12 +49,12 @@ class Supervisor:
                 with contextlib.suppress(RefusedError):
                     status = await client.get_status()
                 yield PoolHealth(nodes | self._restart_exited_nodes(), status)
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await asyncio.sleep(SUPERVISOR_POLL_INTERVAL_S)
 
     def _restart_exited_nodes(self) -> dict[str, str]:
         states = {}
         for name, exit_code in self._local_pool.get_exit_codes().items():
-            if time.monotonic() - self._start_times_s[name] > _STABLE_UPTIME_S:
+            if time.monotonic() - self._start_times_s[name] > STABLE_UPTIME_S:
                 self._failure_counts[name] = 0
             self._failure_counts[name] += exit_code > 0
             if self._failure_counts[name] == _MAX_CONSECUTIVE_FAILURES:

@@ -34,7 +34,7 @@ def round_row_gradient(gradient: Adapter, check_seed: Seed, row_index: int) -> R
     A worker can compute the exact gradients, and could align its update with known rounding errors.
     """
     item = np.empty(1, build_row_gradient_dtype(len(gradient)))
-    max_code = np.iinfo(item["codes"].dtype).max - 1  # leaves room for float32 rounding
+    max_code = np.iinfo(item["codes"].dtype).max - 1  # a margin for float32 rounding
     groups = _split_groups(gradient)
     scales = np.maximum(groups.max(axis=1), -groups.min(axis=1)) / max_code
     is_unusable = ~np.isfinite(scales) | (scales < np.finfo(np.float32).tiny)

@@ -8,12 +8,11 @@ from hearthline.client.authentication import check_pool_id
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.operations.timing import BULK_TIMEOUT_S
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import OperatorEntry
 from hearthline.protocol.records import Phase, PoolInfo
-
-DEFAULT_TIMEOUT_S = 30.0
 
 
 class PoolClients(NamedTuple):
@@ -54,7 +53,7 @@ async def connect_pool(
     urls: Sequence[str],
     *,
     pool_id: Digest | None = None,
-    timeout_s: float = DEFAULT_TIMEOUT_S,
+    timeout_s: float = BULK_TIMEOUT_S,
     operator_token: str | None = None,
     ca_file: str | None = None,
 ) -> AsyncIterator[PoolClients]:
@@ -72,7 +71,7 @@ async def connect_pool(
 
 
 def connect_operator(
-    pool: PoolDirectory, timeout_s: float = DEFAULT_TIMEOUT_S
+    pool: PoolDirectory, timeout_s: float = BULK_TIMEOUT_S
 ) -> AbstractAsyncContextManager[PoolClients]:
     """Connect to the coordinators in the configuration of `pool`, with the operator token."""
     return connect_pool(

@@ -53,7 +53,7 @@ class Placement:
         return [names[index % len(names)] for names in self._group_by_site(self._names).values()]
 
     def spread_nodes(self, ranking: Iterable[str]) -> list[str]:
-        """Return the first node of each host in `ranking`, with the sites taking turns."""
+        """Return the first node of each host in `ranking`, round-robin over the sites."""
         names_by_host: dict[str, str] = {}
         for name in ranking:
             names_by_host.setdefault(self.hosts[name], name)

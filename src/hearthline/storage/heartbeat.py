@@ -10,12 +10,13 @@ from hearthline.protocol.entries import HeartbeatEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
+from hearthline.storage.timing import (
+    CLOCK_MARGIN_MS,
+    DRAIN_POLL_S,
+    HEARTBEAT_INTERVAL_S,
+    HEARTBEAT_POLL_S,
+)
 
-HEARTBEAT_INTERVAL_S = 0.5
-
-_TICK_S = 0.1
-_DRAIN_POLL_S = 0.005
-_CLOCK_MARGIN_MS = 15  # the log's clock, which is behind the node's, must pass the deadline too
 _MAX_REPEATED_REVEALS = 2  # more are unlogged only if the log is slow, which repeats would worsen
 
 _logger = logging.getLogger(__name__)
@@ -58,8 +59,8 @@ class HeartbeatLogger:
         context, status = self._context, self._context.status
         if context.store.disk.error is not None or not context.is_member:
             self._loss_count += 1
-            return _TICK_S
-        now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - _CLOCK_MARGIN_MS
+            return HEARTBEAT_POLL_S
+        now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - CLOCK_MARGIN_MS
         deadline_ms, arrivals_ms = status.reveal_deadline_ms, self.unlogged_arrivals_ms
         if self.read_until_ms <= deadline_ms:
             now_ms = min(now_ms, deadline_ms)
@@ -80,8 +81,8 @@ class HeartbeatLogger:
             entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, round_number)
             context.start_task(self._send_heartbeat(reveals, entry, self._loss_count))
         if is_awaited:
-            return min(_TICK_S, max(_DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
-        return _TICK_S
+            return min(HEARTBEAT_POLL_S, max(DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
+        return HEARTBEAT_POLL_S
 
     async def _send_heartbeat(
         self, reveals: list[RevealEntry], entry: HeartbeatEntry, loss_count: int

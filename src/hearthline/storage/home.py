@@ -22,7 +22,7 @@ from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 
-MAX_FORWARDED_MESSAGES = 1024  # of each kind at once, so reservations cannot crowd out commits
+MAX_FORWARDED_MESSAGES = 1024  # of each kind at once, so reservations cannot starve commits
 MAX_WEAK_TICKETS = 32  # forwarded at once; only a coordinator knows whose ticket it ignores
 MAX_ROW_REQUESTS = 512
 

@@ -21,7 +21,6 @@ _PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many trans
 _SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their senders
 _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
-_KERNEL_TICK_MS = 10  # at most
 
 
 @dataclass(eq=False)
@@ -125,7 +124,7 @@ class Ingress:
             age_s = time.monotonic() - time_s
             if not any(
                 (body.progress_s >= start_s or not body.is_awaiting_bytes)
-                and _get_data_age_s(body.request) + 2 * _KERNEL_TICK_MS / 1000 >= age_s
+                and _get_data_age_s(body.request) + 2 * timing.KERNEL_TICK_MS / 1000 >= age_s
                 for body in self._bodies
             ):
                 return
@@ -156,5 +155,5 @@ def _get_data_age_s(request: web.Request) -> float:
         with contextlib.suppress(OSError):  # the connection is closed
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECV.stop)
             age_ms = int.from_bytes(info[_LAST_DATA_RECV], sys.byteorder)
-            return max(0, age_ms - _KERNEL_TICK_MS) / 1000
+            return max(0, age_ms - timing.KERNEL_TICK_MS) / 1000
     return 0.0

@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -18,7 +18,6 @@ from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClien
 from hearthline.client.storage_transport import CHUNK_SIZE, MESSAGE_HEADER
 from hearthline.client.uplink import PROBE_PATH
 from hearthline.client.warmup import PEER_WARMUP_PATH, WARMUP_PATH
-from hearthline.client.wire import MAX_WAIT_MS
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.committees.messages import SumClaim
@@ -26,6 +25,7 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
+from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.bucket import Bucket
@@ -82,9 +82,8 @@ class _UploadQuery(msgspec.Struct, frozen=True):
     worker: PublicKey
 
 
-class _MeanQuery(msgspec.Struct, frozen=True):
+class _MeanQuery(LongPollQuery):
     round_number: Count
-    wait_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_WAIT_MS)] = 0
 
 
 class _RevealQuery(msgspec.Struct, frozen=True):

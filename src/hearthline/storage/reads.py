@@ -116,7 +116,7 @@ class BlobSender:
                     await response.prepare(request)
                     await response.write(chunk)
                     size -= len(chunk)
-                    del chunk  # a response that waits for its turn holds no memory
+                    del chunk  # a response that waits for its slot holds no memory
         except (OSError, RefusedError) as error:
             if not response.prepared:
                 raise RefusedError(

@@ -19,11 +19,12 @@ from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, Status
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext, RoundSeeds
-from hearthline.storage.heartbeat import HEARTBEAT_INTERVAL_S, HeartbeatLogger
+from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.timing import HEARTBEAT_INTERVAL_S
 from hearthline.storage.upload import UpdateDescription, Upload
 
 MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check

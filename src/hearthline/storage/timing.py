@@ -17,3 +17,9 @@ MAX_MODEL_DOWNLOAD_S = 30.0  # background work waits for the model download that
 STALLED_ROUND_S = 120.0  # past the reveal deadline; such a round no longer defers background work
 SCRUB_INTERVAL_S = 30.0  # between passes over all blobs, and at most between tries of the archive
 FULL_REPAIR_INTERVAL_S = 3600.0  # in case a loss went unannounced
+
+HEARTBEAT_INTERVAL_S = 0.5  # at most; several fit into `storage_timeout_ms`
+HEARTBEAT_POLL_S = 0.1  # between checks whether a heartbeat is due; a fifth of its interval
+DRAIN_POLL_S = 0.005  # the same after the reveal deadline, when the round waits for the heartbeat
+CLOCK_MARGIN_MS = 15  # the log's clock, which is behind the node's, must pass the deadline too
+KERNEL_TICK_MS = 10  # the coarsest resolution of a socket's last receive time

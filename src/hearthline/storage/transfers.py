@@ -1,8 +1,8 @@
 """The order in which a node's transfers get its processor and its link.
 
-Reveals have a deadline, so they never wait. Every other transfer waits here for a turn per chunk.
+Reveals have a deadline, so they never wait. Every other transfer waits here for a slot per chunk.
 Under overload, transfers therefore finish one after the other instead of all slowing down, and a
-client that is slow to read delays nobody, because it asks for its next turn only afterwards.
+client that is slow to read delays nobody, because it asks for its next slot only afterwards.
 """
 
 import asyncio
@@ -27,8 +27,8 @@ ChunkT = TypeVar("ChunkT", bound=Buffer)
 
 MAX_ACTIVE_RESPONSES = 256  # each holds a chunk in memory until its socket has taken it
 
-_TURNS_PER_ITERATION = 4  # of the event loop
-_MAX_SKIPPED_ITERATIONS = 3  # while reveals are read; then one turn follows
+_SLOTS_PER_ITERATION = 4  # of the event loop
+_MAX_SKIPPED_ITERATIONS = 3  # while reveals are read; then one slot follows
 _FAIR_BYTES_PER_S = 10_000_000  # a transfer that is faster falls behind newer ones
 _PREFETCH_LINK_SHARE = 0.9  # the remainder keeps queues short for the messages that end the round
 
@@ -41,7 +41,7 @@ class TransferKind(Enum):
     PREFETCH = 4.0  # a worker's mean; until finality, it only fills the link's idle time
 
 
-class _Turn(NamedTuple):
+class _Slot(NamedTuple):
     """A transfer's request to move its next chunk. The least is granted first."""
 
     due_s: float
@@ -51,14 +51,14 @@ class _Turn(NamedTuple):
 
 
 class TransferQueue:
-    """Grants a few turns per iteration of the event loop, and fewer while reveals arrive."""
+    """Grants a few slots per iteration of the event loop, and fewer while reveals arrive."""
 
     def __init__(self, context: NodeContext, ingress: Ingress) -> None:
         self.ingress = ingress
         self._context = context
-        self._turns: dict[TransferKind, list[_Turn]] = {kind: [] for kind in TransferKind}
+        self._slots: dict[TransferKind, list[_Slot]] = {kind: [] for kind in TransferKind}
         self._numbers = itertools.count()
-        self._responses: dict[int, tuple[float, Callable[[], None]]] = {}  # oldest turn first
+        self._responses: dict[int, tuple[float, Callable[[], None]]] = {}  # oldest slot first
         self._link_free_s = 0.0  # when all chunks will have left at `storage_bytes_per_s`
         self._reveal_size = self._skipped_count = 0
         self._is_scheduled = False
@@ -76,7 +76,7 @@ class TransferQueue:
         abort_response: Callable[[], None] | None = None,
         is_outbound: bool = True,
     ) -> AsyncGenerator[ChunkT, None]:
-        """Yield the `size` bytes of `chunks` in their turns.
+        """Yield the `size` bytes of `chunks` in their slots.
 
         With `abort_response`, the transfer counts toward `MAX_ACTIVE_RESPONSES`.
         """
@@ -97,21 +97,21 @@ class TransferQueue:
             with contextlib.suppress(StopAsyncIteration):
                 while size > 0:
                     if granted_size <= 0:
-                        await self._wait_for_turn(kind, start_s, number, abort_response)
+                        await self._wait_for_slot(kind, start_s, number, abort_response)
                         granted_size = CHUNK_SIZE
                     yield record_chunk(await anext(chunks))  # no variable keeps it in memory
         finally:
             self._responses.pop(number, None)
             await chunks.aclose()
 
-    async def _wait_for_turn(
+    async def _wait_for_slot(
         self, kind: TransferKind, start_s: float, number: int, abort: Callable[[], None] | None
     ) -> None:
         while kind is TransferKind.COPY and self.ingress.needs_whole_link():
             await asyncio.sleep(timing.TRANSFER_POLL_S)
         self._responses.pop(number, None)
         grant = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._turns[kind], _Turn(start_s + kind.value, number, grant, abort))
+        heapq.heappush(self._slots[kind], _Slot(start_s + kind.value, number, grant, abort))
         self._schedule_grants()
         await grant
 
@@ -125,9 +125,9 @@ class TransferQueue:
     def _schedule_grants(self) -> None:
         if not self._is_scheduled:
             self._is_scheduled = True
-            asyncio.get_running_loop().call_soon(self._grant_turns)
+            asyncio.get_running_loop().call_soon(self._grant_slots)
 
-    def _grant_turns(self) -> None:
+    def _grant_slots(self) -> None:
         self._is_scheduled = False
         if self._timer is not None:
             self._timer.cancel()
@@ -138,9 +138,9 @@ class TransferQueue:
             return self._schedule_grants()
         self._skipped_count = 0
         is_limited = all(
-            self._grant_turn() for _ in range(has_read_reveals or _TURNS_PER_ITERATION)
+            self._grant_slot() for _ in range(has_read_reveals or _SLOTS_PER_ITERATION)
         )
-        if not any(self._turns.values()):
+        if not any(self._slots.values()):
             return None
         if is_limited:
             return self._schedule_grants()
@@ -148,17 +148,17 @@ class TransferQueue:
         self._timer = loop.call_later(timing.TRANSFER_POLL_S, self._schedule_grants)
         return None
 
-    def _grant_turn(self) -> bool:
-        """Grant the first turn that no limit holds back; return False if there is none."""
+    def _grant_slot(self) -> bool:
+        """Grant the first slot that no limit holds back; return False if there is none."""
         now_s = time.monotonic()
-        queues = [turns for kind, turns in self._turns.items() if turns and self._may_start(kind)]
+        queues = [slots for kind, slots in self._slots.items() if slots and self._may_start(kind)]
         if not queues:
             return False
-        turn = heapq.heappop(min(queues, key=lambda turns: turns[0]))
-        if not turn.grant.cancelled():
-            turn.grant.set_result(None)
-            if turn.abort_response is not None:
-                self._responses[turn.number] = (now_s, turn.abort_response)
+        slot = heapq.heappop(min(queues, key=lambda slots: slots[0]))
+        if not slot.grant.cancelled():
+            slot.grant.set_result(None)
+            if slot.abort_response is not None:
+                self._responses[slot.number] = (now_s, slot.abort_response)
         return True
 
     def _may_start(self, kind: TransferKind) -> bool:

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 
 RECEIPT_TIMEOUT_S = 2.0  # for an upload, after the reveal deadline and after the round's end
+PROGRESS_INTERVAL_S = 10.0  # between log lines during training, which can take minutes
 
 # Building the update file takes about one more pass over the trained rows.
 _INITIAL_FILE_TIME_RATIO = 1.0

@@ -64,8 +64,8 @@ class _Versioned(msgspec.Struct):
 
 def get_protocol_version(data: Json) -> int:
     """Return the version of a stored record, header, body or opening."""
-    outline = msgspec.json.decode(data, type=_Versioned)
-    return (outline.header or outline.opening or outline).protocol_version
+    versioned = msgspec.json.decode(data, type=_Versioned)
+    return (versioned.header or versioned.opening or versioned).protocol_version
 
 
 def decode_record(data: Json) -> RoundRecord:

@@ -17,7 +17,7 @@ ROW_GAIN_UNIT = 10  # of a gain in an update file, so that int32 reaches 21 nats
 MALFORMED_NORM = -1
 MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
-NORM_LIMIT_PERCENT = 125  # of the reference norm; any more is free room for noise and poison
+NORM_LIMIT_PERCENT = 125  # of the reference norm; a larger limit only admits noise and poison
 
 ScoringMode = Literal["exact", "bounded"]
 
