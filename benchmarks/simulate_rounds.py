@@ -33,7 +33,7 @@ CRASH_LEAD_MS = 2000
 
 
 def simulate_round(options, strategy, seed):
-    """Return a line on the second round of a pool, which audits updates of the first."""
+    """Return a line on the last round of a pool."""
     parameters = Parameters(
         min_ticket_bits=0,
         commit_window_ms=options.commit_window_s * 1000,
@@ -41,6 +41,7 @@ def simulate_round(options, strategy, seed):
         validator_bytes_per_s=options.link_mb_s * 10**6,
         committee_size=options.committee_size,
         quorum_size=options.quorum_size,
+        reference_workers=tuple(world.build_keys("worker", options.workers)[2:5]),
     )
     training = replace(parameters.training, shard_sequence_count=options.shard_sequences)
     parameters = replace(parameters, training=training)
@@ -60,10 +61,10 @@ def simulate_round(options, strategy, seed):
     )
     pool = SimulatedPool(options.validators, parameters, seed, timing, spec, options.storage_nodes)
     pool.is_entry_lost = lambda entry: options.one_wave and isinstance(entry, CloseWave)
-    for index, colluding_share in enumerate((0, options.colluding)):
+    for index, colluding_share in enumerate((0, options.colluding)[-options.rounds :], 1):
         shares = {"colluding_share": colluding_share, "paused_share": options.paused}
         start_hostile_round(pool, strategy, worker_count=options.workers, seed=seed, **shares)
-        if options.election_ms and index:
+        if options.election_ms and index == options.rounds:
             pool.schedule_crash(CRASH_LEAD_MS, options.election_ms)
         record = pool.run_until_final()
     timeline_ms, audits = record.diagnostics.timeline_ms, record.body.audits
@@ -109,6 +110,7 @@ def main():
         "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash
         "storage-nodes": 201,
         "shard-sequences": 16,
+        "rounds": 2,  # 1 has in-round audits of the reference workers, instead of later audits
         "processes": 4,
     }
     for name, default in defaults.items():

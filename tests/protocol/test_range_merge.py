@@ -10,7 +10,14 @@ from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool, start_hostile_round
 from devtools.simulation.timing import Timing
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.entries import AddAssignees, CloseWave, ReissueTask, SumEntry
+from hearthline.protocol.committees.audits import Audit
+from hearthline.protocol.committees.entries import (
+    AddAssignees,
+    CloseWave,
+    ReissueTask,
+    ReportEntry,
+    SumEntry,
+)
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.entries import StorageStopped
 from hearthline.protocol.records import Phase
@@ -27,8 +34,8 @@ from tests.support.simulation import apply_entry, build_parameters, create_pool
 WORKERS = world.build_keys("worker", 200)
 
 
-def create_preview_pool(seed=0, timing=None):
-    parameters = build_parameters(min_preview_update_size=1, reveal_window_ms=30_000)
+def create_preview_pool(seed=0, timing=None, **overrides):
+    parameters = build_parameters(min_preview_update_size=1, reveal_window_ms=30_000, **overrides)
     training = replace(parameters.training, shard_sequence_count=16)
     return SimulatedPool(20, replace(parameters, training=training), seed, timing)
 
@@ -187,3 +194,40 @@ def test_slow_links_do_not_multiply_the_sums():
         return sum(validator.link.unit_count for validator in pool.validators.values())
 
     assert count_bytes(5000) <= 1.1 * count_bytes(100_000)
+
+
+@pytest.mark.parametrize("content", ["update", "copy"])
+def test_open_audits_delay_no_bundle_sum(content):
+    """The replays take until after the first wave's sums. A failed one then changes a weight."""
+    pool = create_preview_pool(reference_workers=tuple(WORKERS[:10]))
+    machine, held = pool.machine, []
+    pool.start_round(WORKERS, dict.fromkeys(WORKERS[:10], content))
+
+    def hold_replay(entry):
+        task_id = entry.message.body.task_id if isinstance(entry, ReportEntry) else None
+        is_replay = isinstance(machine.committees.registry.open_tasks.get(task_id), Audit)
+        held.extend([entry] * is_replay)
+        return is_replay
+
+    pool.is_entry_lost = hold_replay
+    attempt = machine.committees.attempt
+    run_until(pool, lambda: attempt.waves.closed_count)
+    sums, end_ms = attempt.merge.levels[0][:20], machine.time_ms + 2500
+    run_until(pool, lambda: machine.time_ms > end_ms)
+    assert all(item.entry or not item.is_open for item in sums) and not attempt.merge.inputs.sums
+    pool.is_entry_lost = lambda entry: False
+    for entry in held:
+        pool.propose_entry(entry)
+    body = finish_round(pool).body
+    assert {
+        audit.is_passed for audit in body.audits if audit.target.shard.worker in WORKERS[:10]
+    } == {content == "update"}
+    assert not any(result.suspension_reason for result in body.validators)
+
+
+def test_wave_closes_after_a_task_timeout_although_storage_nodes_still_drain():
+    pool = create_preview_pool(timing=Timing(reveal_ms=6000))
+    pool.start_round(WORKERS)
+    timeline_ms = finish_round(pool).diagnostics.timeline_ms
+    assert timeline_ms["wave_closed"] < timeline_ms["reveal_deadline"] + 3500
+    assert timeline_ms["last_wave_closed"] > timeline_ms["reveal_deadline"] + 5500

@@ -65,6 +65,7 @@ class Attempt:
         self._has_all_reveals = False  # in closed waves, unless a silent storage node returns
         self._step_search: StepSearch | None = None
         self._unweighted_leaves: list[Leaf] = []  # locked, and awaiting an audit or the baseline
+        self._auditing_leaves: set[Leaf] = set()
         self._reissued_sums: list[Sum] = []
 
     @property
@@ -214,19 +215,25 @@ class Attempt:
         self._unweighted_leaves, is_open = [], self._stage is RevealStage.OPEN
         is_baseline_final = self._collector.advance_baseline()
         for leaf in leaves:
-            if not is_baseline_final or (
-                is_open and any(map(self._audits.is_auditing, leaf.update_indexes))
-            ):
+            if not is_baseline_final:
                 self._unweighted_leaves.append(leaf)
+            elif is_open and any(map(self._audits.is_auditing, leaf.update_indexes)):
+                self._unweighted_leaves.append(leaf)
+                if leaf not in self._auditing_leaves:  # an audit rarely changes a weight
+                    self._auditing_leaves.add(leaf)
+                    self._start_provisional_sum(leaf, leaf.results)
             else:
                 self._score_leaf(leaf, is_last=self.is_scored and leaf is leaves[-1])
-        if is_open or not isinstance(self.merge, RangeMerge):
-            return
-        for leaf in advanced_leaves:
-            if estimates := leaf.pop_estimates():
-                weights = [(i.update, self._compute_credit(i, None).weight) for i in estimates]
-                reporters = sorted(leaf.reports.keys() - self.context.registry.suspended)
-                self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
+        # With previews, a sum spans many leaves, so a further report would usually change it.
+        if not is_open and isinstance(self.merge, RangeMerge) and not self.merge.has_previews:
+            for leaf in advanced_leaves:
+                self._start_provisional_sum(leaf, leaf.pop_estimates())
+
+    def _start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
+        if results and isinstance(self.merge, RangeMerge):
+            weights = [(item.update, self._compute_credit(item, None).weight) for item in results]
+            reporters = sorted(leaf.reports.keys() - self.context.registry.suspended)
+            self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
 
     def _compute_credit(self, result: MeasuredUpdate, audit: AuditResult | None) -> Credit:
         return compute_credit(

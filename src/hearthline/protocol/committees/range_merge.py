@@ -53,7 +53,8 @@ class _Bundle:
     cohort: Cohort
     updates: list[RevealedUpdate] = field(default_factory=list)
     weights: dict[int, int] = field(default_factory=dict)  # by update index
-    final_count: int = 0  # of `weights`
+    final_indexes: set[int] = field(default_factory=set)  # of `weights`
+    downloader: int | None = None  # with previews
     terms: list[FileTerm] | None = None
     sums: list[Sum] = field(default_factory=list)  # several after a split
     group: _Group | None = None  # set when the wave closes
@@ -71,8 +72,8 @@ class RangeMerge:
         self._assigner = assigner
         self._registry = registry = assigner.registry
         self._value_count = count = registry.spec.value_count
-        self._has_previews = has_previews(registry.parameters, count)
-        self._assignee_counts = PREVIEW_ASSIGNEE_COUNTS if self._has_previews else ASSIGNEE_COUNTS
+        self.has_previews = has_previews(registry.parameters, count)
+        self._assignee_counts = PREVIEW_ASSIGNEE_COUNTS if self.has_previews else ASSIGNEE_COUNTS
         task_count = max(1, len(registry.keys) * 3 // 4 // self._assignee_counts[1])
         block_count = -(-count // (min(task_count, MAX_RANGE_COUNT) * PART_ALIGNMENT))
         self._part_length = length = block_count * PART_ALIGNMENT
@@ -105,13 +106,13 @@ class RangeMerge:
 
     def add_update(self, update: RevealedUpdate, leaf_index: int) -> None:
         """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
-        key = self._assigner.choose_downloader() if self._has_previews else leaf_index
+        key = self._assigner.choose_downloader() if self.has_previews else leaf_index
         if (bundle := self._open_bundles.get(key)) is None:
             bundle = self._open_bundles[key] = _Bundle(self._cohort)
             self.unfinished_bundle_count += 1
-            if self._has_previews:
-                self._open_bundle_sum(bundle, [key]).is_splittable = True
-                self._downloaders[bundle] = key
+            if self.has_previews:
+                bundle.downloader = key
+                self._open_whole_sum(bundle, (), ())
         self._append_update(bundle, update)
         self._publish_inputs(self.inputs.sums, 0)
 
@@ -143,15 +144,12 @@ class RangeMerge:
 
         A sum signs its weights and is judged against them. If they change, a new task replaces it.
         """
-        if self._has_previews:
-            if not is_final:
-                return  # a replaced sum would waste too many bytes
-            reporters = awaited = ()
+        if self.has_previews:
             self._replace_downloaders()
         bundles = [self._update_bundles[update.update_index] for update, _ in weights]
         for bundle, (update, weight) in zip(bundles, weights, strict=True):
             bundle.weights[update.update_index] = weight
-            bundle.final_count += is_final
+            bundle.final_indexes.update([update.update_index] * is_final)
             self.total_weight += weight * is_final
             self._missing_checksum += update.checksum * weight * is_final
         for bundle in dict.fromkeys(bundles):
@@ -229,16 +227,28 @@ class RangeMerge:
         if bundle.group is None or len(targets) < MAX_SPLIT_COUNT:
             return False
         for update in bundle.updates:
-            if (weight := bundle.weights.get(update.update_index)) != 0:
+            index = update.update_index
+            if index not in bundle.final_indexes or bundle.weights[index]:
                 target = min(targets, key=lambda item: len(item.updates))
                 self._append_update(target, update)
-                if weight is not None:
-                    target.weights[update.update_index] = weight
-                    target.final_count += 1
+                target.final_indexes |= bundle.final_indexes & {index}
+                if index in bundle.weights:
+                    target.weights[index] = bundle.weights[index]
         self._close_bundle_sums(bundle)
-        bundle.updates, bundle.final_count = [], 0
+        bundle.updates, bundle.final_indexes = [], set()
         self._check_bundle(bundle)
         return True
+
+    def _open_whole_sum(
+        self, bundle: _Bundle, reporters: Sequence[int], awaited: Sequence[int]
+    ) -> Sum:
+        """Open a sum of all of `bundle`, for the validators that download its updates."""
+        if bundle.downloader is None:
+            return self._open_bundle_sum(bundle, reporters, awaited)
+        self._downloaders[bundle] = bundle.downloader
+        task = self._open_bundle_sum(bundle, [bundle.downloader])
+        task.is_splittable = True
+        return task
 
     def _open_bundle_sum(
         self, bundle: _Bundle, holders: Sequence[int], spare_holders: Sequence[int] = ()
@@ -277,13 +287,13 @@ class RangeMerge:
             self._close_bundle_sums(bundle)
         bundle.terms = terms
         if terms:
-            (task,) = bundle.sums or [self._open_bundle_sum(bundle, reporters, awaited)]
+            (task,) = bundle.sums or [self._open_whole_sum(bundle, reporters, awaited)]
             self._connect_sum(task, bundle.group)
             task.set_terms(terms)
 
     def _check_bundle(self, bundle: _Bundle) -> None:
         """Once the last bundle of a group has its final sums, complete the group's range sums."""
-        group, is_final = bundle.group, bundle.final_count == len(bundle.updates)
+        group, is_final = bundle.group, len(bundle.final_indexes) == len(bundle.updates)
         assert group is not None
         if not (is_final and bundle in group.unfinished and all(t.entry for t in bundle.sums)):
             return

@@ -245,7 +245,8 @@ class Round:
         if self._pool.time_ms <= deadline_ms:
             return RevealStage.OPEN
         draining = set(storage.get_undrained_nodes(deadline_ms)) - self._list_silent_nodes()
-        if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR:
+        is_overdue = self._pool.time_ms > deadline_ms + self.opening.parameters.task_timeout_ms
+        if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR and not is_overdue:
             return min(self.committees.reveal_stage, RevealStage.DRAINING)
         return RevealStage.DRAINING if draining else RevealStage.DRAINED
 
