@@ -59,8 +59,8 @@ state machine now also compares the sums' total checksum with that of the weight
 With previews, nobody holds a leaf's updates, so sums need not follow leaves. Each update goes on arrival to the next reliable validator,
 which downloads it behind its previews. With 1,000 workers and 20 validators at 118 MB/s, the links are full from about -15 s to +18 s.
 
-Three seeds that tuned nothing are final at 23.9-24.7 s, and a validator reads at most 6.9 GB. Colluders that ignore their sums only after the
-deadline make that 26.2-28.3 s. The step vote takes 5 s of it, since each of 20 validators measures every step.
+Three seeds that tuned nothing are final at 23.0-24.3 s, and a validator reads at most 6.9 GB. Colluders that ignore their sums only after the
+deadline make that 29.2-31.1 s. The step vote takes 5 s of it, since each of 20 validators measures every step.
 
 | Change, by itself | Gain, s |
 |---|---|
@@ -72,6 +72,16 @@ deadline make that 26.2-28.3 s. The step vote takes 5 s of it, since each of 20 
 
 Timeouts were the hard part. An honest validator's updates wait behind its previews for 15 s. Treating that as a stall split five
 sums, marked their validators unreliable, and cost 4-7 s. A downloader's time now starts with its last answer to any task.
+
+The first run on 126 real machines took 44.6 s. Eight storage nodes drained for 15 s, and the leaf sums ended 18 s after scoring. Link samples showed that
+the first wave's sums left 20-45 s after it had closed, half of them just when the last wave closed. That fits leaves that waited for in-round
+audits, which the simulation lacked: one such leaf holds back half of the sums. A colluder's wrong sum then surfaced after the deadline, and
+the updates of five validators were downloaded again. Such leaves now get provisional weights. The last wave also closes after a task timeout at the
+latest, stragglers join existing sums, and a late sum gets one further assignee at a time.
+
+With open audits and a validator that pauses at -1.5 s, six seeds take 25.3-31.8 s with waves at -30 and -5 s, and 25.3-29.2 s with only the first, so
+rounds with previews have only that one. Three further seeds take 26.6-29.2 s. The simulation never showed most of the real run's loss: the provisional
+weights alone changed three seeds by +4.3, -1.1 and -1.6 s.
 
 Grace follows the declared speed. Members that fall silent in the last wave cost 46-49 s with an `evaluation_time_ms` of 2.5 times the
 slowest validator's, and 27-29 s with the true one.

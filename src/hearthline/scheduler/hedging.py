@@ -7,6 +7,7 @@ merely slow would slow it further, so without progress the draws grow only slowl
 import statistics
 from collections import defaultdict
 
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.grace import Progress
@@ -67,10 +68,16 @@ def estimate_sum_ms(task: Sum) -> int:
 
 
 def count_sum_assignees(task: Sum) -> int:
-    """Return the further draws that `task` needs: two more than it has, once it is late."""
+    """Return the further draws that `task` needs: once it is late, two more than it has."""
     if not task.terms or (task.awaited and task.registry.clock_ms < _compute_late_ms(task)):
         return 0
-    return min(task.draw_count + 2, task.registry.parameters.committee_size)
+    count = 1 if _is_link_bound(task) else task.draw_count + 2
+    return min(count, task.registry.parameters.committee_size)
+
+
+def _is_link_bound(task: Sum) -> bool:
+    """Return whether `task` competes with other downloads, which a further assignee delays."""
+    return has_previews(task.registry.parameters, task.registry.spec.value_count)
 
 
 def _compute_late_ms(task: Sum) -> int:
@@ -88,8 +95,8 @@ def _compute_late_ms(task: Sum) -> int:
         timeout_ms = cohort.latencies_ms[len(cohort.latencies_ms) * 9 // 10]
         timeout_ms += parameters.hedge_delay_ms + min(timeout_ms, parameters.task_timeout_ms) // 4
         timeout_ms += hedge_count * work_ms  # unlike its peers, a replacement prefetched nothing
-    if len(task.holders) == 1:  # it downloads whole updates only while its link is idle
-        busy_ms = (registry.statistics[task.holders[0]].last_answer_ms or 0) - start_ms
+    if _is_link_bound(task):  # an assignee's link was busy until its last answer
+        busy_ms = max(registry.statistics[v].last_answer_ms or 0 for v in task.awaited) - start_ms
         timeout_ms = max(timeout_ms, min(max(0, busy_ms), MAX_BUSY_FACTOR * work_ms) + work_ms)
     return start_ms + timeout_ms
 

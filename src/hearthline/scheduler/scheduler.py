@@ -3,6 +3,7 @@
 import heapq
 import statistics
 
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.attempt import Attempt
 from hearthline.protocol.committees.audits import Audit
@@ -126,6 +127,9 @@ def _is_wave_due(attempt: Attempt, status: Status) -> bool:
     if statistics.median_low(context.backlog.end_ms) - context.registry.clock_ms > 2 * remaining_ms:
         return False  # the wave would end long after the deadline, and its sums add to the backlog
     age_ms = context.registry.clock_ms - waves.closed_ms
+    # With previews, the sums and backups of a later wave would compete for full links.
+    is_link_bound = has_previews(context.registry.parameters, context.registry.spec.value_count)
+    divisors = WAVE_DIVISORS[:1] if is_link_bound else WAVE_DIVISORS
     return remaining_ms > window_ms // (2 * WAVE_DIVISORS[-1]) and any(
-        remaining_ms <= window_ms // divisor < remaining_ms + age_ms for divisor in WAVE_DIVISORS
+        remaining_ms <= window_ms // divisor < remaining_ms + age_ms for divisor in divisors
     )

@@ -60,6 +60,10 @@ class _Bundle:
     group: _Group | None = None  # set when the wave closes
 
 
+def _find_smallest(bundles: list[_Bundle]) -> _Bundle:
+    return min(bundles, key=lambda bundle: len(bundle.updates))
+
+
 class RangeMerge:
     """Opens every sum as early as one of its inputs is known."""
 
@@ -83,6 +87,7 @@ class RangeMerge:
         fan_in = min(registry.parameters.merge_fan_in, MAX_JOINED_VALUE_COUNT // count)
         self._joined_vector_count = max(1, fan_in)
         self._max_group_count = min(self._joined_vector_count, task_count // len(self._ranges))
+        self._is_after_deadline = False  # when the last wave closed
         self._cohort = Cohort()
         self._early_cohorts: list[Cohort] = []
         self._open_bundles: dict[int, _Bundle] = {}
@@ -105,20 +110,18 @@ class RangeMerge:
         return sum(len(cohort.latencies_ms) for cohort in self._early_cohorts)
 
     def add_update(self, update: RevealedUpdate, leaf_index: int) -> None:
-        """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
-        key = self._assigner.choose_downloader() if self.has_previews else leaf_index
-        if (bundle := self._open_bundles.get(key)) is None:
-            bundle = self._open_bundles[key] = _Bundle(self._cohort)
-            self.unfinished_bundle_count += 1
-            if self.has_previews:
-                bundle.downloader = key
-                self._open_whole_sum(bundle, (), ())
+        """Put `update` into a bundle, and withdraw the mean that lacks it."""
+        # With previews, a straggler joins a bundle of the wave that it missed, which saves a sum.
+        targets = self._list_unweighted_bundles() if self._is_after_deadline else []
+        may_join = len(targets) >= MAX_SPLIT_COUNT
+        bundle = _find_smallest(targets) if may_join else self._find_open_bundle(leaf_index)
         self._append_update(bundle, update)
         self._publish_inputs(self.inputs.sums, 0)
 
     def close_wave(self, *, is_after_deadline: bool) -> None:
         """Assign the range sums of the open wave."""
         bundles, self._open_bundles, self._cohort = list(self._open_bundles.values()), {}, Cohort()
+        self._is_after_deadline = is_after_deadline
         count = self._assignee_counts[is_after_deadline]
         ranges = self._ranges if len(bundles) > self._joined_vector_count else []
         group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
@@ -203,6 +206,24 @@ class RangeMerge:
         if not total_weight:
             self.mean = None
 
+    def _find_open_bundle(self, leaf_index: int) -> _Bundle:
+        key = self._assigner.choose_downloader() if self.has_previews else leaf_index
+        if (bundle := self._open_bundles.get(key)) is None:
+            bundle = self._open_bundles[key] = _Bundle(self._cohort)
+            self.unfinished_bundle_count += 1
+            if self.has_previews:
+                bundle.downloader = key
+                self._open_whole_sum(bundle, (), ())
+        return bundle
+
+    def _list_unweighted_bundles(self) -> list[_Bundle]:
+        """Return the bundles of reliable downloaders that can still take updates."""
+        return [
+            bundle
+            for bundle, validator in self._downloaders.items()
+            if bundle.terms is None and self._assigner.is_reliable(validator)
+        ]
+
     def _append_update(self, bundle: _Bundle, update: RevealedUpdate) -> None:
         bundle.updates.append(update)
         self._update_bundles[update.update_index] = bundle
@@ -219,17 +240,13 @@ class RangeMerge:
 
     def _move_updates(self, bundle: _Bundle) -> bool:
         """Move the updates of `bundle` to those without weights, if there are enough of them."""
-        targets = [
-            item
-            for item, validator in self._downloaders.items()
-            if item.terms is None and item is not bundle and self._assigner.is_reliable(validator)
-        ]
+        targets = [item for item in self._list_unweighted_bundles() if item is not bundle]
         if bundle.group is None or len(targets) < MAX_SPLIT_COUNT:
             return False
         for update in bundle.updates:
             index = update.update_index
             if index not in bundle.final_indexes or bundle.weights[index]:
-                target = min(targets, key=lambda item: len(item.updates))
+                target = _find_smallest(targets)
                 self._append_update(target, update)
                 target.final_indexes |= bundle.final_indexes & {index}
                 if index in bundle.weights:
