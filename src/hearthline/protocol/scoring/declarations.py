@@ -23,7 +23,7 @@ from hearthline.protocol.shards import Shard, compute_shard_indexes
 
 GROUP_LENGTH = 256  # values of a row's gradient that share a scale
 # With fewer values, one int8 code that two processors round differently can exceed the tolerance.
-_MIN_INT8_VALUE_COUNT = 2**20
+MIN_INT8_VALUE_COUNT = 2**20
 
 
 class RowSelection(NamedTuple):
@@ -37,7 +37,7 @@ class RowSelection(NamedTuple):
 def build_row_gradient_dtype(value_count: int) -> np.dtype[np.void]:
     """Return the layout of a checked row's rounded gradient."""
     group_count = -(-value_count // GROUP_LENGTH)
-    code_type = np.int8 if value_count >= _MIN_INT8_VALUE_COUNT else np.int16
+    code_type = np.int8 if value_count >= MIN_INT8_VALUE_COUNT else np.int16
     return np.dtype(
         [("scales", np.float32, (group_count,)), ("codes", code_type, (group_count, GROUP_LENGTH))]
     )

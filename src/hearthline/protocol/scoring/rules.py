@@ -15,6 +15,7 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.credit import smooth_gain
+from hearthline.protocol.scoring.declarations import MIN_INT8_VALUE_COUNT
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
@@ -232,6 +233,10 @@ def build_rules(
     row_margin_percent = 2
     if has_previews(parameters, spec.value_count):
         row_margin_percent += compute_row_margin_percent(parameters, spec.value_count)
+    max_row_error = row_tolerance * 5 // 4 + reference.spread * row_margin_percent // 100
+    if get_rules(version).has_gradient_row_checks and spec.value_count >= MIN_INT8_VALUE_COUNT:
+        # Processors round a few int8 codes differently, and an update can put 32767 on each.
+        row_tolerance += reference.spread * 7 // 1000
     return ScoringRules(
         gradient_batch_count=plan.gradient_batch_count,
         gradient_exponent=reference.gradient_exponent,
@@ -244,7 +249,7 @@ def build_rules(
         # An honest update's divergence varies more on fewer tokens.
         max_divergence=max_divergence
         + max_divergence * _MIN_SLICE_TOKEN_COUNT // (3 * slice_tokens),
-        max_row_error=row_tolerance * 5 // 4 + reference.spread * row_margin_percent // 100,
+        max_row_error=max_row_error,
         min_excess=min_excess,
         gain_margin=gain_margin,
         reference_credit=typical_credit,

@@ -1,0 +1,83 @@
+"""What an update cannot change: exact values, row checks, and the divergences of others."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from devtools.study.rounds import StudyRound
+from devtools.study.settings import StudySettings
+from hearthline.model.effects import DivergenceEstimator
+from hearthline.model.network import Network
+from hearthline.model.presets import PRESETS, get_preset_directory
+from hearthline.model.scorer import ScoringRequest, UpdateScorer, compute_gain_gradient
+from hearthline.protocol.arithmetic.previews import decode_preview, encode_preview
+from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.protocol.committees.messages import decode_rows, encode_rows
+from hearthline.protocol.committees.votes import PENALTY_DISTANCE
+from hearthline.protocol.scoring.declarations import MIN_INT8_VALUE_COUNT
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, Measurement
+from hearthline.protocol.scoring.rules import build_rules
+from hearthline.protocol.shards import Shard
+from tests.support.scoring import calibrate_round, get_tiny_round
+from tests.support.unstable_updates import PerturbedNetwork
+
+SHARD = Shard("0" * 64, "0" * 64, 8)
+ROW_GAINS = np.int32([-(2**31), 2**31 - 1] * 4)
+
+
+@pytest.mark.parametrize("has_previews", [False, True])
+def test_exact_values_depend_on_neither_the_device_nor_the_batch(has_previews):
+    tiny = get_tiny_round()
+    round_, spec = StudyRound(tiny.pool, tiny.state, StudySettings()), tiny.spec
+    rules = replace(round_.rules, max_update_norm=2**40, gradient_exponent=30)
+    challenge, rng = replace(round_.challenge, rules=rules), np.random.default_rng(0)
+    gradient, *updates = rng.choice(np.int16([-32768, -32767, 1, 32767]), (4, spec.value_count))
+    updates += [gradient, np.full_like(gradient, -32768), np.zeros_like(gradient)]
+    files, measured = [encode_update(spec, values, ROW_GAINS) for values in updates], updates
+    if has_previews:
+        files = [b"".join(encode_preview(challenge.seed, item, ROW_GAINS)) for item in updates]
+        measured = [decode_preview(spec, len(ROW_GAINS), data).values for data in files]
+    requests = [ScoringRequest(SHARD, np.frombuffer(data, np.uint8)) for data in files]
+    batching, serial = (
+        UpdateScorer(network, tiny.adapter, challenge, tiny.batch, gradient)
+        for network in (tiny.network, PerturbedNetwork(1, spec, tiny.base_directory))
+    )
+    rows = [row._replace(divergence=0) for row, _ in batching.score_updates(requests)]
+    assert rows == [serial.measure_update(SHARD, data)._replace(divergence=0) for data in files]
+    assert decode_rows(encode_rows(rows), (len(rows), len(Measurement._fields))) is not None
+    for row, values, measured_values in zip(rows, updates, measured, strict=True):
+        product = -int(measured_values.astype(np.int64) @ gradient) * LOSS_SCALE
+        assert abs(row.gain - (product >> spec.scale_exponent + rules.gradient_exponent)) <= 1
+        assert row.norm == math.isqrt(values.astype(np.int64) @ values)
+
+
+def test_overflowing_update_changes_no_other_divergence_of_its_pass():
+    tiny = get_tiny_round()
+    network = Network(replace(tiny.spec, scale_exponent=-24), tiny.base_directory)
+    estimator = DivergenceEstimator(network, tiny.adapter, tiny.batch[:1])
+    overflowing = np.random.default_rng(0).choice(np.int16([-32767, 32767]), tiny.spec.value_count)
+    finite = np.zeros_like(overflowing)
+    finite[-1] = 1
+    expected = estimator.measure_divergence(finite)
+    assert 0 < expected < math.inf and estimator.batch_size == 4
+    assert estimator.measure_divergences([overflowing, finite] * 2 + [finite]) == pytest.approx(
+        [math.inf, expected] * 2 + [expected], rel=1e-4
+    )
+
+
+def test_one_differently_rounded_int8_code_causes_no_penalty():
+    sizes = {"shard_sequence_count": 16, "batch_sequence_count": 16}
+    round_ = calibrate_round(
+        get_preset_directory("stand-in"), replace(PRESETS["stand-in"], **sizes)
+    )
+    spec, configuration = round_.spec, round_.configuration
+    assert spec.value_count >= MIN_INT8_VALUE_COUNT
+    rules = build_rules(spec, configuration.parameters, configuration.reference, 64, 400, 20_000)
+    gradients = (
+        compute_gain_gradient(round_.network, round_.adapter, row[None]) for row in round_.batch
+    )
+    code_size = max(np.abs(gradient).max() for gradient in gradients) / 126
+    difference = code_size * 32767 * 2.0**-spec.scale_exponent * LOSS_SCALE
+    assert difference < PENALTY_DISTANCE * rules.row_tolerance.error
