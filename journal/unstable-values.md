@@ -59,5 +59,6 @@ coordinates with the largest gradients, and compared 240 checks on two kernels:
 | 8,000 | 0.14 | 0.23 |
 | 2,000 | 0.07 | 0.06 |
 
-A conflict needs more than 1. That is a measured margin and no proof. Beyond it, or on an unstable published model,
+A conflict needs more than 1, which a stronger attack later reached, so the tolerance is now 5.5 times wider
+([review](version-3-review.md)). Beyond it, or on an unstable published model,
 honest validators can lose a round's pay, and each causes at most one dispute.
