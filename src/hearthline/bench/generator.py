@@ -17,7 +17,6 @@ from hearthline.bench.events import NOT_TRAINED, HeaderRead
 from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_result, fetch_update
 from hearthline.bench.schedule import compute_reveal_schedule
 from hearthline.bench.tampering import DEFAULT_TAMPERING_MIX, TAMPERINGS, SubmissionPlan
 from hearthline.bench.watcher import PoolWatcher, watch_pool
@@ -30,6 +29,7 @@ from hearthline.bench.workers.behavior import (
     assign_behaviors,
     load_behavior,
 )
+from hearthline.client.accounts import fetch_optional
 from hearthline.client.assets import AssetCache
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
@@ -223,9 +223,10 @@ class LoadGenerator:
         updates = []
         for index in rng.permutation(self._plan.honest_worker_count)[:_PAST_UPDATE_COUNT].tolist():
             key = self._plan.derive_worker_key(index)
-            result = await fetch_result(self._watcher.coordinator, round_number, key)
+            request = self._watcher.coordinator.get_update_result(round_number, key)
+            result = await fetch_optional(request)
             if result and result.reveal and result.weight:
-                data = await fetch_update(self._watcher.storage, result.reveal)
+                data = await self._watcher.storage.fetch_final_update(result.reveal)
                 sequence_count = result.commit.body.sequence_count
                 updates.append(decode_update(self._spec, sequence_count, data)[0])
         return updates

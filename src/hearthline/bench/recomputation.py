@@ -7,7 +7,6 @@ import numpy as np
 from hearthline.bench.events import Recomputation, ValidatorOutcome, Verification
 from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.results import fetch_update
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.assets import AssetCache
 from hearthline.model.network import Network
@@ -65,7 +64,7 @@ async def _recompute_measurements(
     update_count, max_ratio, errors = 0, 0.0, []
     for commit, reveal, recorded in sample:
         try:
-            data = await fetch_update(watcher.storage, reveal)
+            data = await watcher.storage.fetch_final_update(reveal)
         except RefusedError as error:
             errors.append(f"the update of {commit.key} cannot be fetched: {error}")
             continue

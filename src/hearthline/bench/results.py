@@ -1,28 +1,10 @@
-"""Reads the results and updates of final rounds."""
+"""Converts a worker's statement of a final round to an event of the history."""
 
 from msgspec.structs import replace
 
 from hearthline.bench.events import ResultRead
 from hearthline.bench.history import shorten_digest
-from hearthline.client.accounts import fetch_optional
-from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.storage import StorageClient
-from hearthline.protocol.arithmetic.tensors import Buffer
-from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.messages import Reveal
-from hearthline.protocol.records import UpdateResult, WorkerStatement
-
-
-async def fetch_result(
-    client: CoordinatorClient, round_number: int, key: PublicKey
-) -> UpdateResult | None:
-    """Return the result of `key` in a final round, or None if the round has none."""
-    return await fetch_optional(client.get_update_result(round_number, key))
-
-
-async def fetch_update(storage: StorageClient, reveal: Reveal) -> Buffer:
-    """Download the update that `reveal` names."""
-    return await storage.fetch_final_update(reveal)
+from hearthline.protocol.records import WorkerStatement
 
 
 def summarize_statement(
