@@ -10,7 +10,7 @@ from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundRecord, build_recipe
+from hearthline.protocol.records import RoundRecord, build_model_inputs
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.schedule import choose_step
 
@@ -94,5 +94,5 @@ def _compute_expected_outputs(record: RoundRecord) -> tuple[BlobRef, BlobRef | N
     step = choose_step((step, world.compute_step_loss(step)) for step in steps)
     if not terms or not step:
         return opening.model, None
-    entry = world.build_model(opening.round_number, build_recipe(opening, mean, step))
+    entry = world.build_model(opening.round_number, build_model_inputs(opening, mean, step))
     return entry.model, entry.velocity

@@ -7,7 +7,7 @@ from devtools.simulation.timing import RoundContext
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.machine import StateMachine
-from hearthline.protocol.records import build_recipe
+from hearthline.protocol.records import build_model_inputs
 
 _RETRY_MS = 1000
 
@@ -31,7 +31,7 @@ class SimulatedStorage:
             return
         if (mean := machine.committees.mean) and not down_nodes.issuperset(mean.holders):
             for step in opening.procedure.step_candidates:
-                model = world.build_model(number, build_recipe(opening, mean, step))
+                model = world.build_model(number, build_model_inputs(opening, mean, step))
                 self._log_entry(timing.relay_ms + timing.build_ms, model)
         elif self._copied_digests.issuperset(blob.digest for blob in blobs):
             holder = next(name for name in context.storage_names if name not in down_nodes)

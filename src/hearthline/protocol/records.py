@@ -298,8 +298,8 @@ class Stake(msgspec.Struct, frozen=True):
     is_ejected: bool = False
 
 
-def build_recipe(opening: RoundOpening, mean: BlobRef, step: int) -> ModelBuildInputs:
-    """Return the recipe of the round of `opening`."""
+def build_model_inputs(opening: RoundOpening, mean: BlobRef, step: int) -> ModelBuildInputs:
+    """Return the inputs of the model that follows `opening`."""
     return ModelBuildInputs(opening.model, mean, step, opening.velocity, opening.procedure.momentum)
 
 

@@ -23,7 +23,13 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.records import ModelBuildInputs, Phase, RoundOpening, Status, build_recipe
+from hearthline.protocol.records import (
+    ModelBuildInputs,
+    Phase,
+    RoundOpening,
+    Status,
+    build_model_inputs,
+)
 from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
@@ -39,7 +45,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ModelBuilder:
-    """Builds the model of every recipe, and logs it unless another node is faster."""
+    """Builds the model of every step candidate, and logs it unless another node is faster."""
 
     def __init__(self, context: NodeContext, relay: BlobRelay, replicator: Replicator) -> None:
         self._context = context
@@ -62,11 +68,13 @@ class ModelBuilder:
         tasks: dict[ModelBuildInputs, asyncio.Task[None]] = {}
         new_digests: set[Digest] = set()
         while (status := context.status).final_round_number < number:
-            recipes = _list_recipes(opening, status)
-            for recipe in tasks.keys() - recipes:
-                tasks.pop(recipe).cancel()
-            for recipe in (item for item in recipes if item not in tasks):
-                tasks[recipe] = context.start_task(self._serve_recipe(number, recipe, new_digests))
+            candidates = _list_candidates(opening, status)
+            for candidate in tasks.keys() - candidates:
+                tasks.pop(candidate).cancel()
+            for candidate in (item for item in candidates if item not in tasks):
+                tasks[candidate] = context.start_task(
+                    self._serve_candidate(number, candidate, new_digests)
+                )
             await context.wait_for_change(status.version)
         context.start_task(self._delete_losers(number, list(tasks.values()), new_digests))
 
@@ -78,8 +86,8 @@ class ModelBuilder:
         for digest in digests - {blob.digest for blob in (header.model, header.velocity) if blob}:
             await self._context.store.remove_blob(digest, PERMANENT)
 
-    async def _serve_recipe(
-        self, round_number: int, recipe: ModelBuildInputs, new_digests: set[Digest]
+    async def _serve_candidate(
+        self, round_number: int, candidate: ModelBuildInputs, new_digests: set[Digest]
     ) -> None:
         """Build and log the outputs. Add those to `new_digests` that no earlier round stored."""
 
@@ -90,7 +98,7 @@ class ModelBuilder:
         while not is_over(context.status):
             try:
                 async with context.model_lock:
-                    blobs = await self._build_from_inputs(round_number, recipe)
+                    blobs = await self._build_from_inputs(round_number, candidate)
                     locations = {i.digest: context.store.get_location(i.digest) for i in blobs}
                     new_digests.update(key for key, item in locations.items() if item != PERMANENT)
                 if delay_s := self._compute_delay_s(round_number):
@@ -99,21 +107,21 @@ class ModelBuilder:
                     )
                     await context.wait_for_status(is_over, delay_s)
                 if not is_over(context.status):
-                    await self._publish_outputs(round_number, recipe, blobs)
+                    await self._publish_outputs(round_number, candidate, blobs)
                 return
             except RefusedError as error:
                 _logger.warning("cannot build the model of round %d: %s", round_number, error)
                 await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
     async def _build_from_inputs(
-        self, round_number: int, recipe: ModelBuildInputs
+        self, round_number: int, candidate: ModelBuildInputs
     ) -> list[BlobRef]:
-        inputs = list(filter(None, (recipe.mean, recipe.model, recipe.velocity)))
+        inputs = list(filter(None, (candidate.mean, candidate.model, candidate.velocity)))
         for blob in inputs:
             await self._relay.cache_blob(blob)
         try:
             async with self._context.build_lock:
-                return await self._build_outputs(round_number, recipe)
+                return await self._build_outputs(round_number, candidate)
         except RefusedError:
             for blob in inputs:
                 await self._context.store.verify_blob(blob.digest)
@@ -127,14 +135,14 @@ class ModelBuilder:
         return max(0, rank + 1 - JOIN_NODE_COUNT) * SUBSTITUTE_DELAY_S
 
     async def _publish_outputs(
-        self, round_number: int, recipe: ModelBuildInputs, blobs: list[BlobRef]
+        self, round_number: int, candidate: ModelBuildInputs, blobs: list[BlobRef]
     ) -> None:
         model, *velocities = await asyncio.gather(
             *(self._replicator.store_copies(blob, PERMANENT, is_cached=True) for blob in blobs)
         )
-        await self._context.append_entry(ModelEntry(round_number, recipe, model, *velocities))
+        await self._context.append_entry(ModelEntry(round_number, candidate, model, *velocities))
 
-    async def _build_outputs(self, round_number: int, recipe: ModelBuildInputs) -> list[BlobRef]:
+    async def _build_outputs(self, round_number: int, candidate: ModelBuildInputs) -> list[BlobRef]:
         """Cache and return the model and, with momentum, the velocity."""
         store, spec = self._context.store, self._context.genesis.model
         with (
@@ -143,16 +151,16 @@ class ModelBuilder:
         ):
             model_file.append(build_model_header(spec)[0])
             velocity_file.append(build_velocity_header(spec)[0])
-            outputs = self._iterate_outputs(recipe)
+            outputs = self._iterate_outputs(candidate)
             while chunks := await store.disk.run_computation(partial(next, outputs, None)):
                 for file, chunk in zip((model_file, velocity_file), chunks, strict=True):
                     file.append(chunk)
                     await file.drain()
             location = Location(BlobKind.RELAYED, round_number)
-            files = [model_file, velocity_file] if recipe.momentum else [model_file]
+            files = [model_file, velocity_file] if candidate.momentum else [model_file]
             return [await store.add_file(file, location) for file in files]
 
-    def _iterate_outputs(self, recipe: ModelBuildInputs) -> Iterator[tuple[bytes, bytes]]:
+    def _iterate_outputs(self, candidate: ModelBuildInputs) -> Iterator[tuple[bytes, bytes]]:
         """Return the aligned chunks of the model and of the velocity. Each step blocks."""
         store, spec = self._context.store, self._context.genesis.model
 
@@ -162,21 +170,21 @@ class ModelBuilder:
 
         def compute_chunks(adapter: NDArray[Any], mean: NDArray[Any]) -> tuple[bytes, bytes]:
             previous_velocity = next(velocities) if velocities else None
-            direction, velocity = apply_momentum(mean, previous_velocity, recipe.momentum)
-            model = apply_step(spec, adapter, direction, recipe.step)
-            return model.tobytes(), velocity.tobytes() if recipe.momentum else b""
+            direction, velocity = apply_momentum(mean, previous_velocity, candidate.momentum)
+            model = apply_step(spec, adapter, direction, candidate.step)
+            return model.tobytes(), velocity.tobytes() if candidate.momentum else b""
 
-        velocities = read_blocks(recipe.velocity, "<i4") if recipe.velocity else None
-        adapters, means = read_blocks(recipe.model, "<f4"), read_blocks(recipe.mean, "<i2")
+        velocities = read_blocks(candidate.velocity, "<i4") if candidate.velocity else None
+        adapters, means = read_blocks(candidate.model, "<f4"), read_blocks(candidate.mean, "<i2")
         return map(compute_chunks, adapters, means)
 
 
-def _list_recipes(opening: RoundOpening, status: Status) -> list[ModelBuildInputs]:
-    """Return the recipes that may become the round's, the likeliest first."""
+def _list_candidates(opening: RoundOpening, status: Status) -> list[ModelBuildInputs]:
+    """Return the build inputs that may become the round's, the likeliest first."""
     if status.recipe is not None or status.mean is None:
         return [status.recipe] if status.recipe else []
     steps = sorted(set(opening.procedure.step_candidates), reverse=True)[:EARLY_CANDIDATE_COUNT]
-    return [build_recipe(opening, status.mean, step) for step in steps]
+    return [build_model_inputs(opening, status.mean, step) for step in steps]
 
 
 def _needs_model(status: Status) -> bool:

@@ -23,7 +23,7 @@ from hearthline.protocol.records import (
     Phase,
     RoundChallenge,
     RoundOpening,
-    build_recipe,
+    build_model_inputs,
     derive_challenge_seed,
 )
 from hearthline.protocol.rounds.admission import Admission
@@ -120,7 +120,7 @@ class Round:
         if (mean := self.committees.mean) is None:
             return None
         step = choose_step(self.committees.step_losses)
-        return build_recipe(self.opening, mean, step) if step else None
+        return build_model_inputs(self.opening, mean, step) if step else None
 
     @property
     def overdue_ms(self) -> int:
