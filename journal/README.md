@@ -63,6 +63,7 @@ The code that these entries name is in commit 2b7f596 or earlier.
 - [Review of defaults, tolerances and the test run](review.md)
 - [The limits that an update must meet](scoring-limits.md)
 - [A shard proof that cannot be cached](shard-proof.md)
+- [The size of the source after protocol version 3](source-size.md)
 - [Step search against outer Nesterov momentum](step-search.md)
 - [Hedging without a retry storm](storage-hedging.md)
 - [CPU cost of receiving a reveal](storage-ingest.md)
