@@ -11,7 +11,7 @@ is added to the round, and refused above 30 s.
 
 ## Rates
 
-CPU milliseconds on a shared machine, so on the high side:
+CPU milliseconds on a shared machine. Another machine needed 1.4 to 1.7 times as much for storage.
 
 | Benchmark | 2.2 MB | 40 MB |
 |---|---|---|
@@ -31,8 +31,8 @@ of each process, the coordinators' load and the time after the deadline are fitt
 | Previews with three synced copies, likewise | 185 | 84 |
 | **Previews with two copies; they and the sums get no fsync** | **140** | **80** |
 
-The cores need 92. These are calculated; no pool with that many storage processes has run. The last row needs memory for a round's
-blobs, 31 GB per machine. If the kernel wrote all unsynced bytes during the burst too, the disks would need 172.
+The cores need 92, or 106 at the cost in the 40 MB run below. These are calculated; no pool with that many storage processes has run. The last row needs memory for a round's
+blobs, about 30 GB per machine. If the kernel wrote all unsynced bytes during the burst too, the disks would need 172.
 
 ## Accuracy
 
