@@ -1,0 +1,54 @@
+# Limits from the same round
+
+**Problem.** Poison that raised the loss by 0.09-0.70 nats kept nearly all of its weight, since the divergence limit is four
+times the reference's. On text in mixed scripts, the shard test was off for eight or nine rounds, and exact copies got full weight.
+
+Both limits came from earlier rounds. The median honest divergence of a round was 0.06 to 2.8 times the reference's, because the
+slice and the model change. Within a round, honest updates differ by about a quarter.
+
+Figures are for the tiny model, with 42 slice tokens. Calibration used Python's library, Perl's manual, and Python with four
+substituted alphabets. "Poison" is the share of updates with over 0.1 nats of harm that get over a tenth of the honest weight.
+
+## Poison
+
+| Divergence limit | Poison: Python, Perl | Honest updates beyond it |
+|---|---|---|
+| Version 2 | 63%, 65% | 0 |
+| 1.5 x the moving reference | 14%, 17% | 5-6% |
+| 1.39 x this round's reference updates + 0.03 nats | 4.6%, 6.6% | 1-2% |
+| **1.25 x the same + 0.02 nats** | 2.7%, 3.6% | 7% |
+| The same, on divergence minus gain | 2.9%, 3.2% | 7% |
+
+No limit that stops this poison spares 99.5% of honest updates, so it takes only their weight. Credit is unchanged, and audits
+already take a poisoner's pay. The weight becomes 1, not 0, so that "paid" and "merged" stay the same set.
+
+- A weight that falls smoothly from the moving reference discounted all honest updates in some rounds, which would multiply the share of a backdoor with a small divergence.
+- I expected a slice of short, typical windows to show poison better. Windows of 4 to 14 tokens gave 5-7% against 9% on Perl, and 2-3% against 2% on Python. The slice stays.
+- The looser limit came first, and left 17 of 175 on the novels, 11 of them in one round. The tighter one left 6 of 192 (3.1%) with a new seed and more late rounds. Version 2's limit accepted 131 of these.
+- **Mixed scripts miss the goal of 5%:** 10-12% in calibration, and 13 of 46 on English, Russian and Chinese. One sequence cannot show poison on the other scripts.
+
+**It costs learning.** Final loss of `benchmarks.learning`, with 16 workers for 30 rounds, from about 2.7:
+
+| Seed | 707 | 708 | 709 | 710 | 711 |
+|---|---|---|---|---|---|
+| 0.2.0 | 1.901 | 1.934 | 1.911 | 1.947 | 1.903 |
+| The looser limit | 1.904 | 1.939 | | | |
+| **The tighter limit** | 1.916 | 1.941 | 1.927 | 1.956 | 1.905 |
+
+That is 0.010 nats on average, or 1.2% of the fall. I had guessed 0.003.
+
+## Copies
+
+In the first rounds on mixed scripts, a row's gain depends on its script. The spread is 0.4 to 1.6 nats, and the honest excess
+0.1. The moving average then needs four more rounds to forget that. The baseline restores the shard test as soon as the round's own
+references separate. Before that, an update below half of their excess loses only its weight.
+
+| Rounds 1-10, new seeds | Copies weighted | After round 1 | Honest paid; weighted |
+|---|---|---|---|
+| Substituted alphabets | 2 of 120 | 0 of 108 | 130; 113 of 130 |
+| Three languages, with the looser divergence limit | 6 of 120 | 1 of 108 | 130; 125 of 130 |
+
+Half of these copies, or fewer, still have weight 1 and a pending reward. Comparing checksums would find exact copies, but changing one
+value evades it.
+
+Only the first wave's reference updates count. Waiting for later ones would put every sum after the deadline.
