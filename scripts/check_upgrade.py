@@ -2,15 +2,19 @@
 
 Usage: python -m scripts.check_upgrade OLD_CHECKOUT WORK_DIRECTORY [INIT_OPTION...]
 
-The pool is first stopped in mid-round, and one coordinator misses the earlier release's last round.
+OLD_CHECKOUT has release 0.1.0 or 0.2.0. The pool is first stopped in mid-round, and one coordinator
+misses the earlier release's last rounds. A pool of 0.2.0 also has a budget, a recorded settlement,
+pending pay and an unfinished audit. Last, the earlier release's backup is restored and upgraded.
 """
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
 import tomllib
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -21,6 +25,10 @@ COORDINATORS, STORAGE_NODES, VALIDATORS, WORKERS = (
     [f"{role}-{index}" for index in range(3)]
     for role in ("coordinator", "storage", "validator", "reference")
 )
+SERVERS = COORDINATORS + STORAGE_NODES
+INIT_OPTIONS = ["--model=tiny", "--set=commit_window_ms=8000", "--set=reveal_window_ms=4000"]
+# With one replay per validator, no update is audited in its own round, so pay stays pending.
+VESTING_OPTIONS = ["--set=total_budget=500000000000", "--set=replays_per_validator=1"]
 
 
 class Release:
@@ -34,8 +42,11 @@ class Release:
         self._environment = os.environ | {
             "PYTHONPATH": str(checkout.absolute() / "src"),
             "XDG_CACHE_HOME": str(directory / "cache"),
+            "XDG_DATA_HOME": str(directory / "data"),
             "OMP_NUM_THREADS": "1",
         }
+        project = tomllib.loads((checkout / "pyproject.toml").read_text())["project"]
+        self.has_vesting = project["version"] != "0.1.0"
 
     @property
     def urls(self) -> list[str]:
@@ -86,73 +97,146 @@ class Release:
 
         self.wait_for_status(is_trained)
 
-    def read_state(self, url: str, last_round: int) -> dict[str, object]:
-        status, balances = self.read_json("status", url), self.read_json("balances", url)
-        return {
-            "pool ID and model": (status["pool_id"], status["status"]["model"]),
-            "balances": {row["key"]: row["balance"] for row in balances},
+    def wait_for_phase(self, phase: str) -> None:
+        """Poll over HTTP, because a command can take longer to start than `phase` lasts."""
+
+        def is_in_phase() -> object:
+            with urllib.request.urlopen(f"{self.urls[0]}/v1/status") as response:
+                return json.load(response)["phase"] == phase
+
+        wait_until(is_in_phase)
+
+    def signal_validators(self, signal_number: int) -> None:
+        for name in VALIDATORS:
+            self.processes[name].send_signal(signal_number)
+
+    def read_state(self, url: str, has_vesting: bool) -> dict[str, Any]:
+        """Return what an upgrade keeps. `has_vesting` is that of the earlier release."""
+        state, balances = self.read_json("status", url), self.read_json("balances", url)
+        columns = ["balance", "pending", "vested", "paid"] if has_vesting else ["balance"]
+        fields = ["model", "spent_amount", "pending_amount"] if has_vesting else ["model"]
+        return {name: state["status"][name] for name in fields} | {
+            "pool_id": state["pool_id"],
+            "balances": {row["key"]: [row[name] for name in columns] for row in balances},
             "stakes": self.read_json("pool", "validators", self.pool),
-            "settlement": self.read_settlement(url, last_round),
+            "settlement": self.read_settlement(url, has_vesting),
         }
 
-    def read_settlement(self, url: str, last_round: int) -> str:
-        return self.run_command("settlement", url, "--first-round=1", f"--last-round={last_round}")
+    def read_settlement(self, url: str, is_recorded: bool) -> str:
+        options = ["--number=1"] if is_recorded else ["--first-round=1", "--last-round=3"]
+        return self.run_command("settlement", url, *options)
 
 
 def wait_until(predicate: Callable[[], object]) -> None:
     deadline_s = time.monotonic() + TIMEOUT_S
     while not predicate():
         assert time.monotonic() < deadline_s, f"no result within {TIMEOUT_S} s"
-        time.sleep(0.5)
+        time.sleep(0.1)
 
 
 def are_coordinators_healthy(state: Any) -> bool:
     return set(state["coordinators"].values()) == {"healthy"}
 
 
-def check_upgrade(old: Release, new: Release, init_options: list[str]) -> None:
-    servers, pool = COORDINATORS + STORAGE_NODES, old.pool
-    defaults = ["--model=tiny", "--set=commit_window_ms=8000", "--set=reveal_window_ms=4000"]
-    old.run_command("init", pool, "--coordinators=3", "--storage=3", *defaults, *init_options)
-    old.start_nodes(servers + VALIDATORS + WORKERS)
-    old.wait_for_training(2)
-    old.stop_nodes(servers)
-    new.start_nodes(servers)
+def check_open_round_refusal(old: Release, new: Release) -> None:
+    old.stop_nodes(SERVERS)
+    new.start_nodes(SERVERS)
     wait_until(lambda: "opened by release" in new.try_command("status", new.urls[0]).stderr)
     new.stop_nodes()
+    old.start_nodes(SERVERS)
+    old.wait_for_status(are_coordinators_healthy)
     print("The new release refuses the open round.", flush=True)
 
-    old.start_nodes(servers)
-    old.wait_for_status(are_coordinators_healthy)
-    old.stop_nodes(COORDINATORS[-1:])
-    old.wait_for_status(bool)
-    old.wait_for_training(old.read_json("status", old.urls[0])["status"]["round_number"])
-    last_round = old.read_json("pool", "pause", pool, "--wait")["round_number"]
-    expected = old.read_state(old.urls[0], last_round)
-    old.stop_nodes(servers)
-    print(f"The old release finished round {last_round}.", flush=True)
 
-    new.start_nodes(servers)
+def pause_with_unfinished_audit(old: Release) -> None:
+    """Keep the validators stopped until the last round's scoring, which precedes their audits."""
+    old.wait_for_phase("reveal")
+    old.wait_for_phase("commit")
+    old.signal_validators(signal.SIGSTOP)
+    try:
+        old.run_command("pool", "pause", old.pool)
+        old.wait_for_phase("score")
+    finally:
+        old.signal_validators(signal.SIGCONT)
+
+
+def upgrade_pool(old: Release, new: Release, expected: dict[str, Any]) -> None:
+    new.start_nodes(SERVERS)
     new.wait_for_status(are_coordinators_healthy)
-    print(new.run_command("pool", "upgrade", pool), flush=True)
+    print(new.run_command("pool", "upgrade", new.pool), flush=True)
     for url in new.urls:
-        assert new.read_state(url, last_round) == expected
-    new.run_command("pool", "resume", pool)
-    new.wait_for_status(lambda state: state["status"]["round_number"] > last_round + 1)
+        assert (actual := new.read_state(url, old.has_vesting)) == expected, (actual, expected)
+    new.run_command("pool", "resume", new.pool)
+
+
+def check_old_clients(old: Release) -> None:
     for name in (VALIDATORS[0], WORKERS[0]):
         last_line = (old.log_directory / name).read_text().splitlines()[-1]
         print(f"Old {name}, exit code {old.processes[name].poll()}: {last_line}", flush=True)
         assert "upgrade" in last_line
     old.stop_nodes()
+
+
+def check_vesting(new: Release, after_round: int) -> None:
+    """Train beyond `after_round`, stop the pool, and check that all pay vests and verifies."""
     new.start_nodes(VALIDATORS + WORKERS)
-    new.wait_for_training(last_round + 5)
-    new.run_command("pool", "pause", pool, "--wait")
-    print(new.run_command("verify", new.urls[0], "--first-round=1"), flush=True)
+    new.wait_for_training(after_round)
+    new.run_command("pool", "set", new.pool, "max_rounds=1")
+    new.wait_for_status(
+        lambda state: state["status"]["stop_reason"] and not state["status"]["pending_amount"]
+    )
     for url in new.urls:
-        results = new.read_json("verify", url, "--first-round=1")
-        assert sum(result["vested_amount"] for result in results[last_round:]) > 0
-        assert new.read_settlement(url, last_round) == expected["settlement"]
-    print("The upgrade kept the pool ID, the model, the balances, the stakes and the settlement.")
+        for row in new.read_json("balances", url):
+            assert row["vested"] == row["balance"] and not row["forfeited"], row
+
+
+def check_upgrade(old: Release, new: Release, init_options: list[str]) -> None:
+    pool, options = old.pool, INIT_OPTIONS + (VESTING_OPTIONS if old.has_vesting else [])
+    old.run_command("init", pool, "--coordinators=3", "--storage=3", *options, *init_options)
+    old.start_nodes(SERVERS + VALIDATORS + WORKERS)
+    old.wait_for_status(are_coordinators_healthy)
+    for name in VALIDATORS + WORKERS:
+        old.run_command("payout-address", old.urls[0], name, f"--directory={pool / 'nodes' / name}")
+    old.wait_for_training(2)
+    if old.has_vesting:
+        print(old.run_command("settle", pool, "--paid-through-round=0"), flush=True)
+    check_open_round_refusal(old, new)
+
+    old.stop_nodes(COORDINATORS[-1:])
+    old.wait_for_status(bool)
+    old.wait_for_training(old.read_json("status", old.urls[0])["status"]["round_number"])
+    if old.has_vesting:
+        pause_with_unfinished_audit(old)
+    last_round = old.read_json("pool", "pause", pool, "--wait")["round_number"]
+    expected = old.read_state(old.urls[0], old.has_vesting)
+    assert not old.has_vesting or expected["pending_amount"]
+    backup = pool.with_name("backup")
+    old.run_command("pool", "backup", pool, backup)
+    old.stop_nodes(SERVERS)
+    print(f"The old release finished round {last_round}.", flush=True)
+
+    upgrade_pool(old, new, expected)
+    new.wait_for_status(lambda state: state["status"]["round_number"] > last_round + 1)
+    check_old_clients(old)
+    check_vesting(new, last_round + 3)
+    for url in new.urls:
+        report = new.run_command("verify", url, "--first-round=1")
+        assert new.read_settlement(url, old.has_vesting) == expected["settlement"]
+    print(report, flush=True)
+    new.run_command("settle", pool, *([] if old.has_vesting else ["--paid-through-round=3"]))
+    settlements = new.read_json("settlement", new.urls[0])["settlements"]
+    spent_amount = new.read_json("status", new.urls[0])["status"]["spent_amount"]
+    assert sum(item["total_amount"] for item in settlements) == spent_amount
+    new.stop_nodes()
+    print("The upgrade kept the pool's state. All pay vested and was settled once.", flush=True)
+
+    pool.rename(pool.with_name("upgraded-pool"))
+    options = [f"--last-opened-round={last_round}", "--keep-payout-addresses"]
+    new.run_command("pool", "restore", pool, backup, *options)
+    upgrade_pool(old, new, expected)
+    check_vesting(new, last_round)
+    new.run_command("verify", new.urls[0], "--first-round=1", "--records-only")
+    print("The old backup was restored and upgraded, and all its pay vested.")
 
 
 if __name__ == "__main__":
