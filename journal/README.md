@@ -2,7 +2,37 @@
 
 One file per design decision, with the options tried, their numbers, and the wrong guesses.
 
+## Protocol version 3
+
+- [Held amounts, tolerances, stalled audits and the audit budget](audit-gaps.md)
+- [A newcomer's wait with two replays per validator](audit-order.md)
+- [Limits from the same round](baseline-limits.md)
+- [Using the commit window](commit-window-use.md)
+- [What a small pool costs in CPU time](cpu-efficiency.md)
+- [From the last answer to the workers' results](finality-latency.md)
+- [A plan to order hardware from](hardware-plan.md)
+- [Home storage nodes](home-nodes.md)
+- [JSON data sets from the hub](hub-json.md)
+- [Inputs and environments that differ from the fixtures](operator-inputs.md)
+- [Pay for partial shards](partial-shards.md)
+- [Locking leaves without waiting for backups](prefix-lock.md)
+- [One state machine for versions 2 and 3](protocol-version-3.md)
+- [Overlapping exports of ranges](range-exports.md)
+- [From the last reveal to the stored model](range-sums.md)
+- [Refunding diluted pay](refunds.md)
+- [What a restore spends](restore-budget.md)
+- [Drawing rows without the update's gain](row-draw.md)
+- [Scoring before the reveal](scoring-before-reveal.md)
+- [The seal and a silent storage node](silent-storage-nodes.md)
+- [Streams instead of hedged requests](streams.md)
+- [Joining etcd when a member's name does not resolve](unresolvable-peers.md)
+- [Stake only for exact values](unstable-values.md)
+- [An independent review of version 3](version-3-review.md)
+- [Row checks that unrevealed commitments cannot thin](whole-row-checks.md)
+
 ## Protocol version 2
+
+The code that these entries name is in commit 93f4bf7 or earlier.
 
 - [Admission by a draw of tickets](admission.md)
 - [Scheduling replay audits](audit-tasks.md)

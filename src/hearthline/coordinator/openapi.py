@@ -19,6 +19,7 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import Refusal
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service.relay import PUBLICATION_PATH
 
 Json = dict[str, Any]
@@ -181,7 +182,11 @@ def build_openapi(endpoints: Iterable[Endpoint]) -> Json:
         methods[operation.method.lower()] = builder.describe_operation(operation)
     return {
         "openapi": "3.1.0",
-        "info": {"title": "Hearthline", "version": "2", "description": _DESCRIPTION},
+        "info": {
+            "title": "Hearthline",
+            "version": str(PROTOCOL_VERSION),
+            "description": _DESCRIPTION,
+        },
         "paths": paths,
         "components": {"schemas": dict(sorted(builder.components.items()))},
     }
