@@ -47,7 +47,7 @@ input digest also hashes the leaf's updates once instead of seven times. Smaller
 | Range sums that accumulate over all waves | A replacement would read the whole round. Storage adds the waves instead. |
 | Vote on the mean before its digest is logged | It saves 0.25 s, but voters could not verify their download. |
 | Measure only the largest step if it lowers the loss | The limit on overshoot needs every loss. |
-| Store candidates as cache, and promote the winner | A pool that is down for the next round could lose its model. Deleting the loser can only leak a file. |
+| Store candidates as cache, and promote the winner | A pool that is down for the next round could lose its model. Candidates are durable instead, in a directory of their round. |
 | Add updates in cache-sized blocks | 395-872 ms against 519 for 22 updates of 40 MB, on a busy machine. |
 
 My first version gave a range to four consecutive validators. A test with nine absent neighbors stalled two ranges, and colluders

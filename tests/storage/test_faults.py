@@ -36,8 +36,8 @@ async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts
         for submission in submissions:
             assert await cluster.client.fetch_blob(submission.blob) == submission.data
         for blob in (header.model, header.velocity):
-            paths = [path for name in cluster.names for path in cluster.find_files(name, blob)]
-            assert sum(path.parent.name == "permanent-0" for path in paths) == 3
+            holders = cluster.list_holders(blob, "candidate-*")
+            assert len(holders | cluster.list_holders(blob, "permanent-0")) == 3
 
 
 async def test_reveal_passes_two_unresponsive_nodes_in_a_row(tmp_path):

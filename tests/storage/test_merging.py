@@ -122,22 +122,33 @@ async def test_model_is_built_while_a_builder_is_paused(cluster):
     await check_model(cluster, data, mean)
 
 
-async def test_candidates_are_stored_during_the_vote_and_the_loser_is_deleted(cluster):
-    def list_permanent_digests():
-        directories = map(cluster.pool.get_node_directory, cluster.names)
-        return {path.name for item in directories for path in item.glob("blobs-v1/permanent-*/*")}
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_candidates_are_stored_during_the_vote_and_the_loser_is_deleted(
+    cluster, is_restarted
+):
+    durable = "[cp]*"  # the directories of candidates and of permanent blobs
 
-    earlier_digests = list_permanent_digests()
+    def list_digests(pattern):
+        directories = map(cluster.pool.get_node_directory, cluster.names)
+        return {path.name for item in directories for path in item.glob(f"blobs-v1/{pattern}/*")}
+
+    earlier_digests = list_digests(durable)
     await cluster.reveal_before_seal(2, step_candidates=(600, 1200))
     async for task in cluster.answer_tasks():
         await upload_leaf_sum(cluster, task)
-        await wait_until(lambda: len(list_permanent_digests() - earlier_digests) == 3)
-        for digest in list_permanent_digests() - earlier_digests:
+        await wait_until(lambda: len(list_digests(durable) - earlier_digests) == 3)
+        for digest in list_digests(durable) - earlier_digests:
             blob = BlobRef(digest, 0)
-            await wait_until(lambda blob=blob: len(cluster.list_holders(blob, "permanent-*")) == 3)
+            await wait_until(lambda blob=blob: len(cluster.list_holders(blob, durable)) == 3)
+        if is_restarted:
+            cluster.processes.kill_node("storage-0")
     header = await cluster.coordinator.get_header(cluster.round_number, wait=True)
+    if is_restarted:
+        cluster.processes.restart_node("storage-0")
     expected = earlier_digests | {header.model.digest, header.velocity.digest}
-    await wait_until(lambda: list_permanent_digests() == expected)
+    await wait_until(lambda: list_digests(durable) == expected and not list_digests("candidate-*"))
+    for blob in (header.model, header.velocity):
+        assert len(cluster.list_holders(blob, "permanent-*")) == 3
 
 
 async def test_another_node_logs_the_mean_of_a_killed_one(cluster):

@@ -52,10 +52,9 @@ class Archiver:
     async def _run_pass(self) -> None:
         context, final_round_number = self._context, self._context.status.final_round_number
         for location in context.store.list_locations():
-            is_final = (
-                location.kind >= BlobKind.UPDATE and location.round_number <= final_round_number
-            )
-            if is_final and not context.is_expired(location):
+            is_final = location.round_number <= final_round_number
+            is_archived = location.kind in (BlobKind.UPDATE, BlobKind.PERMANENT)
+            if is_final and is_archived and not context.is_expired(location):
                 await self._archive_location(location)
         is_first_node = context.peers.rank_live_nodes(context.pool_id)[:1] == [context.name]
         if is_first_node and self._expiry_round_number < final_round_number:

@@ -80,7 +80,7 @@ class NodeContext:
         age = self.status.final_round_number - location.round_number
         if location.kind is BlobKind.UPDATE:
             return 0 < self.parameters.retention_rounds <= age
-        return location.kind is not BlobKind.PERMANENT and age >= (location.kind > BlobKind.SUM)
+        return location.kind < BlobKind.UPDATE and age >= (location.kind > BlobKind.SUM)
 
     def compute_transfer_s(self, size: int) -> float:
         """Return the time for which `size` bytes occupy the node's link."""

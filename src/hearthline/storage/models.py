@@ -19,7 +19,6 @@ from hearthline.protocol.arithmetic.tensors import (
     build_model_header,
     build_velocity_header,
 )
-from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -33,7 +32,7 @@ from hearthline.protocol.records import (
 from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
-from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.timing import SUBSTITUTE_DELAY_S
 from hearthline.storage.vectors import iterate_blocks
 
@@ -63,33 +62,19 @@ class ModelBuilder:
             await context.wait_for_change(status.version)
 
     async def _serve_round(self, opening: RoundOpening) -> None:
-        """Serve the models that may win until the round is over, and then delete the others."""
+        """Serve the models that may win until the round is over."""
         context, number = self._context, opening.round_number
         tasks: dict[ModelBuildInputs, asyncio.Task[None]] = {}
-        new_digests: set[Digest] = set()
         while (status := context.status).final_round_number < number:
             candidates = _list_candidates(opening, status)
             for candidate in tasks.keys() - candidates:
                 tasks.pop(candidate).cancel()
             for candidate in (item for item in candidates if item not in tasks):
-                tasks[candidate] = context.start_task(
-                    self._serve_candidate(number, candidate, new_digests)
-                )
+                tasks[candidate] = context.start_task(self._serve_candidate(number, candidate))
             await context.wait_for_change(status.version)
-        context.start_task(self._delete_losers(number, list(tasks.values()), new_digests))
 
-    async def _delete_losers(
-        self, round_number: int, tasks: list[asyncio.Task[None]], digests: set[Digest]
-    ) -> None:
-        await asyncio.gather(*tasks)
-        header = await self._context.coordinator.get_header(round_number)
-        for digest in digests - {blob.digest for blob in (header.model, header.velocity) if blob}:
-            await self._context.store.remove_blob(digest, PERMANENT)
-
-    async def _serve_candidate(
-        self, round_number: int, candidate: ModelBuildInputs, new_digests: set[Digest]
-    ) -> None:
-        """Build and log the outputs. Add those to `new_digests` that no earlier round stored."""
+    async def _serve_candidate(self, round_number: int, candidate: ModelBuildInputs) -> None:
+        """Build, store and log the outputs of `candidate`."""
 
         def is_over(status: Status) -> bool:
             return status.final_round_number >= round_number
@@ -99,8 +84,6 @@ class ModelBuilder:
             try:
                 async with context.model_lock:
                     blobs = await self._build_from_inputs(round_number, candidate)
-                    locations = {i.digest: context.store.get_location(i.digest) for i in blobs}
-                    new_digests.update(key for key, item in locations.items() if item != PERMANENT)
                 if delay_s := self._compute_delay_s(round_number):
                     await context.wait_for_status(
                         lambda status: is_over(status) or _needs_model(status)
@@ -137,8 +120,9 @@ class ModelBuilder:
     async def _publish_outputs(
         self, round_number: int, candidate: ModelBuildInputs, blobs: list[BlobRef]
     ) -> None:
+        location = Location(BlobKind.CANDIDATE, round_number)
         model, *velocities = await asyncio.gather(
-            *(self._replicator.store_copies(blob, PERMANENT, is_cached=True) for blob in blobs)
+            *(self._replicator.store_copies(blob, location, is_cached=True) for blob in blobs)
         )
         await self._context.append_entry(ModelEntry(round_number, candidate, model, *velocities))
 

@@ -29,6 +29,7 @@ from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.bucket import Bucket
+from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
@@ -168,6 +169,7 @@ class StorageServer:
                 self._warmer.warm_peers,
                 MeanJoiner(self._context).follow_rounds,
                 self._models.follow_means,
+                CandidateCollector(self._context, self._repairer).collect_candidates,
                 self._repairer.follow_pool,
                 self._repairer.run_repairs,
                 self._repairer.schedule_full_passes,

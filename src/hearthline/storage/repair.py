@@ -265,7 +265,8 @@ class Repairer:
         The order of two nodes is the same in every view, so the first holder never defers.
         """
         context, peers = self._context, self._context.peers
-        if location == PERMANENT or location.round_number > context.status.final_round_number:
+        is_final = location.round_number <= context.status.final_round_number
+        if location.kind is not BlobKind.UPDATE or not is_final:
             return True
 
         async def remove_if_surplus(blob: BlobRef) -> bool:

@@ -25,7 +25,7 @@ from hearthline.storage.disk import Disk, PartialFile
 
 _WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
-_LOCATION_PATTERN = re.compile("(sum|relayed|update|permanent)-([0-9]+)-?(.*)")
+_LOCATION_PATTERN = re.compile("(sum|relayed|update|candidate|permanent)-([0-9]+)-?(.*)")
 
 Copyset = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.@,-]{0,220}\Z")]  # joined by commas
 
@@ -36,7 +36,8 @@ class BlobKind(IntEnum):
     SUM = 0  # or a preview
     RELAYED = 1  # a mean, or a cached or locally built copy of a permanent blob
     UPDATE = 2
-    PERMANENT = 3  # a model, a velocity or a public file
+    CANDIDATE = 3  # a model or a velocity, until the node has read the header of its round
+    PERMANENT = 4  # a model, a velocity or a public file
 
 
 class Location(msgspec.Struct, frozen=True, order=True):
