@@ -13,15 +13,19 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from devtools.faults.scenarios import check_round_progress, draw_scenario
+from devtools.faults.scenarios import (
+    check_early_reveals,
+    check_round_progress,
+    draw_scenario,
+    is_sent_by_send_by,
+)
 from hearthline.bench.events import FaultInjected, RevealAttempt
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
 
-def describe_reveal(reveal, final) -> str:
-    sent_ms = reveal.scheduled_pool_ms + reveal.lag_ms
-    is_early = final and sent_ms <= final.header.deadlines.send_by_ms - final.header.extension_ms
+def describe_reveal(history, reveal) -> str:
+    is_early = is_sent_by_send_by(history, reveal)
     return f"{'by' if is_early else 'after'} send-by: {reveal.outcome}"
 
 
@@ -36,12 +40,12 @@ def run_seed(output_directory: Path, seed: int) -> dict:
         result["violations"] = [f"run/failure: {error!r}"]
     else:
         headers = [final.header for final in history.final_rounds.values()]
-        result["violations"] += check_round_progress(history)
+        result["violations"] += check_round_progress(history) + check_early_reveals(history)
         result["accepted_counts"] = [header.accepted_count for header in headers]
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
         result["reveals"] = Counter(
-            describe_reveal(reveal, history.final_rounds.get(reveal.round_number))
+            describe_reveal(history, reveal)
             for reveal in history.select_events(RevealAttempt)
             if reveal.worker_index < history.plan.honest_worker_count
         )

@@ -4,6 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple, get_args
 
+from hearthline.bench.events import ACKNOWLEDGED, RevealAttempt
 from hearthline.bench.history import History
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.scenario import (
@@ -123,6 +124,48 @@ def check_round_progress(history: History) -> list[str]:
         if round_number not in history.final_rounds
         or not history.final_rounds[round_number].header.accepted_count
     ]
+
+
+def is_sent_by_send_by(history: History, reveal: RevealAttempt) -> bool:
+    """Return whether `reveal` started by the send-by time that its round opened with."""
+    if (final := history.final_rounds.get(reveal.round_number)) is None:
+        return False
+    send_by_ms = final.header.deadlines.send_by_ms - final.header.extension_ms
+    return reveal.scheduled_pool_ms + reveal.lag_ms <= send_by_ms
+
+
+def check_early_reveals(history: History) -> list[str]:
+    """Return a violation for each honest reveal that started by send-by and was refused.
+
+    A round is exempt if, before its seal, faults hit a majority of the coordinators or more
+    storage nodes than a write quorum can spare.
+    """
+    return [
+        f"progress/early_reveal_refused: round {reveal.round_number}: "
+        f"worker {reveal.worker_index} got {reveal.outcome}"
+        for reveal in history.select_events(RevealAttempt)
+        if reveal.worker_index < history.plan.honest_worker_count
+        and reveal.outcome != ACKNOWLEDGED
+        and is_sent_by_send_by(history, reveal)
+        and has_only_minority_faults(history.plan.scenario, reveal.round_number)
+    ]
+
+
+def has_only_minority_faults(scenario: Scenario, round_number: int) -> bool:
+    """Return whether the log and storage keep their quorums until the seal of `round_number`."""
+    targets = {
+        fault.target
+        for fault in scenario.faults
+        if (fault.action == "destroy" and fault.round_number < round_number)
+        or (
+            fault.round_number == round_number
+            and fault.anchor in ("opened", "commit_deadline", "reveal_deadline")
+            and fault.action != "clock_step"
+        )
+    }
+    coordinator_count = sum(target.startswith(LEADER) for target in targets)
+    storage_count = sum(target.startswith("storage-") for target in targets)
+    return coordinator_count <= scenario.coordinators // 2 and storage_count <= 1
 
 
 def draw_scenario(seed: int) -> Scenario:
