@@ -19,6 +19,7 @@ from hearthline.bench.scenario import (
     is_host_fault,
 )
 from hearthline.bench.tampering import TAMPERINGS
+from hearthline.protocol.records import Phase
 
 _VIRTUAL_HOST_LAUNCHER = "devtools.faults.hosts:open_virtual_hosts"
 _FAULT_ROUND_COUNT = 3  # one more round follows, which needs the pool to have recovered
@@ -127,10 +128,11 @@ def check_round_progress(history: History) -> list[str]:
 
 
 def is_sent_by_send_by(history: History, reveal: RevealAttempt) -> bool:
-    """Return whether `reveal` started by the send-by time that its round opened with."""
+    """Return whether `reveal` started by the send-by time that the reveal window opened with."""
     if (final := history.final_rounds.get(reveal.round_number)) is None:
         return False
-    send_by_ms = final.header.deadlines.send_by_ms - final.header.extension_ms
+    extensions = [item for item in final.header.extensions if item.phase is Phase.REVEAL]
+    send_by_ms = final.header.deadlines.send_by_ms - sum(item.duration_ms for item in extensions)
     return reveal.scheduled_pool_ms + reveal.lag_ms <= send_by_ms
 
 

@@ -23,7 +23,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import run_concurrently
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import Handover
-from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.storage.store import BlobKind, Location
 
 MAX_INVENTORY_LENGTH = 2000
 
