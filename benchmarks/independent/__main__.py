@@ -41,6 +41,7 @@ def parse_arguments():
     parser.add_argument("--first-fault-index", type=int, default=0, help="of `deadlines`")
     parser.add_argument("--fault-interval-s", type=float, default=20, help="of `periodic`")
     parser.add_argument("--timeout-s", type=float, default=1800)
+    parser.add_argument("--thread-count", type=int, default=1, help="of each validator")
     parser.add_argument("--host-index", type=int, help="for `nodes`: this machine among --hosts")
     parser.add_argument("--data-directory", type=Path, help="for `nodes`: holds the servers' data")
     parser.add_argument(

@@ -29,6 +29,7 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.worker.connection import connect_pool
 
 FLOOD_INTERVAL = 3  # in rounds
+SWITCH_INTERVAL_S = 0.0001  # the event loop waits this long for the training thread after each I/O
 
 
 def has_stopped(status):
@@ -53,7 +54,8 @@ class Client:
     async def run_rounds(self):
         observer, number = self._observer, 0
         await self._load_assets()
-        keys = [identity.key for identity in self._identities] + list(observer.genesis["stakes"])
+        payees = [item for item in self._identities if BEHAVIORS[item.behavior].category != NOISE]
+        keys = [identity.key for identity in payees] + list(observer.genesis["stakes"])
         readers = [
             observer.probe_secrets(),
             *map(observer.poll_publications, observer.storage_urls),
@@ -65,12 +67,12 @@ class Client:
             readers.append(stream.follow_rounds())
             readers += [observer.poll_status(url), observer.poll_records(url, keys)]
         readers = list(map(self._tasks.create_task, readers))
-        await self._set_addresses(self._identities[::2])  # the others' pay is carried forward
+        await self._set_addresses(payees[::2])  # the others' pay is carried forward
         async with asyncio.TaskGroup() as rounds:
             while not has_stopped(status := await self._wait_for_round(number + 1)):
                 number = status["round_number"]
                 rounds.create_task(self._run_round(number))
-        await self._set_addresses(self._identities)
+        await self._set_addresses(payees)
         await self._read_final_state(status["round_number"], keys)
         for reader in readers:
             reader.cancel()
@@ -220,6 +222,7 @@ class Client:
 
 async def record_history(options):
     """Write the history of the pool in `options.pool_directory` to `options.output_directory`."""
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     urls = list(read_urls(options.pool_directory, "coordinators").values())
     async with (
         asyncio.timeout(options.timeout_s),

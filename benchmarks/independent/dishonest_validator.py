@@ -55,8 +55,14 @@ class DishonestRound(ValidatorRound):
         await super().submit_report(report)
 
 
-def run_dishonest_validator(urls, directory, cache_directory, gross_round):
-    DishonestRound.gross_round = gross_round
+def run_dishonest_validator(urls, directory, cache_directory, options):
+    DishonestRound.gross_round = options.round_count
     asyncio.run(
-        run_validator(urls, directory, cache_directory=cache_directory, round_class=DishonestRound)
+        run_validator(
+            urls,
+            directory,
+            cache_directory=cache_directory,
+            thread_count=options.thread_count,
+            round_class=DishonestRound,
+        )
     )

@@ -99,11 +99,11 @@ def run_node(options, name, data_directory, namespace_path):
     urls = list(read_urls(pool_directory, "coordinators").values())
     directory, cache_directory = pool_directory / "nodes" / name, pool_directory / "cache"
     if name in read_dishonest_keys(pool_directory):
-        run_dishonest_validator(urls, directory, cache_directory, options.round_count)
+        run_dishonest_validator(urls, directory, cache_directory, options)
     arguments = [str(pool_directory), name, f"--data-directory={data_directory}"]
     if role in ("validator", "worker"):
         arguments = [",".join(urls), f"--directory={directory}"]
-        arguments += [f"--cache-directory={cache_directory}", "--threads=1"]
+        arguments += [f"--cache-directory={cache_directory}", f"--threads={options.thread_count}"]
     sys.argv = ["hearthline", role, *arguments]
     run_command_line()
 

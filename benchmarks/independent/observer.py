@@ -22,7 +22,7 @@ class Observer:
         self.status = {"round_number": 0, "phase": "final", "version": -1, "now_ms": 0}
         self._status_start_s = 0.0  # of the request that returned `status`
         self._internal_urls = pool["internal_urls"]
-        self._status_changed = asyncio.Condition()
+        self._waiters = {}
 
     def get_time_bounds(self):
         """Return a lower and an upper bound of the current pool time."""
@@ -42,9 +42,16 @@ class Observer:
         return await self.recorder.retry_request(urls, f"/v1/{resource}", "POST", message, **labels)
 
     async def wait_for_status(self, condition):
-        async with self._status_changed:
-            await self._status_changed.wait_for(lambda: condition(self.status))
+        if not condition(self.status):
+            self._waiters[event := asyncio.Event()] = condition
+            await event.wait()
         return self.status
+
+    def _wake_waiters(self):
+        for event, condition in list(self._waiters.items()):
+            if condition(self.status):
+                del self._waiters[event]
+                event.set()
 
     async def wait_for_phase(self, round_number, phase):
         await self.wait_for_status(
@@ -62,8 +69,7 @@ class Observer:
                 self.status = max(statuses, key=lambda item: (item["version"], item["now_ms"]))
                 if self.status is event["response"]:
                     self._status_start_s = event["start_s"]
-                async with self._status_changed:
-                    self._status_changed.notify_all()
+                self._wake_waiters()
             await asyncio.sleep(STATUS_INTERVAL_S)
 
     async def poll_publications(self, url):
