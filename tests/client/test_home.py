@@ -127,3 +127,34 @@ async def test_poll_stays_open_at_its_home_during_an_outage(stack, monkeypatch):
     coordinator.is_connected = True
     assert (await poll).version == 1
     assert home.list_nodes()[0].name == "0"
+
+
+async def test_successors_of_any_home_are_on_distinct_hosts_and_reach_the_other_site(stack):
+    nodes = [
+        StorageNode(str(index), "http://127.0.0.1:1", host=str(index // 4), site=str(index // 12))
+        for index in range(20)
+    ]
+    home = await create_home(stack, nodes)
+    for node in nodes:
+        home.set_home(node.name)
+        order = home.list_nodes()
+        assert order[0] == node and set(order) == set(nodes)
+        assert len({item.host for item in order[:5]}) == 5
+        assert len({item.site for item in order[:3]}) == 2
+
+
+async def test_repeated_long_poll_does_not_wait_again(stack, monkeypatch):
+    monkeypatch.setattr(home_transport, "HOME_TIMEOUT_S", 0.2)
+    waits_ms = []
+
+    async def ignore_first_poll(request):
+        waits_ms.append(int(request.query.get("wait_ms", 0)))
+        await asyncio.sleep(600 if len(waits_ms) == 1 else 0)
+        return web.Response(body=b"mean")
+
+    application = service.create_application("test")
+    application.router.add_get("/v1/means/1", ignore_first_poll)
+    port = await stack.enter_async_context(service.serve_application(application, "127.0.0.1:0"))
+    nodes = [StorageNode(str(index), f"http://127.0.0.1:{port}") for index in range(8)]
+    assert await (await create_home(stack, nodes)).wait_for_mean(1) == b"mean"
+    assert waits_ms[-1] == 0

@@ -107,8 +107,7 @@ class HomeClient(HomeTransport):
     async def wait_for_mean(self, round_number: int) -> bytes:
         """Return the round's mean, not verified. Refused if there is none, or no node answers."""
         while True:
-            wait_ms = self._choose_wait_ms()
-            path = f"/v1/means/{round_number}?wait_ms={wait_ms}"
+            path, wait_ms = f"/v1/means/{round_number}", self._choose_wait_ms()
             if data := await self.send_request(path, bytes, wait_ms=wait_ms, has_fallback=True):
                 return data
 
@@ -173,7 +172,7 @@ class HomeClient(HomeTransport):
     async def _fetch_publication(
         self, query: str, wait_ms: int, has_fallback: bool = False
     ) -> _PublicationResponse:
-        path, send_ms = f"/v1/publication?{query}&wait_ms={wait_ms}", get_monotonic_ms()
+        path, send_ms = f"/v1/publication?{query}", get_monotonic_ms()
         response = await self.send_request(
             path, self._decode_publication, wait_ms=wait_ms, has_fallback=has_fallback
         )

@@ -24,6 +24,7 @@ from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.client.timing import HOME_TIMEOUT_S, WARNING_INTERVAL_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
 
 ResultT = TypeVar("ResultT")
@@ -64,7 +65,7 @@ class HomeTransport:
     def set_home(self, name: str) -> None:
         """Make the node `name` the home, and try its predecessors last."""
         index = next((i for i, node in enumerate(self._nodes) if node.name == name), 0)
-        self._nodes = self._nodes[index:] + self._nodes[:index]
+        self._nodes = _spread_successors(self._nodes[index:] + self._nodes[:index])
 
     async def choose_home(self) -> None:
         """Move to a random node of the site that answers first, unless the home is there."""
@@ -73,12 +74,7 @@ class HomeTransport:
             return
         self._nearest_node = await self._find_nearest_node(nodes)
         site = (self._nearest_node or nodes[0]).site
-        home, *others = sorted(nodes, key=lambda node: node.site != site)
-        others.sort(key=lambda node: bool(home.host) and node.host == home.host)
-        if remote_node := next((node for node in others[1:] if node.site != site), None):
-            others.remove(remote_node)
-            others.insert(1, remote_node)  # the third home survives the loss of the site
-        self._nodes = [home, *others]
+        self._nodes = _spread_successors(sorted(nodes, key=lambda node: node.site != site))
 
     async def send_request(
         self,
@@ -91,19 +87,22 @@ class HomeTransport:
     ) -> ResultT:
         """GET `path`, or POST `message` to it, until a node answers or refuses for good.
 
+        All attempts of a long poll share `wait_ms`, so a second silent node costs only its timeout.
         `queue_delay_s` extends the timeout of a request that all workers send at the same time.
         With `has_fallback`, this raises `unavailable` once every node has failed.
         """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + WARNING_INTERVAL_S
+        wait_end_s = time.monotonic() + wait_ms / 1000
         timeout_count = failure_count = 0
         while True:
             node = self.list_nodes()[0]
             timeout_s = queue_delay_s + HOME_TIMEOUT_S * 2 ** min(
                 timeout_count, _MAX_DOUBLING_COUNT
             )
+            wait_s = max(0.0, wait_end_s - time.monotonic())
             try:
-                return decode(await self._fetch_body(node, path, body, wait_ms / 1000, timeout_s))
+                return decode(await self._fetch_body(node, path, body, wait_s, timeout_s))
             except REQUEST_ERRORS as error:
                 if isinstance(error, RefusedError) and not _is_fault_of_node(error):
                     raise
@@ -148,6 +147,8 @@ class HomeTransport:
     async def _fetch_body(
         self, node: StorageNode, path: str, body: bytes | None, wait_s: float, timeout_s: float
     ) -> bytes:
+        if wait_s:
+            path += f"{'&' if '?' in path else '?'}wait_ms={round(1000 * wait_s)}"
         request = self._session.request(
             "GET" if body is None else "POST",
             node.url.rstrip("/") + path,
@@ -165,4 +166,14 @@ def _is_fault_of_node(error: RefusedError) -> bool:
 
 
 def _shuffle_nodes(nodes: Sequence[StorageNode]) -> list[StorageNode]:
-    return random.Random().sample(nodes, len(nodes))  # training scripts seed the global generator
+    generator = random.Random()  # training scripts seed the global one
+    return _spread_successors(generator.sample(nodes, len(nodes)))
+
+
+def _spread_successors(nodes: list[StorageNode]) -> list[StorageNode]:
+    """Interleave the hosts of `nodes`. The first node stays, and the third is in another site."""
+    nodes = interleave_groups(nodes, lambda node: node.host or node.name)
+    if remote_node := next((node for node in nodes[2:] if node.site != nodes[0].site), None):
+        nodes.remove(remote_node)
+        nodes.insert(2, remote_node)
+    return nodes

@@ -9,11 +9,14 @@ import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import cached_property
+from typing import TypeVar
 
 import numpy as np
 
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.genesis import StorageNode
+
+ItemT = TypeVar("ItemT")
 
 COPYSET_SIZE = 3
 MIN_RELAY_FAN_OUT = 2
@@ -57,7 +60,7 @@ class Placement:
         names_by_host: dict[str, str] = {}
         for name in ranking:
             names_by_host.setdefault(self.hosts[name], name)
-        return _interleave_groups(names_by_host.values(), self.sites.__getitem__)
+        return interleave_groups(names_by_host.values(), self.sites.__getitem__)
 
     @cached_property
     def copysets(self) -> dict[str, tuple[str, ...]]:
@@ -65,7 +68,7 @@ class Placement:
 
         Copysets overlap only where the nodes do not divide evenly.
         """
-        queues = self._group_by_site(_interleave_groups(self._names, self.hosts.__getitem__))
+        queues = self._group_by_site(interleave_groups(self._names, self.hosts.__getitem__))
         unassigned_counts = Counter(self.sites.values())
         copysets: dict[str, tuple[str, ...]] = {}
         while len(copysets) < len(self._names):
@@ -110,10 +113,10 @@ class Placement:
         return groups
 
 
-def _interleave_groups(names: Iterable[str], get_group: Callable[[str], str]) -> list[str]:
-    """Return the first of `names` of each group, then the second of each group, and so on."""
+def interleave_groups(items: Iterable[ItemT], get_group: Callable[[ItemT], str]) -> list[ItemT]:
+    """Return the first of `items` of each group, then the second of each group, and so on."""
     counts: Counter[str] = Counter()
     indexes = {}
-    for name in names:
-        indexes[name] = counts[get_group(name)] = counts[get_group(name)] + 1
+    for item in items:
+        indexes[item] = counts[get_group(item)] = counts[get_group(item)] + 1
     return sorted(indexes, key=indexes.__getitem__)

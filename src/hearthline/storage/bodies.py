@@ -40,8 +40,10 @@ async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, 
             async with asyncio.timeout(timeout_s):
                 chunk, _ = await reader.readchunk()
         except TimeoutError:
-            message = f"the body stalled or is slower than {MIN_BYTES_PER_S} bytes/s"
-            raise RefusedError(ErrorCode.REQUEST_TIMEOUT, message) from None
+            if reader.exception() or not (chunk := reader.read_nowait()):
+                message = f"the body stalled or is slower than {MIN_BYTES_PER_S} bytes/s"
+                raise RefusedError(ErrorCode.REQUEST_TIMEOUT, message) from None
+            start_s = time.monotonic()  # this node was paused, and the sender was not
         except (HttpProcessingError, web.RequestPayloadError, OSError):
             chunk = b""
         if not chunk:

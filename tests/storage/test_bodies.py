@@ -1,0 +1,21 @@
+"""The timeout of a request's body."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import aiohttp
+
+from hearthline.storage import timing
+from hearthline.storage.bodies import read_chunks
+
+
+async def test_bytes_that_arrive_while_the_node_is_paused_are_not_a_timeout(monkeypatch):
+    monkeypatch.setattr(timing, "BODY_TIMEOUT_S", 0.01)
+    loop = asyncio.get_running_loop()
+    reader = aiohttp.StreamReader(Mock(), 2**16, loop=loop)
+    loop.call_soon(time.sleep, 0.05)
+    # A resumed event loop reads its sockets and expires its timers in the same iteration.
+    loop.call_soon(loop.call_soon, reader.feed_data, b"a")
+    assert [chunk async for chunk in read_chunks(SimpleNamespace(content=reader), 1)] == [b"a"]
