@@ -12,6 +12,12 @@ def get_position(status):
     return [status["round_number"], PHASES.index(status["phase"])]
 
 
+def get_disclosure_position(status):
+    """Merging starts at the reveal deadline, after which no worker can act on what it discloses."""
+    is_late = status["phase"] == "reveal" and status["now_ms"] > status["reveal_deadline_ms"]
+    return get_position(status | {"phase": "score"} if is_late else status)
+
+
 def build_floor(observations):
     """Return a function from a time to the largest (end time, value) value before it, if any."""
     times, values = zip(*sorted(observations), strict=True)
@@ -90,7 +96,7 @@ def check_refusals(history):
         if "secret_until" in event:
             is_early = event["status"] == 200 and any(
                 item["start_s"] > event["end_s"]
-                and get_position(item["response"]) < event["secret_until"]
+                and get_disclosure_position(item["response"]) < event["secret_until"]
                 for item in statuses
             )
             check("secrecy", not is_early, "nothing is disclosed before its phase", event)
