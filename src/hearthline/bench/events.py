@@ -157,6 +157,7 @@ class Verification(_Event, frozen=True):
 
     round_number: int
     errors: list[str]
+    duration_s: float = 0.0
 
 
 class Recomputation(_Event, frozen=True):

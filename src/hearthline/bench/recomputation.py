@@ -1,6 +1,7 @@
 """Checks that run after the last round: `verify`, and recomputed measurements."""
 
 import asyncio
+import time
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from hearthline.protocol.records import RoundBody
 from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.protocol.shards import Shard, derive_shard_seed
 
+_CONCURRENT_FETCH_COUNT = 16
 _MAX_PROBLEM_COUNT = 20  # per event, which bounds the size of the output
 
 
@@ -33,14 +35,19 @@ async def run_verifier(context: MachineContext, round_number: int) -> None:
             recorder.record_event(
                 ValidatorOutcome(round_number, keys.index(result.key), *statement)
             )
-        verifier = RoundVerifier(watcher.pool, watcher.coordinator, watcher.storage)
         verification, recomputation = await asyncio.gather(
-            verifier.verify_round(round_number),
+            _verify_round(watcher, round_number),
             _recompute_measurements(context, watcher, record.body),
         )
-        problems = verification.problems[:_MAX_PROBLEM_COUNT]
-        recorder.record_event(Verification(round_number, problems))
+        recorder.record_event(verification)
         recorder.record_event(recomputation)
+
+
+async def _verify_round(watcher: PoolWatcher, round_number: int) -> Verification:
+    verifier = RoundVerifier(watcher.pool, watcher.coordinator, watcher.storage)
+    start_s = time.monotonic()
+    problems = (await verifier.verify_round(round_number)).problems[:_MAX_PROBLEM_COUNT]
+    return Verification(round_number, problems, round(time.monotonic() - start_s, 1))
 
 
 async def _recompute_measurements(
@@ -62,24 +69,31 @@ async def _recompute_measurements(
     gain_tolerance = rules.row_tolerance.error
     tolerances = rules.tolerance._replace(gain=gain_tolerance, excess=gain_tolerance)
     update_count, max_ratio, errors = 0, 0.0, []
-    for commit, reveal, recorded in sample:
-        try:
-            data = await watcher.storage.fetch_final_update(reveal)
-        except RefusedError as error:
-            errors.append(f"the update of {commit.key} cannot be fetched: {error}")
-            continue
-        seed = derive_shard_seed(body.seed, commit.key)
-        shard = Shard(commit.key, seed, commit.body.sequence_count)
-        measurement = await asyncio.to_thread(scorer.measure_update, shard, data)
-        update_count += 1
-        rows = (Measurement._fields, recorded, measurement, tolerances)
-        for field, value, expected, tolerance in zip(*rows, strict=True):
-            max_ratio = max(max_ratio, abs(value - expected) / max(1, tolerance))
-            if abs(value - expected) > tolerance:
-                errors.append(
-                    f"{field} of {commit.key} is recorded as {value}, "
-                    f"expected {expected} with tolerance {tolerance}"
-                )
+    remaining, scorer_lock = iter(sample), asyncio.Lock()
+
+    async def compare_updates() -> None:
+        nonlocal update_count, max_ratio
+        for commit, reveal, recorded in remaining:
+            try:
+                data = await watcher.storage.fetch_final_update(reveal)
+            except RefusedError as error:
+                errors.append(f"the update of {commit.key} cannot be fetched: {error}")
+                continue
+            seed = derive_shard_seed(body.seed, commit.key)
+            shard = Shard(commit.key, seed, commit.body.sequence_count)
+            async with scorer_lock:
+                measurement = await asyncio.to_thread(scorer.measure_update, shard, data)
+            update_count += 1
+            rows = (Measurement._fields, recorded, measurement, tolerances)
+            for field, value, expected, tolerance in zip(*rows, strict=True):
+                max_ratio = max(max_ratio, abs(value - expected) / max(1, tolerance))
+                if abs(value - expected) > tolerance:
+                    errors.append(
+                        f"{field} of {commit.key} is recorded as {value}, "
+                        f"expected {expected} with tolerance {tolerance}"
+                    )
+
+    await asyncio.gather(*(compare_updates() for _ in range(_CONCURRENT_FETCH_COUNT)))
     return Recomputation(
         round_number, update_count, round(max_ratio, 4), errors[:_MAX_PROBLEM_COUNT]
     )

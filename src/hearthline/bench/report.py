@@ -24,6 +24,7 @@ from hearthline.bench.events import (
     StageSeen,
     ValidatorOutcome,
     ValidatorUsage,
+    Verification,
 )
 from hearthline.bench.history import History
 from hearthline.bench.load_report import Report, summarize_load, summarize_machines
@@ -100,6 +101,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
     elapsed_ms = sorted(probe.elapsed_ms for probe in probes)
     losses = dict(header.step_losses)
     fetches = history.select_events(RoundFetch, number)
+    verifications = history.select_events(Verification, number)
     recomputations = history.select_events(Recomputation, number)
     return {
         "round_number": number,
@@ -126,6 +128,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "deadline_to_model_s": _compute_percentiles_s(fetch.model_ms for fetch in fetches),
         "deadline_to_next_round_s": _compute_percentiles_s(fetch.opening_ms for fetch in fetches),
         "status_reads": _summarize_status_reads(history.select_events(ReadLatency, number)),
+        "verify_s": max((event.duration_s for event in verifications), default=None),
         "recomputed_update_count": sum(event.update_count for event in recomputations),
         "max_tolerance_ratio": max(
             (event.max_tolerance_ratio for event in recomputations), default=None
