@@ -42,10 +42,11 @@ def correlate_pay(updates):
     return compute_spearman([item.reward for item in updates], [item.test_gain for item in updates])
 
 
-def compute_relative_pay(updates, standard_updates, field):
-    """Return the reward per unit of `field`, relative to that of `standard_updates`."""
+def compute_relative_pay(updates, standard_updates, field, amount="reward"):
+    """Return the `amount` per unit of `field`, relative to that of `standard_updates`."""
     rates = [
-        sum(item.reward for item in group) / max(1, sum(getattr(item, field) for item in group))
+        sum(getattr(item, amount) for item in group)
+        / max(1, sum(getattr(item, field) for item in group))
         for group in (updates, standard_updates)
     ]
     return rates[0] / rates[1]
@@ -149,10 +150,10 @@ def measure_attackers(pool, state, arguments):
             flush=True,
         )
     for name, group in updates.items():
+        rate = compute_relative_pay(group, updates[behavior.HONEST], "token_count", "credit")
         print(
             f"{name}: paid {format_paid(group)}, weighted {weighted_counts[name]},",
-            "pending pay per compute",
-            f"{compute_relative_pay(group, updates[behavior.HONEST], 'token_count'):.2f},",
+            f"credit per compute {rate:.2f},",
             f"{sum(bool(item.passes_replay) for item in group)} pass a replay,",
             format_reasons(group),
         )

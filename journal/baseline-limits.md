@@ -52,3 +52,10 @@ Half of these copies, or fewer, still have weight 1 and a pending reward. Compar
 value evades it.
 
 Only the first wave's reference updates count. Waiting for later ones would put every sum after the deadline.
+
+## Against 0.2.0, on the same corpus and seed
+
+| Behavior | Attempts | Accepted by 0.2.0 | Accepted now | Weighted now |
+|---|---|---|---|---|
+| `cached-gradients`, `own-gradient`, `public-gradient` | 144 | 94, 134, 1 | 97, 137, 1 | 0, 9, 1 |
+| `rare-token-poison`, `rare-sequence-poison`, `atypical-sequence-poison` | 96 | 96, 94, 74 | 96, 94, 78 | 69, 66, 41 |
