@@ -7,6 +7,7 @@ below the `durable_index` of a majority.
 import asyncio
 import logging
 import sqlite3
+import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -19,7 +20,7 @@ from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
 from hearthline.coordinator.round_tables import ArchivedRound, ChunkQuery, read_chunk
 from hearthline.coordinator.schema import prepare_schema
-from hearthline.coordinator.timing import FLUSH_INTERVAL_S, PUBLICATION_DURATION_S
+from hearthline.coordinator.timing import FLUSH_INTERVAL_S
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 
@@ -76,6 +77,7 @@ class Database:
         self._reader = _ConnectionThread(path)
         self._bulk_reader = _ConnectionThread(path)
         self.durable_index = 0
+        self.earliest_write_time = 0.0  # of a buffered round; monotonic
         self._changes = Changes()
         self._waiters = Waiters()
         self._ledger_version = 0
@@ -152,7 +154,7 @@ class Database:
             if self._durable_ledger_version == self._ledger_version:
                 await self._waiters.wait_for_topic("requested", FLUSH_INTERVAL_S)
             if self._changes.round_count:  # its write would take the GIL from the waiting polls
-                await asyncio.sleep(PUBLICATION_DURATION_S)
+                await asyncio.sleep(self.earliest_write_time - time.monotonic())
             changes, self._changes, version = self._changes, Changes(), self._ledger_version
             await self._write_until_durable(changes)
             self.durable_index = max(self.durable_index, changes.last_index)

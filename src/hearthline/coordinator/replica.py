@@ -32,6 +32,7 @@ from hearthline.coordinator.replication.log import (
     LogRecord,
     LogTrimmedError,
 )
+from hearthline.coordinator.timing import MAX_PUBLICATION_DURATION_S, MIN_PUBLICATION_DURATION_S
 from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
 from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
 from hearthline.protocol.errors import Refusal
@@ -46,6 +47,7 @@ EntryT = TypeVar("EntryT")
 CHECKPOINT_INTERVAL = 1000  # log records between checkpoints while no round is open
 MAX_IDEMPOTENCY_KEYS = 4096
 PUBLIC_WAKEUPS_PER_ITERATION = 16
+RESULTS_PER_S = 30_000  # that the coordinators of a pool send to home nodes at finality
 
 _logger = logging.getLogger(__name__)
 
@@ -85,7 +87,7 @@ class Replica:
         self.has_open_version_1_round = False
         self.ignores_version_1_rounds = False  # set by a restore, which skips the open round
         self.applied_time = time.monotonic()
-        self.confirmed_time = -math.inf  # when the latest round was published
+        self.publication_end_time = -math.inf  # until then, the latest round's polls have priority
         self.entry_count = 0
         self.trimmed_index = 0
         self.waiters = Waiters()
@@ -170,7 +172,9 @@ class Replica:
         """Publish and store the round that the last record made final, if any."""
         if (record := self._unconfirmed) is not None:
             self._unconfirmed, self._is_checkpoint_due = None, True
-            self.confirmed_time = time.monotonic()
+            duration_s = MIN_PUBLICATION_DURATION_S + record.header.commit_count / RESULTS_PER_S
+            end_time = time.monotonic() + min(duration_s, MAX_PUBLICATION_DURATION_S)
+            self.publication_end_time = self.database.earliest_write_time = end_time
             self.archive.add_round(record)
             _logger.info("round %d is final", record.header.round_number)
             self.notify_all()

@@ -8,7 +8,8 @@ MAX_BATCH_INTERVAL_S = 0.1  # long before one
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
 FINALIZING_BATCH_INTERVAL_S = 0.01
 # For answering all polls of a final round. The next opening and the database wait this long.
-PUBLICATION_DURATION_S = 0.2
+MIN_PUBLICATION_DURATION_S = 0.2  # a remote follower publishes this much later than the writer
+MAX_PUBLICATION_DURATION_S = 0.8  # heartbeats wait too, so far below `storage_timeout_ms`
 
 TAKEOVER_DELAY_S = 0.5  # without a new record while an append is due; about one election
 FORWARD_TIMEOUT_S = 3.0  # for a writer that appends, but not this coordinator's proposals

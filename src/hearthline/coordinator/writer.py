@@ -26,7 +26,6 @@ from hearthline.coordinator.timing import (
     FORWARD_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
-    PUBLICATION_DURATION_S,
     RETRY_DELAY_S,
     TAKEOVER_DELAY_S,
 )
@@ -163,12 +162,12 @@ class Writer:
         if self._forward_target is None:
             batch_time = self._append_time + get_batch_interval_s(replica)
             due_time = min(tick_time, batch_time) if self._queued else tick_time
-            return max(due_time, replica.confirmed_time + PUBLICATION_DURATION_S)
+            return max(due_time, replica.publication_end_time)
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
         due_time = min(tick_time, max(forward_time, replica.applied_time))
-        due_time = max(due_time, replica.confirmed_time + PUBLICATION_DURATION_S)
+        due_time = max(due_time, replica.publication_end_time)
         return min(due_time + TAKEOVER_DELAY_S, forward_time + FORWARD_TIMEOUT_S)
 
     async def _confirm_takeover(self) -> bool:
