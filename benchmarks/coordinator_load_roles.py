@@ -63,7 +63,7 @@ async def run_storage(pool, context):
         key, arrival_ms = (message.body.round_number, message.key), heartbeats.read_clock_ms()
         heartbeats.unlogged_arrivals_ms[key] = arrival_ms
         try:
-            outcome = await coordinator.check_reveal(message)
+            outcome = await context.check_reveal(message)
             if not (outcome.receipt or outcome.refusal):
                 await asyncio.sleep(COPY_DURATION_S)
                 entry = replace(world.build_reveal_entry(message, arrival_ms), holders=holders)

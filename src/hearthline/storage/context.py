@@ -9,12 +9,15 @@ from typing import Any, NamedTuple, TypeVar
 from hearthline.client.coordinator import CoordinatorClient, Outcome
 from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
-from hearthline.protocol.crypto import Seed, Signed, is_signature_valid
+from hearthline.protocol.arithmetic.tensors import build_update_header
+from hearthline.protocol.crypto import PublicKey, Seed, Signed, is_signature_valid
 from hearthline.protocol.entries import RevealEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.parameters import compute_write_quorum
 from hearthline.protocol.records import Phase, RoundOpening, Status, StorageKeys
+from hearthline.protocol.rounds.submissions import match_reveal
 from hearthline.storage.store import BlobKind, BlobStore, Location
 
 ResultT = TypeVar("ResultT")
@@ -51,6 +54,7 @@ class NodeContext:
         self.velocity: BlobRef | None = None  # with which the latest round opened
         self.build_lock = asyncio.Lock()  # held while the node builds a model
         self.sent_reveals: dict[Hashable, RevealEntry] = {}  # without an outcome; by round and key
+        self.unrevealed_commits: dict[PublicKey, Commit] = {}  # logged through this node
         self.model_lock = asyncio.Lock()  # held while it builds one, or waits for the inputs
         self._keys: StorageKeys | None = None
         self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
@@ -92,6 +96,24 @@ class NodeContext:
             raise RefusedError(
                 ErrorCode.BAD_SIGNATURE, f"key {message.key} did not sign this message for the pool"
             )
+
+    async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
+        """Return whether `message` is logged, refused or worth storing.
+
+        The first reveal of a commit that this node has logged needs no coordinator. Any later one
+        does, so that a repetition gets its receipt without being stored again.
+        """
+        commit, opening = self.unrevealed_commits.pop(message.key, None), self.opening
+        if (
+            commit is not None
+            and opening is not None
+            and self.status.phase is Phase.REVEAL
+            and commit.round_number == message.body.round_number == opening.round_number
+        ):
+            _, size = build_update_header(self.genesis.model, commit.sequence_count)
+            if match_reveal(self.pool_id, opening.model.digest, commit, size, message) is None:
+                return Outcome(None, None)
+        return await self.coordinator.check_reveal(message)
 
     async def append_entry(self, entry: StorageEntry) -> Outcome:
         """Return the outcome of `entry`, however long the coordinators are unavailable."""
@@ -164,6 +186,11 @@ class NodeContext:
             self.parameters = await self.coordinator.get_parameters()
             return
         if is_new_round:
+            self.unrevealed_commits = {
+                key: commit
+                for key, commit in self.unrevealed_commits.items()
+                if commit.round_number >= number
+            }
             self.opening = opening = await self.coordinator.get_opening(number)
             self.parameters, self.velocity = opening.parameters, opening.velocity
         needs_seeds = status.phase is not Phase.COMMIT and number not in self._seeds

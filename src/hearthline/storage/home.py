@@ -138,4 +138,6 @@ class HomeService:
             file.append(declarations)
             blob = await store.add_file(file, location)
         blob = await self._replicator.store_copies(blob, location)
-        return await wait_for_coordinator(self._coordinator.submit_commit(message, blob.holders))
+        receipt = await wait_for_coordinator(self._coordinator.submit_commit(message, blob.holders))
+        self._context.unrevealed_commits[message.key] = commit
+        return receipt

@@ -98,7 +98,7 @@ class Submissions:
 
     def check_reveal(self, message: Signed[Reveal]) -> Receipt | Refusal | None:
         """Return the receipt of an identical reveal, a refusal, or None for a new valid reveal."""
-        reveal, number = message.body, message.body.round_number
+        number = message.body.round_number
         index = self.indexes.get(message.key)
         if index is None:
             return Refusal(ErrorCode.NO_COMMITMENT, f"this key has no commitment in round {number}")
@@ -106,18 +106,9 @@ class Submissions:
             return Refusal(ErrorCode.REVEAL_EARLY, f"round {number} still accepts commits")
         commit = self.commits[index].body
         expected_size = self._get_update_size(commit.sequence_count)
-        if reveal.size != expected_size:
-            code = ErrorCode.TOO_LARGE if reveal.size > expected_size else ErrorCode.MALFORMED
-            return Refusal(code, f"the update has {reveal.size} bytes, expected {expected_size}")
         model_digest = self._opening.model.digest
-        if commit.commitment != compute_commitment(
-            self._pool_id, model_digest, message.key, reveal
-        ):
-            return Refusal(
-                ErrorCode.REVEAL_MISMATCH, "digest, size and salt do not match the commitment"
-            )
-        if reveal.declarations_digest != commit.declarations_digest:
-            return Refusal(ErrorCode.REVEAL_MISMATCH, "declarations_digest is not the commit's")
+        if refusal := match_reveal(self._pool_id, model_digest, commit, expected_size, message):
+            return refusal
         if index in self.reveals:
             return self._build_receipt("reveal", index)
         if self.is_sealed:
@@ -144,3 +135,24 @@ class Submissions:
     def _build_receipt(self, kind: Literal["commit", "reveal"], index: int) -> Receipt:
         commit = self.commits[index]
         return Receipt(kind, self._opening.round_number, commit.key, commit.body.commitment, index)
+
+
+def match_reveal(
+    pool_id: Digest,
+    model_digest: Digest,
+    commit: Commit,
+    expected_size: int,
+    message: Signed[Reveal],
+) -> Refusal | None:
+    """Return None if `message` reveals `commit`, whose update has `expected_size` bytes."""
+    reveal = message.body
+    if reveal.size != expected_size:
+        code = ErrorCode.TOO_LARGE if reveal.size > expected_size else ErrorCode.MALFORMED
+        return Refusal(code, f"the update has {reveal.size} bytes, expected {expected_size}")
+    if commit.commitment != compute_commitment(pool_id, model_digest, message.key, reveal):
+        return Refusal(
+            ErrorCode.REVEAL_MISMATCH, "digest, size and salt do not match the commitment"
+        )
+    if reveal.declarations_digest != commit.declarations_digest:
+        return Refusal(ErrorCode.REVEAL_MISMATCH, "declarations_digest is not the commit's")
+    return None
