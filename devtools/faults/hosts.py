@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from devtools.faults.disk import VirtualDisk
-from devtools.faults.namespaces import enter_namespace, isolate_thread
+from devtools.faults.namespaces import advance_monotonic_clock, enter_namespace, isolate_thread
 from devtools.faults.network import Link, VirtualNetwork
 from hearthline.bench.addresses import build_config
 from hearthline.bench.nodes import MachineNodes
@@ -148,11 +148,10 @@ def run_on_host(
     """Call `target` in a network namespace. The monotonic clock has a new origin at each start."""
     with namespace_path.open() as namespace:
         enter_namespace(namespace.fileno())
-    get_wall_time, get_monotonic_time = time.time, time.monotonic
-    uptime_s = random.SystemRandom().uniform(0, _MAX_UPTIME_S)
+    advance_monotonic_clock(random.SystemRandom().randint(1, _MAX_UPTIME_S))
+    get_wall_time = time.time
     time.time = lambda: get_wall_time() + float(clock_path.read_bytes())
     time.time_ns = lambda: round(time.time() * 1e9)
-    time.monotonic = lambda: get_monotonic_time() + uptime_s
     return pkgutil.resolve_name(target)(**arguments)
 
 

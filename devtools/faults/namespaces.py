@@ -9,6 +9,7 @@ from pathlib import Path
 
 from hearthline.protocol.errors import HearthlineError
 
+_CLONE_NEWTIME = 0x0000_0080
 _CLONE_NEWNS = 0x0002_0000
 _CLONE_NEWNET = 0x4000_0000
 
@@ -26,6 +27,14 @@ def run_command(*arguments: str | Path, input_text: str = "") -> None:
 def enter_namespace(file_descriptor: int) -> None:
     """Move the calling thread into the namespace of `file_descriptor`."""
     _call_libc("setns", file_descriptor, 0)
+
+
+def advance_monotonic_clock(offset_s: int) -> None:
+    """Add `offset_s` to the monotonic clock of this single-threaded process and its children."""
+    _call_libc("unshare", _CLONE_NEWTIME)
+    Path("/proc/self/timens_offsets").write_text(f"monotonic {offset_s} 0")
+    with open("/proc/self/ns/time_for_children") as namespace:
+        enter_namespace(namespace.fileno())
 
 
 @contextmanager
