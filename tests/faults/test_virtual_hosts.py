@@ -3,6 +3,7 @@
 import errno
 import os
 import socket
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -41,6 +42,17 @@ def test_cut_link_drops_packets_in_one_direction(tmp_path):
                 assert first.recv(100) == b"reverse"
             first.sendto(b"healed", second.getsockname())
             assert second.recv(100) == b"healed"
+
+
+def test_monotonic_offset_applies_to_functions_that_were_bound_earlier():
+    script = (
+        "from time import monotonic\n"
+        "from devtools.faults.namespaces import advance_monotonic_clock\n"
+        "start_s = monotonic()\n"
+        "advance_monotonic_clock(100_000)\n"
+        "print(monotonic() - start_s)"
+    )
+    assert float(subprocess.check_output([sys.executable, "-c", script])) >= 100_000
 
 
 def test_power_loss_keeps_only_synced_data(tmp_path):
