@@ -75,6 +75,14 @@ async def test_client_leaves_a_faulty_node(get_faulty_state):
     assert names == ["a", "b"]
 
 
+async def test_client_leaves_a_silent_node_within_a_short_margin(monkeypatch):
+    # Scaled up, so that a busy machine does not matter: two unshortened intervals take 32 s.
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 16)
+    monkeypatch.setattr(storage_reveals, "FULL_RETRY_MARGIN_S", 80)
+    names = await upload_to_two_nodes(lambda *_: None, lambda name, *_: name == "b", 0, 20)
+    assert names == ["a", "b"]
+
+
 async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator():
     names = await upload_to_two_nodes(
         lambda name, count: UploadState(SIZE, True, name == "b"),

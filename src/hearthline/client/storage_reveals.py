@@ -16,13 +16,14 @@ from hearthline.client.failover import (
     compute_backoff_s,
 )
 from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
-from hearthline.client.timing import MIN_PROBE_INTERVAL_S
+from hearthline.client.timing import FULL_RETRY_MARGIN_S, MIN_PROBE_INTERVAL_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
+_MIN_INTERVAL_FACTOR = 0.25
 _MAX_INTERVAL_FACTOR = 5
 _MAX_REDIRECT_COUNT = 4
 _MAX_CORRUPTION_COUNT = 2
@@ -167,7 +168,11 @@ class RevealUpload:
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
         factor = max(1, self._transfer_count - 1, interval_s / MIN_PROBE_INTERVAL_S)
-        return MIN_PROBE_INTERVAL_S * min(factor, _MAX_INTERVAL_FACTOR) + 2 * self._probe_latency_s
+        factor = min(factor, _MAX_INTERVAL_FACTOR)
+        if time.monotonic() < self._deadline_s:  # a failover must fit a short window's margin too
+            margin_share = (self._deadline_s - self._send_by_s) / FULL_RETRY_MARGIN_S
+            factor *= min(1, max(_MIN_INTERVAL_FACTOR, margin_share))
+        return MIN_PROBE_INTERVAL_S * factor + 2 * self._probe_latency_s
 
     async def _probe_node(self, name: str) -> UploadState | None:
         """Ask the node for its progress, which socket buffers hide from the sender."""
