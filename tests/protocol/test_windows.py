@@ -16,9 +16,11 @@ COMMIT_DEADLINE_MS, DEADLINE_MS, FAILOVER_MS = 10_000, 22_000, 5000
 TICK_MS = 250
 
 
-def open_round():
+def open_round(**overrides):
     """Open a round without commits, which is final as soon as it is sealed."""
-    machine = open_machine(commit_window_ms=COMMIT_DEADLINE_MS, reference_workers=(WORKER,))
+    machine = open_machine(
+        commit_window_ms=COMMIT_DEADLINE_MS, reference_workers=(WORKER,), **overrides
+    )
     apply_entry(machine, SetStorageNodes(tuple(StorageNode(name, "http://a") for name in NAMES)))
     return machine
 
@@ -84,6 +86,19 @@ def test_log_outage_extends_only_a_window_whose_send_by_time_it_precedes(start_m
 def test_storage_outage_extends_the_window_only_before_the_send_by_time(lead_ms, expected_ms):
     start_times_ms = dict.fromkeys(NAMES[2:], DEADLINE_MS - lead_ms)
     record = run_until_final(open_round(), silence_nodes(start_times_ms, duration_ms=20_000))
+    assert record.header.extension_ms == expected_ms
+
+
+@pytest.mark.parametrize(
+    ("lead_ms", "duration_ms", "expected_ms"),
+    [(2500, 20_000, 19_000), (1500, 2500, 2500), (1000, 20_000, 0), (8000, 2500, 0)],
+)
+def test_storage_outage_extends_a_window_whose_margin_is_below_the_storage_timeout(
+    lead_ms, duration_ms, expected_ms
+):
+    """After such an outage, the margin of 1500 ms remains."""
+    heartbeats = silence_nodes(dict.fromkeys(NAMES[2:], DEADLINE_MS - lead_ms), duration_ms)
+    record = run_until_final(open_round(failover_ms=1500), heartbeats)
     assert record.header.extension_ms == expected_ms
 
 

@@ -12,6 +12,7 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     """One flag for each rule that version 3 has and version 2 lacks."""
 
     awaits_silent_storage: bool  # the seal waits for a node that went down after the send-by time
+    extends_short_windows: bool  # for a storage outage that is not timed out yet
     commits_declarations: bool  # a commit names its row gains, which storage nodes hold
     locks_on_prefix: bool  # a leaf does not wait for the backups that its quorum does not need
     omits_outages_from_grace: bool  # a wave's duration, which grace repeats, omits long silences

@@ -114,13 +114,27 @@ class Windows:
             send_by_ms = commit_ms - compute_retry_margin_ms(
                 parameters, parameters.commit_window_ms
             )
-        has_write_quorum = not self._count_missing_nodes()
+        timeout_ms = self._get_outage_timeout_ms(phase, end_ms)
+        has_write_quorum = not self._count_missing_nodes(timeout_ms)
         if not has_write_quorum:
             if self._had_write_quorum:  # the outage began with the last heartbeat
-                start_ms = max(opened_ms, start_ms - parameters.storage_timeout_ms)
+                start_ms = max(opened_ms, start_ms - timeout_ms)
             if start_ms <= send_by_ms:
                 self._stop_countdown(phase, ExtensionCause.NO_WRITE_QUORUM, start_ms, end_ms)
         self._had_write_quorum = has_write_quorum
+
+    def _get_outage_timeout_ms(self, phase: Phase, now_ms: int) -> int:
+        """Return the heartbeat age above which a node does not count toward the write quorum.
+
+        In a short reveal window, an outage that began by the send-by time is younger than
+        `storage_timeout_ms` at the deadline. A live node sends two heartbeats in half of that.
+        """
+        timeout_ms, deadlines = self._parameters.storage_timeout_ms, self.deadlines
+        is_due = now_ms > deadlines.reveal_deadline_ms or not self._had_write_quorum
+        if self._rules.extends_short_windows and phase is Phase.REVEAL and is_due:
+            margin_ms = deadlines.reveal_deadline_ms - deadlines.send_by_ms
+            return min(timeout_ms, max(timeout_ms // 2, margin_ms))
+        return timeout_ms
 
     def _stop_countdown(
         self, phase: Phase, cause: ExtensionCause, start_ms: int, end_ms: int
@@ -171,8 +185,9 @@ class Windows:
     def _get_down_nodes(self) -> tuple[str, ...]:
         return self._storage.get_down_nodes(self._parameters.storage_timeout_ms)
 
-    def _count_missing_nodes(self) -> int:
+    def _count_missing_nodes(self, timeout_ms: int | None = None) -> int:
         storage = self._storage
+        down_nodes = storage.get_down_nodes(timeout_ms or self._parameters.storage_timeout_ms)
         host_count = storage.count_hosts(storage.nodes)
-        live_count = storage.count_hosts(storage.nodes.keys() - self._get_down_nodes())
+        live_count = storage.count_hosts(storage.nodes.keys() - down_nodes)
         return max(0, compute_write_quorum(self._parameters.replica_count, host_count) - live_count)
