@@ -143,7 +143,8 @@ def check_open_round_refusal(old: Release, new: Release) -> None:
     new.start_nodes(SERVERS)
     wait_until(lambda: "opened by release" in new.try_command("status", new.urls[0]).stderr)
     new.stop_nodes()
-    old.start_nodes(SERVERS)
+    old.stop_nodes()  # those of 0.2.0 exit when they reach a newer coordinator
+    old.start_nodes(SERVERS + VALIDATORS + WORKERS)
     old.wait_for_status(are_coordinators_healthy)
     print("The new release refuses the open round.", flush=True)
 
