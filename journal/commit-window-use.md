@@ -16,6 +16,13 @@ the wait for the draw (5% of the window, for a new key):
 **Wrong guess:** a factor of 1.15. In a live pool on a machine whose load rose sharply during the round, the commit was
 late, which loses the whole round. 1.25 is about the most that still uses 80% of the window; it would not survive every such rise.
 
+## A ratio below 1 predicts nothing
+
+The factor is now 1.2, and exact row gains made the file dearer. With `pythia-14m`, three runs in one process gave ratios of
+0.68, 0.94 and 1.05 in CPU time: the first steps are slow. Planning with 1.2 x 0.68 makes a slow worker's next commit late,
+and in a live pool on a saturated machine, a worker's second commit was. The least planned ratio is now 1 instead of 0.5. A
+loop whose file takes half the time of its steps trains for 45% of the window instead of 62%.
+
 ## Late commits in the benchmark
 
 The benchmark sized its window from the training time before round 1, which has no audits. With 30 keys and 14 validators

@@ -27,3 +27,13 @@ def test_slow_worker_computes_for_most_of_the_window_and_commits_in_time(setup_s
         now_s += file_time_ratio * (now_s - start_s - setup_s)
         budget.finish_file(file_start_s)
         assert 0.8 * WINDOW_S <= now_s - start_s <= available_s
+
+
+def test_round_with_slow_steps_does_not_make_the_next_commit_late():
+    now_s, available_s = 0, WINDOW_S - compute_commit_margin_s(1000 * WINDOW_S)
+    budget = TimeBudget(lambda: now_s)
+    for file_time_ratio in (0.65, 1.05):
+        start_s, file_start_s = now_s, budget.start_round(available_s)
+        now_s = file_start_s + file_time_ratio * (file_start_s - start_s)
+        budget.finish_file(file_start_s)
+        assert now_s - start_s <= available_s

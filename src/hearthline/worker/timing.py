@@ -6,9 +6,9 @@ from collections.abc import Callable
 RECEIPT_TIMEOUT_S = 2.0  # for an upload, after the reveal deadline and after the round's end
 PROGRESS_INTERVAL_S = 10.0  # between log lines during training, which can take minutes
 
-# Building the update file takes about one more pass over the trained rows.
-_INITIAL_FILE_TIME_RATIO = 1.0
-_MIN_FILE_TIME_RATIO = 0.5  # a loop that idled in one round may compute throughout the next
+# Building the update file takes about one more pass over the trained rows. A lower measured ratio
+# means slow steps, as in a first round or under passing load, and does not predict the next round.
+_MIN_FILE_TIME_RATIO = 1.0
 _FILE_TIME_SAFETY_FACTOR = 1.2  # a late commit loses the whole round
 
 
@@ -40,12 +40,12 @@ class TimeBudget:
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock = clock
-        self._file_time_ratio = _INITIAL_FILE_TIME_RATIO
+        self._file_time_ratio = _MIN_FILE_TIME_RATIO
         self._steps_start_s = clock()
 
     def expect_second_training(self) -> None:
         """Allow for a machine that repeats the training before it builds the file."""
-        self._file_time_ratio = _INITIAL_FILE_TIME_RATIO + 1
+        self._file_time_ratio = _MIN_FILE_TIME_RATIO + 1
 
     def start_round(self, time_left_s: float) -> float:
         """Return when training must stop if the commit is due in `time_left_s`."""
