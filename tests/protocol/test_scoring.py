@@ -129,8 +129,8 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
         assert plan.slice_sequence_count * plan.slice_length >= min(24, length)
         assert plan.row_check_percent >= 15
         budget = (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count
-        # Whole rows add at most the 85% of a row that the floor lacks.
-        assert plan.tokens_per_validator <= budget * (1.85 if plan.whole_row_reveal_count else 1)
+        # Only whole rows and added uniform checks exceed the budget.
+        assert plan.tokens_per_validator <= budget * (2.05 if plan.whole_row_reveal_count else 1)
         if plan.row_check_percent >= 100:
             flooded = plan_evidence(spec, PARAMETERS, validator_count, capacity)
             assert (
@@ -317,6 +317,19 @@ def test_row_checks_mostly_select_the_rows_that_carry_the_excess(
     rows = np.concatenate([select_row_indexes(rules, gains, min_excess, seed) for seed in seeds])
     assert 900 < len(rows) < 1100
     assert 0.75 < np.mean(rows < false_count) < 0.95
+
+
+@pytest.mark.parametrize("workers_per_validator", [100, 150, 200, 250])
+@pytest.mark.parametrize("skipped_count", [4, 16, 32])
+def test_skipping_declarations_loses_more_than_it_saves(workers_per_validator, skipped_count):
+    rules = compute_rules(SPEC, build_opening(validator_count=400), 400 * workers_per_validator)
+    gains = np.full(64, 10**7, np.int32)
+    gains[:skipped_count] = 0  # which only the uniform draws select
+    seeds = (hash_tagged("seed", index) for index in range(5000))
+    rows = (select_row_indexes(rules, gains, 0, seed) for seed in seeds)
+    pass_probability = np.mean([(item >= skipped_count).all() for item in rows])
+    compute_share = 1 - skipped_count / 64 / 2
+    assert pass_probability**PARAMETERS.committee_size / compute_share < 1.01
 
 
 def test_every_reason_has_its_own_explanation():

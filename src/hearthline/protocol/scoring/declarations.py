@@ -24,6 +24,9 @@ from hearthline.protocol.shards import Shard, compute_shard_indexes
 GROUP_LENGTH = 256  # values of a row's gradient that share a scale
 # With fewer values, one int8 code that two processors round differently can exceed the tolerance.
 MIN_INT8_VALUE_COUNT = 2**20
+# Of a row per member and update. Declaring is up to half of a worker's compute, so skipping rows
+# pays unless the committee draws over half a row uniformly.
+MIN_UNIFORM_ROW_PERCENT = 10
 
 
 class RowSelection(NamedTuple):
@@ -75,17 +78,26 @@ def estimate_min_excess(opening: RoundOpening, rules: ScoringRules) -> int:
     return max(0, rules.min_excess or opening.reference.excess // 2) * 3 // 4
 
 
-def compute_row_weights(row_gains: NDArray[np.int32], min_excess: int) -> NDArray[np.int64]:
+def add_uniform_checks(row_check_percent: int) -> int:
+    """Return `row_check_percent` with its uniform fifth raised to MIN_UNIFORM_ROW_PERCENT."""
+    return row_check_percent + max(0, MIN_UNIFORM_ROW_PERCENT - row_check_percent // 5)
+
+
+def compute_row_weights(
+    row_gains: NDArray[np.int32], min_excess: int, row_check_percent: int = 100
+) -> NDArray[np.int64]:
     """Return the relative probability with which a check selects each row.
 
     It follows a row's excess over the largest held-out gain with which the declarations have
     `min_excess`. True rows therefore divert checks only as far as they alone would pass the shard
-    test. The constant part covers lies that hide a negative excess.
+    test. The constant part covers skipped rows, and lies that hide a negative excess.
     """
     gains = _clip_row_gains(row_gains)
     max_gain = int(gains.sum()) // len(gains) - min_excess // ROW_GAIN_UNIT
     excesses = (gains - max_gain).clip(0, 2**32)
-    return np.asarray(excesses + excesses.sum() // (4 * len(excesses)) + 1, np.int64)
+    total, targeted_percent = int(excesses.sum()), row_check_percent - MIN_UNIFORM_ROW_PERCENT
+    uniform_total = max(total // 4, total * MIN_UNIFORM_ROW_PERCENT // max(1, targeted_percent))
+    return np.asarray(excesses + uniform_total // len(excesses) + 1, np.int64)
 
 
 def select_row_indexes(
@@ -93,7 +105,7 @@ def select_row_indexes(
 ) -> NDArray[np.int64]:
     """Return the indexes within the shard that `check_seed` selects. There may be none."""
     count = (rules.row_check_percent + int(draw_integers(check_seed, 1, 100, "count")[0])) // 100
-    bounds = compute_row_weights(row_gains, min_excess).cumsum()
+    bounds = compute_row_weights(row_gains, min_excess, rules.row_check_percent).cumsum()
     return bounds.searchsorted(draw_integers(check_seed, count, int(bounds[-1]), "rows"), "right")
 
 

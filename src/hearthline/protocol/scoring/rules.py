@@ -15,7 +15,7 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.credit import smooth_gain
-from hearthline.protocol.scoring.declarations import MIN_INT8_VALUE_COUNT
+from hearthline.protocol.scoring.declarations import MIN_INT8_VALUE_COUNT, add_uniform_checks
 from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
@@ -140,6 +140,8 @@ def plan_evidence(
     slice_length = min(length, slice_share)
     slice_tokens = slice_count * slice_length
     row_percent = max(1, min(100 * _MAX_ROW_COUNT, 100 * (share - slice_tokens) // row_tokens))
+    if get_rules(version).has_gradient_row_checks:
+        row_percent = add_uniform_checks(row_percent)
     update_tokens = slice_tokens + row_percent * row_tokens // 100
     whole_row_count = 0
     if row_percent < 100 and get_rules(version).has_gradient_row_checks:
