@@ -36,6 +36,7 @@ from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.records import RoundChallenge, derive_challenge_seed
 from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.credit import compute_credit
+from hearthline.protocol.scoring.duplicates import DuplicateFinder
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
@@ -206,6 +207,11 @@ class StudyRound:
             self.baseline = compute_baseline(self._network.spec, opening, self.rules, samples)
         updates += self._run_owners([cohort for cohort in cohorts if not cohort.is_reference])
         outcomes = [update.outcome for update in updates]
+        finder = DuplicateFinder(opening, self.rules)
+        for index, update in enumerate(updates):
+            finder.add_update(index, compute_sketch(self.challenge.seed, update.values))
+        for index in () if self._settings.has_in_round_audits else finder.equal_indexes:
+            outcomes[index].weight = 0
         shards, credits = [item.shard for item in updates], [item.credit for item in outcomes]
         paid_credits = compute_paid_credits(opening, shards, credits, ())
         rewards = compute_rewards(opening, self.rules, paid_credits, []).workers

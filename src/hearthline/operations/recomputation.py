@@ -21,7 +21,7 @@ from hearthline.protocol.arithmetic.tensors import (
     encode_model,
     encode_velocity,
 )
-from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.crypto import Digest, compute_digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Reveal
@@ -78,6 +78,22 @@ async def recompute_outputs(
                 f"the published {name} is {blob.digest}, but the accepted updates give {digest}"
             )
     return outputs
+
+
+async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundBody) -> None:
+    """Raise unless each pair of updates in `Evidence.duplicates` has equal values."""
+
+    async def hash_values(index: int) -> Digest:
+        reveal = body.updates[index].reveal
+        assert reveal is not None  # `find_stored_problems` has checked the indexes
+        data = await fetch_recorded_blob(storage, reveal, f"update {index}")
+        # Not `decode_update`: an invalid file's row count can differ from the committed one.
+        start = 8 + int.from_bytes(data[:8], "little")
+        return compute_digest(data[start : start + 2 * spec.value_count])
+
+    for index, equal_index in body.evidence.duplicates or ():
+        if await hash_values(index) != await hash_values(equal_index):
+            raise HearthlineError(f"update {index} is not a duplicate of update {equal_index}")
 
 
 async def _sum_updates(

@@ -23,6 +23,7 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.scoring.baseline import compute_recorded_baseline
 from hearthline.protocol.scoring.credit import Credit, compute_credit
+from hearthline.protocol.scoring.duplicates import has_duplicate_check
 from hearthline.protocol.scoring.measurements import Baseline, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
@@ -145,10 +146,18 @@ def _check_updates(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Ite
         if audit.target.round_number == record.header.round_number
     }
     baseline = compute_recorded_baseline(spec, body)
+    equal_indexes = dict(body.evidence.duplicates or ())
+    if equal_indexes and not has_duplicate_check(body.opening, body.challenge.rules):
+        yield "the evidence lists duplicates, although the round's rules do not check for them"
+    revealed_indexes = {index for index, update in enumerate(body.updates) if update.reveal}
+    for pair in equal_indexes.items():
+        if len(revealed_indexes.intersection(pair)) < 2:
+            yield f"the duplicates {pair} are not two revealed updates"
     for index, update in enumerate(body.updates):
+        is_audit_passed = audit_outcomes.get(update.commit.key)
         for problem in (
             *_check_submission(pool_id, record, update),
-            *_check_credit(record, baseline, update, audit_outcomes.get(update.commit.key)),
+            *_check_credit(record, baseline, update, is_audit_passed, index in equal_indexes),
         ):
             yield f"update {index}: {problem}"
 
@@ -175,6 +184,7 @@ def _check_credit(
     baseline: Baseline | None,
     update: UpdateResult,
     is_audit_passed: bool | None,
+    is_duplicate: bool,
 ) -> Iterator[str]:
     expected = Credit(ZeroReason.NOT_REVEALED)
     if record.header.abandon_reason is not None:
@@ -190,6 +200,7 @@ def _check_credit(
             has_failed_audit=is_audit_passed is False,
             is_audited=is_audit_passed is True,
             baseline=baseline,
+            is_duplicate=is_duplicate,
         )
     for name, value in expected._asdict().items():
         yield from compare_values(name, getattr(update, name), value)

@@ -12,6 +12,7 @@ from hearthline.client.wire import BatchPurpose
 from hearthline.operations.connection import PoolClients
 from hearthline.operations.recomputation import (
     MissingBlobError,
+    check_duplicates,
     fetch_recorded_blob,
     get_outputs,
     recompute_outputs,
@@ -150,6 +151,7 @@ class RoundVerifier:
         storage = self._connection.storage
         for name, blob in get_outputs(record.header).items():
             await fetch_recorded_blob(storage, blob, f"the published {name}")
+        await check_duplicates(storage, self._genesis.model, record.body)
         if record.header.accepted_count:
             await recompute_outputs(storage, self._genesis.model, record)
 

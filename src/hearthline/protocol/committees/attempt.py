@@ -20,6 +20,7 @@ from hearthline.protocol.committees.tasks import ScoringStarted
 from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, Waves
 from hearthline.protocol.records import BatchId
 from hearthline.protocol.scoring.credit import Credit, compute_credit
+from hearthline.protocol.scoring.duplicates import DuplicateFinder
 from hearthline.protocol.scoring.measurements import Measurement, ZeroReason
 
 
@@ -61,6 +62,8 @@ class Attempt:
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self._audits = audits
         self._collector = BaselineCollector(context, self.waves)
+        self._duplicate_finder = DuplicateFinder(context.registry.opening, context.rules)
+        self._duplicates: list[tuple[int, int]] = []  # known when their weights were fixed
         self._stage = RevealStage.OPEN
         self._has_all_reveals = False  # in closed waves, unless a silent storage node returns
         self._step_search: StepSearch | None = None
@@ -88,6 +91,7 @@ class Attempt:
     def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into the open wave. A mean and a step without it are void."""
         self._has_all_reveals, self.step_losses = False, ()
+        self._duplicate_finder.add_update(update.update_index, (update.checksum, update.sketch))
         leaf = self.waves.add_update(update)
         if isinstance(self.merge, RangeMerge):
             self.merge.add_update(update, leaf.leaf_index)
@@ -193,6 +197,7 @@ class Attempt:
             steps=tuple(vote.build_answers() for vote in votes),
             evaluation=self.evaluation.build_answers() if self.evaluation.result else None,
             baseline_indexes=self._collector.update_indexes or UNSET,
+            duplicates=tuple(self._duplicates) or UNSET,
         )
 
     def _advance_gradient(self) -> None:
@@ -244,6 +249,7 @@ class Attempt:
             has_failed_audit=audit is not None and not audit.is_passed,
             is_audited=audit is not None and audit.is_passed,
             baseline=self._collector.baseline,
+            is_duplicate=result.update.update_index in self._duplicate_finder.equal_indexes,
         )
 
     def _score_leaf(self, leaf: Leaf, *, is_last: bool) -> None:
@@ -251,8 +257,10 @@ class Attempt:
         for result in leaf.results:
             audit = self._audits.finish_in_round_audit(result.update)
             self.audit_results += [audit] if audit else []
-            credit = self._compute_credit(result, audit)
-            self.updates[result.update.update_index] = ScoredUpdate(
+            credit, index = self._compute_credit(result, audit), result.update.update_index
+            if credit.credit and not credit.weight:
+                self._duplicates.append((index, self._duplicate_finder.equal_indexes[index]))
+            self.updates[index] = ScoredUpdate(
                 result.measurement, result.has_false_row, scorers, *credit
             )
             weights.append((result.update, credit.weight))

@@ -119,6 +119,8 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     audits: tuple[AuditEvidence, ...] = ()
     reviews: tuple[RepeatEvidence, ...] | msgspec.UnsetType = msgspec.UNSET  # unset if none
     baseline_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET  # of reference updates
+    # (index, index of an equal update) of each update that was scored as a duplicate.
+    duplicates: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
     # The updates among the first `whole_row_reveal_count` reveals; unset if none.
     whole_row_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
 

@@ -41,7 +41,7 @@ _EXPLANATIONS = {
 
 
 class Credit(NamedTuple):
-    """The result for one update. `credit` and `weight` are 0 exactly if there is a reason."""
+    """The result for one update. `credit` is 0 exactly if there is a reason."""
 
     zero_reason: ZeroReason | None
     credit: int = 0
@@ -115,11 +115,13 @@ def compute_credit(
     has_failed_audit: bool,
     is_audited: bool,
     baseline: Baseline | None = None,
+    is_duplicate: bool = False,
 ) -> Credit:
     """Score one update. A passed replay (`is_audited`) overrides the statistical tests.
 
     A few honest updates are beyond the weighted limits of `baseline`, so these cost no credit.
-    Audits take the pay of the others.
+    Audits take the pay of the others. Only a replay identifies the original among equal updates,
+    so `is_duplicate` also costs only the weight.
     """
     if baseline and baseline.min_excess is not None:
         rules = replace(rules, min_excess=baseline.min_excess)
@@ -141,6 +143,8 @@ def compute_credit(
     if not gain or not (helps_own_rows or is_audited or min_excess is not None):
         return Credit(ZeroReason.NO_GAIN)
     credit = _limit_gain(rules, gain, sequence_count)
+    if is_duplicate and not is_audited:
+        return Credit(None, credit)
     count = max(1, sequence_count)
     if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):
         return Credit(None, credit, MIN_WEIGHT)
