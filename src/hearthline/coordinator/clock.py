@@ -1,8 +1,10 @@
 """A coordinator's view of the pool time, which the timestamps of log batches define."""
 
 import time
+from collections import deque
 
 SLEW_RATE = 0.05  # share of real time by which a clock that is ahead of the writer's slows down
+MAX_APPENDS_IN_FLIGHT = 4  # of one writer
 
 
 class PoolClock:
@@ -14,7 +16,7 @@ class PoolClock:
         self.is_synchronized = False
         self._observed_ms = time.monotonic() * 1000
         self._offset_ms = -self._observed_ms
-        self._own_timestamp_ms: int | None = None
+        self._own_timestamps_ms: deque[int] = deque(maxlen=MAX_APPENDS_IN_FLIGHT)
 
     def get_time_ms(self) -> int:
         """Return the pool time."""
@@ -22,14 +24,14 @@ class PoolClock:
 
     def create_timestamp(self) -> int:
         """Return the pool time for a batch that this coordinator appends."""
-        self._own_timestamp_ms = self.get_time_ms()
-        return self._own_timestamp_ms
+        self._own_timestamps_ms.append(self.get_time_ms())
+        return self._own_timestamps_ms[-1]
 
     def observe_timestamp(self, time_ms: int) -> None:
         """Adjust to an applied batch, so that the clock is neither behind it nor drifts ahead."""
         now_ms = time.monotonic() * 1000
         offset_ms = self._offset_ms
-        if time_ms != self._own_timestamp_ms:
+        if time_ms not in self._own_timestamps_ms:
             slew_ms = SLEW_RATE * (now_ms - self._observed_ms)
             offset_ms = offset_ms - slew_ms if self.is_synchronized else time_ms - now_ms
         self._offset_ms = max(offset_ms, time_ms - now_ms)

@@ -37,6 +37,9 @@ class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
     header_digest: Digest  # of that round
     proposals: list[ProposalT]
     is_confirmation: bool = False  # of `header_digest`; the state machine skips the record
+    # Of the writer's replica, if the record was sent before its predecessor had committed. Such a
+    # record is skipped if one after that index has made a round final.
+    applied_index: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class Version1Batch(msgspec.Struct, frozen=True):

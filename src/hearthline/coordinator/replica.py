@@ -99,11 +99,12 @@ class Replica:
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
         self._status: Status | None = None
         self._unconfirmed: RoundRecord | None = None
+        self._final_index = 0  # of the record that made the latest round final
         self._is_checkpoint_due = False
 
     @property
     def has_unconfirmed_round(self) -> bool:
-        """Whether the last record made a round final. Its result must not be served yet."""
+        """Whether a final round awaits its confirmation. Its result must not be served yet."""
         return self._unconfirmed is not None
 
     def describe_outdated_round(self) -> str | None:
@@ -192,7 +193,7 @@ class Replica:
         round_record = None
         if isinstance(batch, Version1Batch):
             self._apply_version_1_batch(batch)
-        else:
+        elif not self._precedes_finality(batch):
             self._check_header_digest(batch)
             self.confirm_round(defers_checkpoint=batch.is_confirmation)
             self.clock.observe_timestamp(batch.time_ms)
@@ -203,8 +204,9 @@ class Replica:
             del self._stored_outcomes[next(iter(self._stored_outcomes))]
         self.database.add_record(record, batch.format_version)
         is_checkpoint_due = self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL
+        is_checkpoint_due &= not self.has_unconfirmed_round
         if round_record is not None:
-            self._unconfirmed = round_record
+            self._unconfirmed, self._final_index = round_record, self.position.index
         elif is_checkpoint_due and not (isinstance(batch, Version1Batch) or batch.is_confirmation):
             self._save_checkpoint(self._build_checkpoint())
         self.waiters.notify_topic("writer")
@@ -214,6 +216,11 @@ class Replica:
         if self.machine.status_version != previous_version:
             self.waiters.notify_topic("status")
             self.public_waiters.notify_topic("status")
+
+    def _precedes_finality(self, batch: LogBatch[Proposal[Entry]]) -> bool:
+        """Return whether `batch` was sent before its writer computed the unconfirmed header."""
+        index = batch.applied_index
+        return self.has_unconfirmed_round and isinstance(index, int) and index < self._final_index
 
     def _check_origin(self, origin: str | None) -> None:
         if origin != self.origin and self.origin is None:

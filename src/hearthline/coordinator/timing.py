@@ -7,6 +7,7 @@ MIN_BATCH_INTERVAL_S = 0.02  # at a deadline
 MAX_BATCH_INTERVAL_S = 0.1  # long before one
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
 FINALIZING_BATCH_INTERVAL_S = 0.01
+PIPELINED_BATCH_INTERVAL_S = 0.03  # the same while an append is in flight, as between two sites
 # For answering all polls of a final round. The next opening and the database wait this long.
 MIN_PUBLICATION_DURATION_S = 0.2  # a remote follower publishes this much later than the writer
 MAX_PUBLICATION_DURATION_S = 0.8  # heartbeats wait too, so far below `storage_timeout_ms`

@@ -10,27 +10,40 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable, Sequence
+from contextlib import ExitStack
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Raw
 
+from hearthline.client.failover import cancel_task
+from hearthline.coordinator.clock import MAX_APPENDS_IN_FLIGHT
 from hearthline.coordinator.formats import LogBatch, Proposal
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import AppliedProposal, Replica, list_deadlines
-from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError
+from hearthline.coordinator.replication.log import (
+    LOG_START,
+    Log,
+    LogPosition,
+    LogRecord,
+    LogUnavailableError,
+    chain_record,
+)
 from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.coordinator.timing import (
     FINALIZING_BATCH_INTERVAL_S,
     FORWARD_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
+    PIPELINED_BATCH_INTERVAL_S,
     RETRY_DELAY_S,
     TAKEOVER_DELAY_S,
 )
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.records import Phase
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.scheduler import Scheduler
 
@@ -39,6 +52,15 @@ MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this s
 BATCHES_UNTIL_DEADLINE = 100  # between its bounds, the batch interval shrinks as a deadline nears
 
 _logger = logging.getLogger(__name__)
+
+
+class _Append(NamedTuple):
+    """An append in flight, and the `position` that its record has if it commits."""
+
+    position: LogPosition
+    proposal_ids: list[str]
+    start_time: float
+    result: Awaitable[LogRecord | None]
 
 
 class Writer:
@@ -111,7 +133,7 @@ class Writer:
                         wake_time = min(wake_time, self._next_forward_time)
                     await self._replica.waiters.wait_for_topic("writer", wake_time - now)
                 elif self._forward_target is None or await self._confirm_takeover():
-                    await self._append_batch()
+                    await self._append_batches()
 
     def _create_proposal_id(self) -> str:
         return f"{self._id_prefix}{next(self._id_counter)}"
@@ -179,14 +201,65 @@ class Writer:
         is_same_writer = self._choose_forward_target() == self._forward_target
         return is_same_writer and self._compute_append_time() <= time.monotonic()
 
-    async def _append_batch(self) -> None:
-        replica, previous = self._replica, self._replica.position
-        self._append_time = time.monotonic()
-        if previous == LOG_START and replica.origin is None:
+    async def _append_batches(self) -> None:
+        """Append one batch, and those that can be pipelined behind it."""
+        replica = self._replica
+        if replica.position == LOG_START and replica.origin is None:
             await restore_from_peers(replica, self._peers)  # a peer may hold a restored state
-            previous = replica.position
         self._requeue_forwarded()
-        proposals = list(_select_batch(self._queued.items()).values())
+        previous, appends = replica.position, [self._build_append(())]
+        pipelining = asyncio.create_task(self._pipeline_appends(appends))
+        try:
+            while appends and (record := await appends[0].result) is not None:
+                replica.apply_records([record])
+                self._reader.record_barrier(appends.pop(0).start_time)
+        except LogUnavailableError as error:
+            appends.clear()
+            self._fail_proposals(f"cannot append to the log: {error}")
+            await asyncio.sleep(RETRY_DELAY_S)
+            return
+        finally:
+            pipelining.cancel()
+        self.conflict_count += bool(appends)
+        if replica.position == previous:
+            await replica.waiters.wait_for_topic("applied", TAKEOVER_DELAY_S)
+
+    async def _pipeline_appends(self, appends: list[_Append]) -> None:
+        """Start further appends and add them to `appends`, until cancelled."""
+        with ExitStack() as stack:
+            while True:
+                await asyncio.sleep(PIPELINED_BATCH_INTERVAL_S)
+                if not self._may_pipeline(appends):
+                    continue
+                self._run_scheduler()
+                if self._select_proposals(appends):
+                    append = self._build_append(appends)
+                    stack.callback(cancel_task, task := asyncio.ensure_future(append.result))
+                    appends.append(append._replace(result=task))
+
+    def _may_pipeline(self, appends: Sequence[_Append]) -> bool:
+        """Return whether a batch may follow the uncommitted `appends`.
+
+        Before the seal, more batches would mean more feed responses. A writer other than the
+        log's leader must leave gaps, in which that one takes over.
+        """
+        return (
+            0 < len(appends) < MAX_APPENDS_IN_FLIGHT
+            and self._replica.machine.is_finalizing
+            and self._replica.get_status().phase is not Phase.REVEAL
+            and self._log.get_leader_name() == self._name
+            and self._reader.failure is None
+        )
+
+    def _select_proposals(self, appends: Sequence[_Append]) -> dict[str, Raw]:
+        """Return the proposals of the batch that follows `appends`."""
+        sent_ids = {proposal_id for append in appends for proposal_id in append.proposal_ids}
+        return _select_batch(item for item in self._queued.items() if item[0] not in sent_ids)
+
+    def _build_append(self, appends: Sequence[_Append]) -> _Append:
+        """Return an append that is conditional on the last of `appends`, else on the replica."""
+        replica, proposals = self._replica, self._select_proposals(appends)
+        previous = appends[-1].position if appends else replica.position
         batch = LogBatch(
             protocol_version=PROTOCOL_VERSION,
             time_ms=replica.clock.create_timestamp(),
@@ -194,22 +267,15 @@ class Writer:
             origin=replica.origin,
             final_round_number=replica.machine.pool.final_round_number,
             header_digest=replica.machine.pool.previous_digest,
-            proposals=[] if replica.has_unconfirmed_round else proposals,
+            proposals=[] if replica.has_unconfirmed_round else list(proposals.values()),
             is_confirmation=replica.has_unconfirmed_round,
+            applied_index=replica.position.index if appends else msgspec.UNSET,
         )
-        try:
-            record = await self._log.append_record(previous, msgspec.json.encode(batch))
-        except LogUnavailableError as error:
-            self._fail_proposals(f"cannot append to the log: {error}")
-            await asyncio.sleep(RETRY_DELAY_S)
-            return
-        if record is not None:
-            replica.apply_records([record])
-            self._reader.record_barrier(self._append_time)
-            return
-        self.conflict_count += 1
-        if replica.position == previous:
-            await replica.waiters.wait_for_topic("applied", TAKEOVER_DELAY_S)
+        data, self._append_time = msgspec.json.encode(batch), time.monotonic()
+        position = chain_record(previous, data).position
+        return _Append(
+            position, [*proposals], self._append_time, self._log.append_record(previous, data)
+        )
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))

@@ -1,0 +1,134 @@
+"""Pipelined appends of a writer whose log commits only when the test lets it."""
+
+import asyncio
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from hearthline.coordinator.changes import read_snapshot
+from hearthline.coordinator.database import Database
+from hearthline.coordinator.formats import Proposal, decode_batch
+from hearthline.coordinator.log_reader import LogReader
+from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replication.log import (
+    LogDivergedError,
+    LogUnavailableError,
+    chain_record,
+)
+from hearthline.coordinator.writer import Writer
+from hearthline.protocol.entries import SetPaused
+from hearthline.protocol.parameters import Parameters
+from tests.coordinator.test_replica import append_batch
+from tests.support.refusals import get_refusal_code
+
+
+class ManualLog:
+    def __init__(self):
+        self.requests = asyncio.Queue()
+
+    def get_leader_name(self):
+        return "writer"
+
+    async def append_record(self, previous, data):
+        future = asyncio.get_running_loop().create_future()
+        self.requests.put_nowait((chain_record(previous, data), future))
+        return await future
+
+
+@pytest.fixture(scope="module")
+def simulation():
+    pool = SimulatedPool(4, Parameters(commit_window_ms=2000, reveal_window_ms=2000))
+    pool.start_round(world.build_keys("worker", 7))
+    pool.run_until_final()
+    return pool
+
+
+@pytest.fixture
+async def node(simulation, tmp_path):
+    """A writer whose round lacks only the last batch of `simulation`."""
+    with closing(Database(tmp_path / "database", simulation.machine.pool_id)) as database:
+        replica = Replica(simulation.genesis_json, simulation.secret, database)
+        for batch in simulation.log[:-1]:
+            append_batch(replica, time_ms=batch.time_ms, proposals=[Proposal("id", batch.entries)])
+        log, peers = ManualLog(), SimpleNamespace(urls={})
+        reader = LogReader(log, replica, peers)
+        reader.failure = None
+        writer = Writer("writer", log, replica, reader, peers)
+        task = asyncio.create_task(writer.run_appends())
+        yield SimpleNamespace(log=log, replica=replica, writer=writer)
+        assert task.cancel()
+
+
+async def start_appends(node, *entry_lists):
+    """Return one proposal per item of `entry_lists`, and uncommitted appends: a tick and theirs."""
+    proposals, requests = [], [await node.log.requests.get()]
+    for entries in entry_lists:
+        proposals.append(node.writer.propose_entries(list(entries)))
+        requests.append(await node.log.requests.get())
+    return proposals, requests
+
+
+def commit_requests(requests):
+    for record, future in requests:
+        future.set_result(record)
+
+
+async def commit_until_applied(node, proposal):
+    async def commit_all():
+        while True:
+            commit_requests([await node.log.requests.get()])
+
+    task = asyncio.create_task(commit_all())
+    await proposal
+    task.cancel()
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+async def test_pipelined_proposals_are_applied_once_and_in_order(node, is_overtaken):
+    applied_ids, resolve_proposal = [], node.replica.on_applied
+    node.replica.on_applied = lambda *item: (applied_ids.append(item[0]), resolve_proposal(*item))
+    proposals, requests = await start_appends(node, [SetPaused(False)], [SetPaused(True)])
+    expected = [item.id for record, _ in requests for item in decode_batch(record).proposals]
+    for record, future in reversed(requests[1:]):
+        future.set_result(None if is_overtaken else record)
+    commit_requests(requests[:1])
+    await commit_until_applied(node, proposals[1])
+    assert len(expected) == 2 and [item for item in applied_ids if item in expected] == expected
+    assert node.replica.machine.pool.is_paused
+
+
+async def test_failed_append_fails_the_pipelined_proposals(node):
+    proposals, requests = await start_appends(node, [SetPaused(True)])
+    requests[0][1].set_exception(LogUnavailableError("no quorum"))
+    assert await get_refusal_code(proposals[0]) == "unavailable"
+    record, _ = await node.log.requests.get()
+    assert record.position.index == node.replica.position.index + 1
+    assert requests[1][1].cancelled()
+
+
+async def test_batch_behind_the_final_one_is_skipped_and_repeated(simulation, node):
+    replica = node.replica
+    proposals, requests = await start_appends(node, simulation.log[-1].entries, [SetPaused(True)])
+    commit_requests(requests)
+    confirmation = await node.log.requests.get()
+    assert replica.position == requests[-1][0].position and replica.has_unconfirmed_round
+    assert decode_batch(confirmation[0]).is_confirmation and not proposals[1].done()
+    commit_requests([confirmation])
+    await commit_until_applied(node, proposals[1])
+    assert replica.is_round_over(1) and replica.machine.pool.is_paused
+    replica.database.flush_changes()
+    expected = replica.machine.get_status()
+    restarted = Replica(simulation.genesis_json, simulation.secret, replica.database)
+    restarted.apply_snapshot(await replica.database.run_query(read_snapshot))
+    assert restarted.machine.get_status() == expected
+
+
+async def test_writer_that_applied_the_final_record_must_confirm_it(simulation, node):
+    replica, pool = node.replica, node.replica.machine.pool
+    previous_digest = pool.previous_digest
+    append_batch(replica, proposals=[Proposal("id", simulation.log[-1].entries)])
+    with pytest.raises(LogDivergedError):
+        append_batch(replica, header_digest=previous_digest, applied_index=replica.position.index)
