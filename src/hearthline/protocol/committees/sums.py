@@ -210,6 +210,8 @@ class Sum(OpenTask):
 
     def refresh_inputs(self) -> None:
         """Publish the task again if one of its inputs has changed."""
+        if self._task_sources == self._collect_task_sources():
+            return
         previous = self.task
         self._build_task()
         if self.task != previous:
@@ -253,7 +255,13 @@ class Sum(OpenTask):
         self.registry.suspend_validator(validator, reason, is_slashable=True)
         self.draw_missing(len(self.registry.keys))
 
+    def _collect_task_sources(self) -> tuple[object, ...]:
+        """Return what can change in an open `task`. Comparing it is much cheaper than a rebuild."""
+        entries = [term.source.entry for term in self.terms if isinstance(term, SumTerm)]
+        return self.layout, list(self.terms), entries
+
     def _build_task(self) -> None:
+        self._task_sources: tuple[object, ...] = self._collect_task_sources()
         inputs = tuple(term.build_input() for term in self.terms)
         self.task = SumTask(self.task_id, inputs, *self.layout, self._index)
         self._input_digest = compute_sum_input_digest(self.task)
