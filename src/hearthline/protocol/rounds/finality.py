@@ -54,6 +54,8 @@ class FinalityCache:
         inputs = (round_.number, round_.abandon_reason, len(round_.submissions.reveals), {**scores})
         if self._entry is None or self._entry[0] != inputs:
             self._entry = (inputs, _settle_workers(pool, round_, scores))
+            # The body's page faults then happen now. Its other fields are smaller than `updates`.
+            self.body_buffer = bytearray(b" ") * (2 * len(self._entry[1].encoded_updates))
         return self._entry[1]
 
 
