@@ -187,7 +187,7 @@ async def test_unchecked_uploads_are_limited_while_no_coordinator_answers(single
 
 async def test_node_copies_a_bounded_number_of_reveals_at_once(proxied_cluster):
     await restart_with_low_limits(cluster := proxied_cluster)
-    submissions = await cluster.open_reveal_window(6, storage_timeout_ms=600_000)
+    last, *submissions = await cluster.open_reveal_window(7, storage_timeout_ms=600_000)
     cluster.proxies["storage-2"].is_forwarding.clear()
     upload = asyncio.ensure_future(cluster.upload_reveals(submissions, cluster.create_client(NODE)))
 
@@ -197,6 +197,10 @@ async def test_node_copies_a_bounded_number_of_reveals_at_once(proxied_cluster):
     await wait_until(lambda: count_copies(NODE) == 6 and count_copies("storage-1") >= 2)
     await asyncio.sleep(0.3)
     assert count_copies("storage-1") == 2
+    for max_backlog_ms, expected in [(10, "overloaded: 6 other"), (20, "wrong_offset")]:
+        path = f"/v1/reveals?offset=1&max_backlog_ms={max_backlog_ms}"  # each needs 2 ms
+        with pytest.raises(RefusedError, match=expected):
+            await cluster.put_message(NODE, path, last.reveal, last.data[1:])
     cluster.proxies["storage-2"].is_forwarding.set()
     await upload
 

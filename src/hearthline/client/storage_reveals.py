@@ -26,6 +26,8 @@ _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MIN_INTERVAL_FACTOR = 0.25
 _MAX_INTERVAL_FACTOR = 5
 _MAX_REDIRECT_COUNT = 4
+_MAX_BACKLOG_MS = 1000  # times the number of the transfer; the round waits for its busiest node
+_MAX_DUPLICATE_BACKLOG_MS = 300  # a second copy of a complete upload must not add to an overload
 _MAX_CORRUPTION_COUNT = 2
 _CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
 
@@ -46,6 +48,7 @@ class _Transfer:
     start_s: float = field(default_factory=time.monotonic)
     sent_size: int = 0  # passed to the socket
     probed_size: int = 0  # at the last probe
+    is_complete: bool = False  # the node answered the last probe, and had all bytes
 
 
 class RevealUpload:
@@ -103,9 +106,20 @@ class RevealUpload:
     def _start_transfer(self) -> None:
         transfer = _Transfer(self._names[0])
         self._names.rotate(-1)
-        self._transfer_count += 1
-        may_redirect = self._transfer_count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1)
-        self._transfers[asyncio.create_task(self._send_data(transfer, may_redirect))] = transfer
+        is_duplicate = any(other.is_complete for other in self._transfers.values())
+        self._transfer_count += not is_duplicate
+        count, query = self._transfer_count, ""
+        if is_duplicate:
+            query = f"may_redirect=true&max_backlog_ms={_MAX_DUPLICATE_BACKLOG_MS}"
+        elif count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1):
+            query = "may_redirect=true"
+            # On a congested network, each move can take half of the time for a failover.
+            if (
+                self._deadline_s - transfer.start_s
+                > count * (self._deadline_s - self._send_by_s) / 2
+            ):
+                query += f"&max_backlog_ms={count * _MAX_BACKLOG_MS}"
+        self._transfers[asyncio.create_task(self._send_data(transfer, query))] = transfer
 
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
         name = self._transfers.pop(task).name
@@ -144,6 +158,9 @@ class RevealUpload:
     async def _estimate_end_s(self, transfer: _Transfer) -> float:
         """Return when the node will have the last byte, or infinity if it cannot be relied on."""
         state = await self._probe_node(transfer.name)
+        transfer.is_complete = bool(
+            state and state.is_connected and state.offset == len(self._data)
+        )
         if state is None or (not state.is_connected and await self._is_next_node_connected()):
             return math.inf
         # A buffering proxy passes the request on only when it has the whole body.
@@ -186,9 +203,9 @@ class RevealUpload:
         self._probe_latency_s = time.monotonic() - start_s
         return state
 
-    async def _send_data(self, transfer: _Transfer, may_redirect: bool) -> Signed[Receipt]:
+    async def _send_data(self, transfer: _Transfer, query: str) -> Signed[Receipt]:
         """Upload to one node, and resume for as long as each connection advances the offset."""
-        offset, query = 0, "may_redirect=true" if may_redirect else ""
+        offset = 0
         while True:
             try:
                 return await self._put_data(transfer, offset, query)

@@ -83,6 +83,9 @@ _STORAGE_OPERATIONS = (
             "may_redirect": Annotated[
                 bool, Meta(description="Lets a busy node answer `overloaded`.")
             ],
+            "max_backlog_ms": Annotated[
+                Count, Meta(description="Asks for `overloaded` if earlier copies take longer.")
+            ],
         },
         bytes,
         Signed[Reveal],

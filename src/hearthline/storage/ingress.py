@@ -18,6 +18,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 
 _PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many transfers of an update
+_SLOWDOWN_BY_COPIES = 4  # a reveal shares the link with the concurrent copies of two peers
 _SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their senders
 _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
@@ -41,6 +42,7 @@ class Ingress:
         self._context = context
         self._heartbeats = heartbeats
         heartbeats.read_until_ms = 0
+        self._update_size = 2 * context.genesis.model.value_count
         self._bodies: set[_Body] = set()
         self._bytes_per_s = self._updated_s = 0.0  # a moving average of all bodies
         self._clock_sample = (0, math.inf)  # a pool time, and the monotonic time of its reading
@@ -49,7 +51,7 @@ class Ingress:
     def priority_s(self) -> float:
         """The time to the deadline if copies may pause until then, else 0."""
         context, remaining_s = self._context, self._get_remaining_s()
-        transfer_s = context.compute_transfer_s(2 * context.genesis.model.value_count)
+        transfer_s = context.compute_transfer_s(self._update_size)
         limit_s = min(_PRIORITY_TRANSFER_COUNT * transfer_s, context.parameters.failover_ms / 1000)
         return remaining_s if 0 < remaining_s < limit_s else 0.0
 
@@ -60,7 +62,7 @@ class Ingress:
         transfer_s = self._context.compute_transfer_s(
             sum(body.remaining_size for body in self._bodies)
         )
-        return _PRIORITY_TRANSFER_COUNT * transfer_s > remaining_s
+        return _SLOWDOWN_BY_COPIES * transfer_s > remaining_s
 
     def check_capacity(self, size: int) -> None:
         """Refuse a reveal that an idle node would receive in time, and this one would not."""
@@ -72,6 +74,15 @@ class Ingress:
         is_late = sum(sizes) + size > rate * remaining_s
         if is_saturated and is_late and context.compute_transfer_s(size) < remaining_s:
             message = f"{len(sizes)} other uploads would delay this one past the deadline"
+            raise RefusedError(ErrorCode.OVERLOADED, message)
+
+    def check_backlog(self, uncopied_count: int, max_backlog_ms: int) -> None:
+        """Refuse a reveal if earlier ones need the link for over `max_backlog_ms` per copy."""
+        context = self._context
+        if 2 * self._get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
+            uncopied_count += len(self._list_outstanding_sizes())
+        if 1000 * context.compute_transfer_s(uncopied_count * self._update_size) > max_backlog_ms:
+            message = f"{uncopied_count} other reveals are waiting for their copies"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 
     def record_bytes(self, size: int) -> None:

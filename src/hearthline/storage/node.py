@@ -90,6 +90,7 @@ class _MeanQuery(LongPollQuery):
 class _RevealQuery(msgspec.Struct, frozen=True):
     offset: Count = 0
     may_redirect: bool = False
+    max_backlog_ms: Count | None = None
 
 
 class StorageServer:
@@ -214,7 +215,7 @@ class StorageServer:
         query = service.read_parameters(request, _RevealQuery)
         with _convert_token_refusal():
             receipt = await self._reveals.receive_reveal(
-                request, message, query.offset, query.may_redirect
+                request, message, query.offset, query.may_redirect, query.max_backlog_ms
             )
         return service.encode_response(receipt)
 

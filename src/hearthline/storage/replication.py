@@ -75,13 +75,14 @@ class Replicator:
         return BlobRef(blob.digest, blob.size, tuple(sorted(holders, key=names.index)))
 
     async def store_preview(self, blob: BlobRef, location: Location) -> BlobRef:
-        """Send the local `blob` to one more host, in another site if there is one, without fsync.
+        """Send the local `blob` to the next member of the copyset, without fsync.
 
         Validators recompute a lost preview from its update.
         """
         context, holders = self._context, [self._context.name]
         names = self.list_targets(blob.digest, location, holders if context.is_member else [])
         names = [name for name in names[: context.parameters.replica_count] if name != context.name]
+        names.sort(key=lambda name: (name < context.name, name))  # all members then serve equally
         with contextlib.suppress(RefusedError):
             holders += await self.copy_blob(blob, location, names, is_cached=False, is_synced=False)
         return BlobRef(blob.digest, blob.size, tuple(holders))

@@ -17,6 +17,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, Status
+from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.heartbeat import HeartbeatLogger
@@ -50,9 +51,11 @@ class RevealReceiver:
         self._replicator = replicator
         self._heartbeats = heartbeats
         self._ingress = ingress
+        self._update_size = 2 * context.genesis.model.value_count
+        self._uncopied_count = 0
         self._awaited_prechecks: set[_Precheck] = set()  # of complete uploads
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
-        self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
+        self._copy_slots: dict[int, asyncio.Semaphore] = {}  # by their count
         self._incomplete: dict[_UploadKey, Upload] = {}
         self._interrupted: dict[_UploadKey, Upload] = {}  # those without a request, oldest first
         self._complete: dict[_UploadKey, tuple[Upload, asyncio.Task[Signed[Receipt]]]] = {}
@@ -71,11 +74,16 @@ class RevealReceiver:
         return UploadState(offset, has_request, self._heartbeats.is_connected)
 
     async def receive_reveal(
-        self, request: web.Request, message: Signed[Reveal], offset: int, may_redirect: bool
+        self,
+        request: web.Request,
+        message: Signed[Reveal],
+        offset: int,
+        may_redirect: bool,
+        max_backlog_ms: int | None,
     ) -> Signed[Receipt]:
         """Receive the update's bytes from `offset` on, and return its receipt.
 
-        With `may_redirect`, the sender prefers another node to a link that is too busy.
+        With `may_redirect` or `max_backlog_ms`, the sender prefers another node to a busy one.
         """
         context, key = self._context, (message.body.round_number, message.key)
         context.check_signature(message)
@@ -85,6 +93,8 @@ class RevealReceiver:
             if key not in self._complete:
                 if may_redirect:
                     self._ingress.check_capacity(message.body.size - offset)
+                if max_backlog_ms is not None:
+                    self._ingress.check_backlog(self._uncopied_count, max_backlog_ms)
                 precheck = context.start_task(self._check_reveal(message))
                 try:
                     await self._receive_upload(request, message, offset, precheck)
@@ -113,7 +123,7 @@ class RevealReceiver:
 
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
         """Return the receipt of a logged reveal and None for an acceptable one, or refuse it."""
-        outcome = await self._context.coordinator.check_reveal(message)
+        outcome = await self._context.check_reveal(message)
         outcome.raise_refusal()
         return outcome.receipt
 
@@ -206,10 +216,17 @@ class RevealReceiver:
         location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
-        async with self._copy_slots:
-            blob, ((checksum, sketch), preview) = await asyncio.gather(
-                self._replicator.store_copies(blob, location), self._describe_upload(upload, seeds)
-            )
+        slot_count = round(timing.COPY_BACKLOG_S / context.compute_transfer_s(self._update_size))
+        slot_count = min(max(2, slot_count), MAX_CONCURRENT_COPIES)
+        self._uncopied_count += 1
+        try:
+            async with self._copy_slots.setdefault(slot_count, asyncio.Semaphore(slot_count)):
+                blob, ((checksum, sketch), preview) = await asyncio.gather(
+                    self._replicator.store_copies(blob, location),
+                    self._describe_upload(upload, seeds),
+                )
+        finally:
+            self._uncopied_count -= 1
         arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
         entry = RevealEntry(upload.message, arrival_ms, blob.holders, checksum, sketch, preview)
         outcome = await context.append_entry(entry)

@@ -4,6 +4,7 @@
 TRANSFER_POLL_S = 0.01  # of a transfer that a limit holds back
 RATE_WINDOW_S = 0.25  # rates are averaged over a few round trips between continents
 STATUS_LAG_S = 0.4  # by which a client may learn of a status before this node does
+COPY_BACKLOG_S = 1.2  # of link time in concurrent reveals; with more, all finish late together
 COPY_RETRY_TIMEOUT_S = 1.0  # peers learn of a new peer token at different times
 UNREAD_CHUNK_TIMEOUT_S = 3.0  # while responses wait, one that is read below 0.7 Mbit/s is closed
 BODY_TIMEOUT_S = 10.0  # by which a sender may fall behind the least accepted rate
