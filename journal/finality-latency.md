@@ -14,12 +14,10 @@ CPU milliseconds on that path, on a machine with other load:
 | Garbage collection | 64 | 0 | None runs from 15 s before the deadline. Young collections took up to 179 ms per batch. |
 
 In a trace of the writer, the time from that timestamp to the publication fell from 494 to 236 ms.
-A worker now gets the next opening from a second poll.
+A worker now gets the next opening from a second poll. [Later](pipelined-appends.md), 0.2 s proved too short.
 
 ## Not kept, or not built
 
 - Deferring only full collections: the young ones remained.
 - Building the checkpoint while the log confirms the header: it hid the checkpoint, but not the opening.
-- Several appends in flight would save about 30 ms per step across 80 ms, or 0.2 s in all (calculated).
-  A record names its writer's latest header, which is unknown until its predecessor is applied.
 - Checking signatures on threads: in a local profile they took 3% of the samples.
