@@ -185,10 +185,9 @@ class RevealUpload:
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
         factor = max(1, self._transfer_count - 1, interval_s / MIN_PROBE_INTERVAL_S)
-        factor = min(factor, _MAX_INTERVAL_FACTOR)
-        if time.monotonic() < self._deadline_s:  # a failover must fit a short window's margin too
-            margin_share = (self._deadline_s - self._send_by_s) / FULL_RETRY_MARGIN_S
-            factor *= min(1, max(_MIN_INTERVAL_FACTOR, margin_share))
+        # A failover must fit the margin of a short window too.
+        margin_share = (self._deadline_s - self._send_by_s) / FULL_RETRY_MARGIN_S
+        factor = min(factor, _MAX_INTERVAL_FACTOR) * min(1, max(_MIN_INTERVAL_FACTOR, margin_share))
         return MIN_PROBE_INTERVAL_S * factor + 2 * self._probe_latency_s
 
     async def _probe_node(self, name: str) -> UploadState | None:
