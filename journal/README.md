@@ -7,6 +7,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Held amounts, tolerances, stalled audits and the audit budget](audit-gaps.md)
 - [A newcomer's wait with two replays per validator](audit-order.md)
 - [Limits from the same round](baseline-limits.md)
+- [Exact copies and skipped declarations](exact-copies.md)
 - [Using the commit window](commit-window-use.md)
 - [What a small pool costs in CPU time](cpu-efficiency.md)
 - [From the last answer to the workers' results](finality-latency.md)

@@ -48,7 +48,7 @@ references separate. Before that, an update below half of their excess loses onl
 | Substituted alphabets | 2 of 120 | 0 of 108 | 130; 113 of 130 |
 | Three languages, with the looser divergence limit | 6 of 120 | 1 of 108 | 130; 125 of 130 |
 
-Half of these copies, or fewer, still have weight 1 and a pending reward. Comparing checksums would find exact copies, but changing one
+Half of these copies, or fewer, still have weight 1 and a pending reward. Comparing checksums [finds exact copies](exact-copies.md), but changing one
 value evades it.
 
 Only the first wave's reference updates count. Waiting for later ones would put every sum after the deadline.

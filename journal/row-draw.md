@@ -31,4 +31,4 @@ Acceptance in 48 attempts each, divided by the remaining compute:
 | Four whole rows | 0.95 | 0.83 | 0.53 |
 | Seven members at 250 workers per validator, revealing last | 1.01 | 1.07 | 0.92 |
 
-The floor thus misses the goal of 1%. A larger uniform share would deter skipping, but accept more forgers there.
+The floor thus missed the goal of 1%, until it got [more uniform draws](exact-copies.md#skipped-declarations).
