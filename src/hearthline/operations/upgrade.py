@@ -16,6 +16,7 @@ from hearthline.operations.add_data import publish_row_trees
 from hearthline.operations.administration import Change, apply_assignments, list_changes
 from hearthline.operations.connection import PoolClients
 from hearthline.operations.init import (
+    EVALUATION_TIME_FACTOR,
     FORECAST_ROUND_COUNT,
     fit_gradient_batch_count,
     fit_quorum_size,
@@ -78,18 +79,24 @@ async def upgrade_pool(
     return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
 
 
-async def _upgrade_version_2(
-    connection: PoolClients, pool: PoolDirectory, previous: Parameters
-) -> None:
-    """Log the upgrade, with the parameters that keep the pool's capacity and leave time free."""
+def list_version_3_assignments(previous: Parameters, batch_sequence_count: int) -> list[str]:
+    """Return the changes that keep a version 2 pool's capacity and leave validators time free."""
     budget = math.ceil(previous.scoring.evaluation_budget * _EVALUATION_BUDGET_FACTOR)
     assignments = [f"scoring.evaluation_budget={budget}"]
     if previous.audit_tolerance == _VERSION_2_AUDIT_TOLERANCE:
         assignments.append(f"audit_tolerance={Parameters().audit_tolerance}")
-    batch_sequence_count = pool.genesis.model.batch_sequence_count
-    fitted = fit_replay_count(previous, batch_sequence_count, previous.evaluation_time_ms)
+    measured_time_ms = math.ceil(previous.evaluation_time_ms / EVALUATION_TIME_FACTOR)  # by `init`
+    fitted = fit_replay_count(previous, batch_sequence_count, measured_time_ms)
     if fitted != previous and previous.replays_per_validator == Parameters().replays_per_validator:
         assignments.append(f"replays_per_validator={fitted.replays_per_validator}")
+    return assignments
+
+
+async def _upgrade_version_2(
+    connection: PoolClients, pool: PoolDirectory, previous: Parameters
+) -> None:
+    """Log the upgrade, with its parameter changes."""
+    assignments = list_version_3_assignments(previous, pool.genesis.model.batch_sequence_count)
     parameters = override_parameters(previous, assignments)
     write_parameters(pool.config_path, assignments)
     # In this order, because only version 3 keeps the parameters under which pending pay was earned.
