@@ -7,20 +7,22 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Held amounts, tolerances, stalled audits and the audit budget](audit-gaps.md)
 - [A newcomer's wait with two replays per validator](audit-order.md)
 - [Limits from the same round](baseline-limits.md)
-- [Exact copies and skipped declarations](exact-copies.md)
 - [Using the commit window](commit-window-use.md)
 - [What a small pool costs in CPU time](cpu-efficiency.md)
+- [Exact copies and skipped declarations](exact-copies.md)
 - [From the last answer to the workers' results](finality-latency.md)
 - [A plan to order hardware from](hardware-plan.md)
 - [Home storage nodes](home-nodes.md)
 - [JSON data sets from the hub](hub-json.md)
 - [Inputs and environments that differ from the fixtures](operator-inputs.md)
 - [Pay for partial shards](partial-shards.md)
+- [The coordinators' share of the last seconds](pipelined-appends.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
 - [Overlapping exports of ranges](range-exports.md)
 - [From the last reveal to the stored model](range-sums.md)
 - [Refunding diluted pay](refunds.md)
+- [Following release 0.3.0 as a user](release-check-3.md)
 - [What a restore spends](restore-budget.md)
 - [Drawing rows without the update's gain](row-draw.md)
 - [Scoring before the reveal](scoring-before-reveal.md)

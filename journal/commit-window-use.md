@@ -23,6 +23,9 @@ The factor is now 1.2, and exact row gains made the file dearer. With `pythia-14
 and in a live pool on a saturated machine, a worker's second commit was. The least planned ratio is now 1 instead of 0.5. A
 loop whose file takes half the time of its steps trains for 45% of the window instead of 62%.
 
+In one live round with SmolLM2-135M, a 120 s window and a load average of 75 on 32 cores, a new key then computed for 103 s
+(86%), trained 24 of 28 sequences, and committed 11 s before the deadline.
+
 ## Late commits in the benchmark
 
 The benchmark sized its window from the training time before round 1, which has no audits. With 30 keys and 14 validators
