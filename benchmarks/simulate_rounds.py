@@ -22,6 +22,7 @@ from hearthline.protocol.parameters import Parameters
 MILESTONES = {
     "closed": "wave_closed",
     "majority": "majority_reported",
+    "sealed": "sealed",
     "scored": "scored",
     "leaves": "leaves_summed",
     "ranges": "ranges_summed",
@@ -52,6 +53,7 @@ def simulate_round(options, strategy, seed):
         hop_ms=options.hop_ms,
         bytes_per_ms=options.link_mb_s * 1000,
         reveal_ms=options.reveal_ms,
+        straggler_ms=options.straggler_ms,
         join_ms=50 + 25 * options.update_mb,
         relay_ms=200 + 40 * options.update_mb,
         build_ms=200 + 20 * options.update_mb,
@@ -64,6 +66,9 @@ def simulate_round(options, strategy, seed):
     for index, colluding_share in enumerate((0, options.colluding)[-options.rounds :], 1):
         shares = {"colluding_share": colluding_share, "paused_share": options.paused}
         start_hostile_round(pool, strategy, worker_count=options.workers, seed=seed, **shares)
+        if options.late_pauses:
+            pool.schedule_pauses(sorted(pool.offline))
+            pool.offline.clear()
         if options.election_ms and index == options.rounds:
             pool.schedule_crash(CRASH_LEAD_MS, options.election_ms)
         record = pool.run_until_final()
@@ -93,6 +98,7 @@ def main():
     parser.add_argument("--strategies", nargs="+", default=list(STRATEGIES), choices=STRATEGIES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
     parser.add_argument("--one-wave", action="store_true", help="score nothing before the seal")
+    parser.add_argument("--late-pauses", action="store_true", help="pause as `bench` does")
     defaults = {
         "workers": 20_000,
         "validators": 400,
@@ -107,6 +113,7 @@ def main():
         "slowdown": 1.0,  # of the validators, which the pool's parameters do not expect
         "hop-ms": 125,  # half of a log cycle
         "reveal-ms": 1300,  # from the start of an upload to its entry; the last starts at -1 s
+        "straggler-ms": 0,  # the mean of a further delay of each reveal
         "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash
         "storage-nodes": 201,
         "shard-sequences": 16,

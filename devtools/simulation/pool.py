@@ -17,11 +17,12 @@ from hearthline.protocol.crypto import PublicKey, derive_seed
 from hearthline.protocol.genesis import ModelSpec, StorageNode
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundRecord
+from hearthline.protocol.records import Phase, RoundRecord
 from hearthline.protocol.shards import Shard
 from hearthline.scheduler import Scheduler
 
 BURST_SHARE = 0.7  # of the reveals, in the last quarter of the window
+MAX_PAUSE_DELAY_MS = 300  # after the start of a phase
 BATCH_INTERVAL_MS = 100
 FINALIZING_BATCH_INTERVAL_MS = 10
 
@@ -54,7 +55,9 @@ class SimulatedPool:
         self.is_entry_lost: Callable[[entries.Entry], bool] = lambda entry: False
         self._timing = timing or Timing()
         self._storage_names = [f"storage-{index}" for index in range(storage_node_count)]
-        self._drain_ms = 0.0  # from which storage nodes report that they have logged every reveal
+        self._drain_ms: dict[str, float] = {}  # when each storage node has logged its last reveal
+        self._pauses: dict[Phase, list[PublicKey]] = {}  # by the phase whose start they follow
+        self._deadline_ms = 0
         self._election_end_ms = 0.0
         self._rng = random.Random(seed)
         self._proposals: list[entries.Entry] = []
@@ -105,6 +108,14 @@ class SimulatedPool:
         crash_ms = self.machine.get_status().reveal_deadline_ms - lead_ms
         events.schedule_call(crash_ms - events.now_ms, crash_nodes)
 
+    def schedule_pauses(self, keys: list[PublicKey]) -> None:
+        """Pause a fifth of `keys` at each of the moments that `hearthline bench` uses."""
+        window_ms = self.machine.get_status().reveal_deadline_ms - self.machine.time_ms
+        self._pause_validators(keys[0::5], 0, 0)
+        self._pause_validators(keys[1::5], 0, window_ms)
+        self._pause_validators(keys[2::5], window_ms * 39 // 40, window_ms)
+        self._pauses = {Phase.SCORE: keys[3::5], Phase.MERGE: keys[4::5]}
+
     def run_until_final(self, timeout_ms: int = 600_000) -> RoundRecord | None:
         """Return the open round's record, or None if `timeout_ms` passes first."""
         end_ms = self.machine.time_ms + timeout_ms
@@ -126,6 +137,9 @@ class SimulatedPool:
         record = self._apply_proposals(now_ms)
         self._proposals += self.scheduler.plan_entries(machine)
         self._storage.follow_machine(machine)
+        if self._pauses:
+            keys, hop_ms = self._pauses.pop(machine.get_status().phase, []), self._timing.hop_ms
+            self._pause_validators(keys, hop_ms, hop_ms + MAX_PAUSE_DELAY_MS)
         return record
 
     def get_evaluation_count(self, key: PublicKey) -> float:
@@ -157,14 +171,22 @@ class SimulatedPool:
         self._storage = SimulatedStorage(self._context)
         self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
 
+    def _pause_validators(self, keys: list[PublicKey], min_ms: float, max_ms: float) -> None:
+        for key in keys:
+            pause = functools.partial(setattr, self.validators[key], "is_paused", True)
+            self._context.events.schedule_call(self._rng.uniform(min_ms, max_ms), pause)
+
     def _list_heartbeats(self, now_ms: int) -> list[entries.HeartbeatEntry]:
         previous_ms, interval_ms = self.machine.time_ms, self._timing.heartbeat_interval_ms
-        drained_ms = now_ms if now_ms > self._drain_ms else now_ms - self._timing.reveal_ms
-        are_all_due = not interval_ms or previous_ms <= self._drain_ms < now_ms
         heartbeats = []
         for index, name in enumerate(self._storage_names):
             offset_ms = index * interval_ms // len(self._storage_names)
-            is_due = are_all_due or (now_ms + offset_ms) % interval_ms < now_ms - previous_ms
+            drain_ms = self._drain_ms.get(name, 0)
+            drained_ms = now_ms
+            if now_ms <= drain_ms:
+                drained_ms = min(now_ms - self._timing.reveal_ms, self._deadline_ms)
+            is_due = not interval_ms or previous_ms <= drain_ms < now_ms
+            is_due = is_due or (now_ms + offset_ms) % interval_ms < now_ms - previous_ms
             if is_due and name not in self.down_storage_nodes:
                 heartbeats.append(entries.HeartbeatEntry(name, max(0, drained_ms)))
         return heartbeats
@@ -187,7 +209,9 @@ class SimulatedPool:
         window_ms = deadline_ms - self.machine.time_ms
         last_workers = set(sorted(self.coalition.worker_keys)[::4])
         min_lead_ms, reveal_ms = self._timing.min_lead_ms, self._timing.reveal_ms
-        self._drain_ms = deadline_ms + max(0, reveal_ms - min_lead_ms)
+        drain_ms = deadline_ms + max(0, reveal_ms - min_lead_ms)
+        self._deadline_ms = deadline_ms
+        self._drain_ms = dict.fromkeys(self._storage_names, drain_ms)
         for reveal in reveals:
             if reveal.message.key in last_workers:
                 lead_ms = float(min_lead_ms)
@@ -198,7 +222,12 @@ class SimulatedPool:
             entry = world.build_reveal_entry(reveal.message, deadline_ms - int(lead_ms))
             if has_previews(self.machine.parameters, self.machine.spec.value_count):
                 entry = world.add_preview(self.machine.spec, entry)
-            self._schedule_entry(window_ms - int(lead_ms) + reveal_ms, entry)
+            delay_ms = window_ms - int(lead_ms) + reveal_ms
+            if self._timing.straggler_ms:
+                delay_ms += int(self._rng.expovariate(1 / self._timing.straggler_ms))
+                name = self._rng.choice(self._storage_names[1:])  # the first one may crash
+                self._drain_ms[name] = max(self._drain_ms[name], self.machine.time_ms + delay_ms)
+            self._schedule_entry(delay_ms, entry)
 
     def _send_feeds(self) -> None:
         self._unread |= self.machine.pop_notified_validators()

@@ -30,6 +30,7 @@ class Timing:
     hop_ms: float = 10  # from an applied batch to a validator, and from an answer to the writer
     bytes_per_ms: float = 1_000_000  # of a validator's link
     reveal_ms: int = 0  # from the start of a reveal's upload until its entry is proposed
+    straggler_ms: int = 0  # the mean of a further, exponentially distributed delay of each reveal
     min_lead_ms: int = 0  # from the start of the last upload to the deadline
     heartbeat_interval_ms: int = 0  # 0 puts every node's heartbeat into every batch
     join_ms: float = 50  # from complete range sums to their mean
@@ -64,6 +65,7 @@ class TimedValidator:
         speed = context.rng.uniform(*context.timing.speed_range)
         token_ms = speed * opening.parameters.evaluation_time_ms / spec.batch_token_count
         self.cursor = 0
+        self.is_paused = False  # unlike an offline validator, it also withholds started answers
         self.thread = Resource(context.events, token_ms)
         self.link = Resource(context.events, 1 / context.timing.bytes_per_ms)
         self._uplink = Resource(context.events, 1 / context.timing.bytes_per_ms)
@@ -241,7 +243,7 @@ class TimedValidator:
 
     def _send_answer(self, task: tasks.Task, action: Action) -> None:
         context = self._context
-        if self._open_tasks.get(task.task_id) is not task:
+        if self.is_paused or self._open_tasks.get(task.task_id) is not task:
             return
         names = [name for name in context.storage_names if name not in context.down_storage_nodes]
         self._script.storage_names = names
