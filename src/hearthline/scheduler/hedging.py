@@ -19,6 +19,7 @@ from hearthline.protocol.committees.votes import Vote
 BACKUP_DIVISOR = 16  # a wave's budget of backups grows in this share of a full wave's assignments
 MAX_BUSY_FACTOR = 8  # times a sum's work, for which answers to other tasks excuse its assignee
 SPARE_BACKUP_COUNT = 2  # so that one backup may be absent too
+TOLERATED_FAILURE_COUNT = 2  # assignees that a leaf of the last waves can lose without a new draw
 
 
 def _compute_idle_ms(task: OpenTask, validator: int) -> int:
@@ -75,7 +76,7 @@ def count_sum_assignees(task: Sum) -> int:
     return min(count, task.registry.parameters.committee_size)
 
 
-def _is_link_bound(task: Sum) -> bool:
+def _is_link_bound(task: OpenTask) -> bool:
     """Return whether `task` competes with other downloads, which a further assignee delays."""
     return has_previews(task.registry.parameters, task.registry.spec.value_count)
 
@@ -112,7 +113,7 @@ class BackupPlanner:
         if task.has_quorum:
             return 0
         registry, parameters, progress = task.registry, task.registry.parameters, task.progress
-        budget = -(-parameters.seats_per_validator * len(registry.keys) // BACKUP_DIVISOR)
+        budget = _compute_backup_budget(task)
         awaited, overdue_ms, spare_count = task.awaited, _compute_overdue_ms(task), 0
         if overdue_ms is None:
             absent = {item for item in awaited if registry.statistics[item].missed_count}
@@ -125,14 +126,36 @@ class BackupPlanner:
             spare_count = SPARE_BACKUP_COUNT
         if not (absent and (count := task.count_missing(absent))):
             return 0
-        counts = self._counts[progress]
-        count = min(count + spare_count, parameters.committee_size)
+        return self._reserve_backups(task, count + spare_count, budget)
+
+    def count_standby_backups(self, task: Agreement) -> int:
+        """Return the draws with which a leaf of an open wave survives further failures.
+
+        A backup has no precomputed gradients, so it takes seconds if it is drawn after a failure.
+        """
+        if task.progress.start_ms is not None or _is_link_bound(task):
+            return 0
+        awaited = task.awaited
+        absent = {item for item in awaited if task.registry.statistics[item].missed_count}
+        present = [item for item in task.assigned_ms if item in awaited - absent]
+        count = task.count_missing(absent.union(present[:TOLERATED_FAILURE_COUNT]))
+        return count and self._reserve_backups(task, count, _compute_backup_budget(task) // 2)
+
+    def _reserve_backups(self, task: Agreement, count: int, budget: int) -> int:
+        """Return up to `count` draws, or 0 if the wave of `task` has used `budget`."""
+        registry, counts = task.registry, self._counts[task.progress]
+        count = min(count, registry.parameters.committee_size)
         total = len(task.assigned_ms.keys() - registry.suspended) + count - len(task.members)
         if total > counts.get(task.task_id, 0):
             if sum(counts.values()) >= budget:
                 return 0
             counts[task.task_id] = total
         return count
+
+
+def _compute_backup_budget(task: Agreement) -> int:
+    registry = task.registry
+    return -(-registry.parameters.seats_per_validator * len(registry.keys) // BACKUP_DIVISOR)
 
 
 def _compute_overdue_ms(task: Agreement) -> int | None:

@@ -57,6 +57,7 @@ class _RoundScheduler:
         self._registry = committees.registry
         self._number = committees.registry.opening.round_number
         self._next_plan_ms = self._task_count = 0
+        self._last_wave_ms = 0  # from when new leaves are scored only after the deadline
         self._timers: list[tuple[int, int]] = []  # a heap of (time, task ID)
         self._planned_ms: dict[SchedulerEntry, int] = {}
         self._backups = hedging.BackupPlanner()
@@ -67,9 +68,12 @@ class _RoundScheduler:
         if clock_ms < self._next_plan_ms:
             return []
         self._next_plan_ms = clock_ms + MIN_CHECK_INTERVAL_MS
+        status = machine.get_status()
+        lead_ms = self._registry.parameters.reveal_window_ms // WAVE_DIVISORS[-1]
+        self._last_wave_ms = clock_ms + status.reveal_deadline_ms - status.now_ms - lead_ms
         entries = [entry for task in self._pop_due_tasks() if (entry := self._plan_task(task))]
         entries += self._losses.plan_recovery(machine)
-        if attempt and _is_wave_due(attempt, machine.get_status()):
+        if attempt and _is_wave_due(attempt, status):
             entries.append(CloseWave(self._number, attempt.waves.closed_count))
         expired_ms = clock_ms - REPEAT_INTERVAL_MS
         entries = [item for item in entries if self._planned_ms.get(item, expired_ms) <= expired_ms]
@@ -95,6 +99,8 @@ class _RoundScheduler:
         match task:
             case Agreement():
                 count = self._backups.count_backups(task)
+                if min(task.assigned_ms.values(), default=0) >= self._last_wave_ms:
+                    count = count or self._backups.count_standby_backups(task)
             case Audit():
                 count = hedging.count_auditors(task)
             case Vote() if attempt and task is not attempt.evaluation:

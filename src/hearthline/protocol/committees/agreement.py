@@ -238,8 +238,8 @@ class Agreement(OpenTask):
         due_ms = [self.due_ms[item] for item in absent if item not in registry.unresponsive]
         if not due_ms:
             return 0
-        grace_ms = registry.parameters.grace_ms * len(due_ms) + progress.extra_grace_ms
-        return max(progress.end_ms, *due_ms) + grace_ms
+        grace_ms = registry.parameters.grace_ms * len(due_ms)
+        return progress.compute_grace_start_ms(max(due_ms)) + grace_ms
 
     def _get_row(self, validator: int, row_index: int) -> Row:
         return tuple(self.reports[validator][row_index, : len(self._tolerance)].tolist())

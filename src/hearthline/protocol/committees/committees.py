@@ -157,6 +157,11 @@ class Committees:
         if self.attempt is not None:
             self.attempt.add_update(update)
 
+    def close_wave(self) -> None:
+        """Request the reports on the reveals so far, if the pooled gradient exists."""
+        if self.attempt and self.gradient:
+            self.attempt.close_wave()
+
     def close_reveals(self, stage: RevealStage, step_batch: BatchId) -> None:
         """Score and merge the reveals so far. There must be at least one."""
         self.reveal_stage, self._step_batch = stage, step_batch
@@ -342,9 +347,8 @@ class Committees:
                 self.registry.open_tasks[entry.task_id].extend_draws(entry.draw_count)
             case ReissueTask() if attempt:
                 attempt.reissue_sum(entry.task_id)
-            case CloseWave() if attempt and self.gradient:
-                if entry.wave_index == attempt.waves.closed_count:
-                    attempt.close_wave()
+            case CloseWave() if attempt and entry.wave_index == attempt.waves.closed_count:
+                self.close_wave()
             case RestartAttempt() if attempt and entry.attempt_index == self.attempt_index:
                 # A restart must not discard a conflict, or results that storage may have used.
                 if attempt.waves.disputes.is_idle and not self.is_scored:

@@ -68,6 +68,12 @@ class Progress:
         return max(0, self._min_reporter_count - len(self._reporters))
 
     @property
+    def joint_end_ms(self) -> float:
+        """The later `end_ms` of this wave and the one that it follows in the members' backlogs."""
+        ends_ms = (self.end_ms, (self._reference or self).end_ms)
+        return max(math.inf if end_ms is None else end_ms for end_ms in ends_ms)
+
+    @property
     def extra_grace_ms(self) -> int:
         """The further grace of a wave with so few reporters that they may all collude."""
         if not self.missing_reporter_count:
@@ -76,6 +82,16 @@ class Progress:
         if other is None or other.start_ms is None or other.end_ms is None:
             return timeout_ms
         return min(timeout_ms, other.end_ms - other.start_ms + other.extra_grace_ms)
+
+    def compute_grace_start_ms(self, due_ms: int) -> float:
+        """Return when `grace_ms` starts for an assignee whose work is due at `due_ms`.
+
+        With a reference, `extra_grace_ms` stands for the pace of honest reporters, so it is not
+        added to the wave's own. Colluders, who can report at once, gain no time by that.
+        """
+        if self._reference is None:
+            return max(self.joint_end_ms, due_ms) + self.extra_grace_ms
+        return max(self.joint_end_ms, due_ms + self.extra_grace_ms)
 
     def start_wave(self, clock_ms: int, work_ms: int, reference: "Progress | None") -> None:
         """Expect reports from `clock_ms` on. `reference` is the wave that its updates missed.

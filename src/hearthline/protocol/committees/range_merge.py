@@ -34,6 +34,10 @@ MIN_GROUP_SIZE = 64  # bundles per set of range sums, below which a further set 
 ASSIGNEE_COUNTS = (2, 4)
 # With previews, validators' links are the bottleneck, and redundancy costs more than replacement.
 PREVIEW_ASSIGNEE_COUNTS = (1, 2)
+# The last bundle sums of a group, up to this share of the validators in number, get several
+# assignees after the deadline: they have too few peers for a silent assignee to stand out.
+LAST_BUNDLE_DIVISOR = 50
+LAST_BUNDLE_ASSIGNEE_COUNT = 3
 MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
 
 
@@ -270,8 +274,11 @@ class RangeMerge:
     def _open_bundle_sum(
         self, bundle: _Bundle, holders: Sequence[int], spare_holders: Sequence[int] = ()
     ) -> Sum:
-        layout = SumLayout(0, self._value_count)
-        task = Sum(self._assigner, layout, bundle.cohort, holders, spare_holders)
+        layout, group = SumLayout(0, self._value_count), bundle.group
+        is_last = group and LAST_BUNDLE_DIVISOR * len(group.unfinished) <= len(self._registry.keys)
+        is_critical = is_last and self._is_after_deadline and not self.has_previews
+        count = LAST_BUNDLE_ASSIGNEE_COUNT if is_critical else 1
+        task = Sum(self._assigner, layout, bundle.cohort, holders, spare_holders, count)
         bundle.sums.append(task)
         self._sum_bundles[task] = bundle
         self._connect_sum(task, bundle.group)

@@ -83,8 +83,10 @@ class Review(Vote):
         self._clustered_voters: list[int] = []
         order = draws.iterate_committee(draws.committee_indexes[self.update_indexes[0]])
         super().__init__(context.registry, order, build_update_vote_spec(context, updates, checker))
-        # A small review gets the measurements of a dispute, so that absence does not delay it.
-        spare_count = parameters.jury_size // len(updates) if checker is None else 0
+        # A small review gets about a dispute's work, so that absence and dissent do not delay it.
+        spare_count = parameters.jury_size // len(updates)
+        if checker is not None:  # a row check costs more than a measurement
+            spare_count = 2 * parameters.jury_size // (len(updates) + 2)
         self.extend_draws(max(compute_review_margin(parameters), spare_count))
 
     def get_row(self, update_index: int) -> Row | None:

@@ -31,7 +31,7 @@ class Waves:
         self._deadline_progress: Progress | None = None  # of the first wave after the deadline
         self._filling_leaves: dict[int, Leaf] = {}  # by committee index
         self._unlocked_leaves: dict[Progress, dict[int, Leaf]] = {}  # by closed wave and index
-        self._checked_states: dict[Progress | Leaf, tuple[int | None, ...]] = {}
+        self._checked_states: dict[Progress | Leaf, tuple[float | None, ...]] = {}
         self._suspended = self._penalized = frozenset[int]()  # when the leaves last advanced
         self._timers: list[tuple[float, int]] = []  # a heap of (end of grace, leaf index)
         self._waiting_indexes: dict[int, set[int]] = defaultdict(set)  # by awaited validator
@@ -154,7 +154,7 @@ class Waves:
         return indexes
 
     def _has_state_changed(self, owner: Progress | Leaf, progress: Progress, *counts: int) -> bool:
-        state = (progress.end_ms, progress.extra_grace_ms, *counts)
+        state = (progress.end_ms, progress.joint_end_ms, progress.extra_grace_ms, *counts)
         previous_state, self._checked_states[owner] = self._checked_states.get(owner), state
         return state != previous_state
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import Committees, RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
@@ -33,7 +34,9 @@ from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
 from hearthline.protocol.training.schedule import choose_step, compute_procedure
 
 OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a round is overdue
-STRAGGLER_DIVISOR = 50  # the last wave closes without this share of the storage nodes
+# After the deadline, a wave closes whenever the draining storage nodes have fallen to this share.
+STRAGGLER_DIVISOR = 5
+PREVIEW_STRAGGLER_DIVISOR = 50  # the sums of further waves would compete for full links
 _PROGRESS_INTERVAL_MS = 1000  # between two counts of the finished work, which take linear time
 
 
@@ -95,6 +98,7 @@ class Round:
         self._spec = spec
         self._reveal_seconds: Counter[int] = Counter()
         self._stored_models: dict[tuple[Digest, int], ModelEntry] = {}  # by (mean, step)
+        self._draining_count = 0  # of storage nodes, when their number last closed a wave
         self._finished_count = self._progress_ms = self._next_count_ms = 0
         self._open_audits(derive_seed(secret, "held-samples", self.number))
 
@@ -204,7 +208,7 @@ class Round:
         if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
             self._seal_reveals()
         elif self.phase is Phase.REVEAL and self.opening.protocol_rules.has_range_merge:
-            self._close_reveals(self._find_reveal_stage())
+            self._advance_drain()
         committees.advance_tasks()
         for name, value in committees.get_milestones().items():
             if value != self._milestones.get(name, 0):
@@ -239,16 +243,24 @@ class Round:
         timeout_ms = self.opening.parameters.storage_timeout_ms
         return self._pool.storage_health.get_silent_nodes(timeout_ms)
 
-    def _find_reveal_stage(self) -> RevealStage:
-        """Return how far the storage nodes that still send heartbeats have drained."""
+    def _advance_drain(self) -> None:
+        """Close ever smaller waves as the storage nodes that still send heartbeats drain."""
         deadline_ms, storage = self.windows.deadlines.reveal_deadline_ms, self._pool.storage_health
         if self._pool.time_ms <= deadline_ms:
-            return RevealStage.OPEN
+            return
         draining = set(storage.get_undrained_nodes(deadline_ms)) - self._list_silent_nodes()
-        is_overdue = self._pool.time_ms > deadline_ms + self.opening.parameters.task_timeout_ms
-        if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR and not is_overdue:
-            return min(self.committees.reveal_stage, RevealStage.DRAINING)
-        return RevealStage.DRAINING if draining else RevealStage.DRAINED
+        parameters, stage = self.opening.parameters, self.committees.reveal_stage
+        is_link_bound = has_previews(parameters, self._spec.value_count)
+        divisor = PREVIEW_STRAGGLER_DIVISOR if is_link_bound else STRAGGLER_DIVISOR
+        if stage is RevealStage.OPEN:
+            is_overdue = self._pool.time_ms > deadline_ms + parameters.task_timeout_ms
+            if len(draining) > len(storage.nodes) // divisor and not is_overdue:
+                return
+            self._draining_count = len(draining)
+        elif 0 < len(draining) <= self._draining_count // divisor:
+            self._draining_count = len(draining)
+            self.committees.close_wave()
+        self._close_reveals(RevealStage.DRAINING if draining else RevealStage.DRAINED)
 
     def _open_audits(self, seed: Seed) -> None:
         vesting = self._pool.vesting

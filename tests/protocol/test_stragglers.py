@@ -1,0 +1,80 @@
+"""The waves after the reveal deadline, and the work that keeps their last leaves short."""
+
+import math
+
+from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from devtools.simulation.timing import Timing
+from hearthline.protocol.committees.grace import Progress
+from hearthline.protocol.records import Phase
+from tests.support.committees import finish_round, predict_draws, run_until
+from tests.support.simulation import build_parameters, create_pool, open_machine
+
+WORKERS = world.build_keys("worker", 400)
+
+
+def start_progress(start_ms, assignment_count, reference=None):
+    progress = Progress(open_machine(60).get_opening())
+    progress.assignment_count = assignment_count
+    progress.start_wave(start_ms, 0, reference)
+    return progress
+
+
+def add_reports(progress, count, clock_ms):
+    for validator in range(count):
+        progress.add_report(validator, clock_ms)
+
+
+def test_a_wave_closes_whenever_the_draining_nodes_have_fallen_to_a_fifth():
+    timing = Timing(straggler_ms=1000)
+    pool = SimulatedPool(20, build_parameters(), timing=timing, storage_node_count=50)
+    pool.start_round(WORKERS)
+    machine, deadline_ms = pool.machine, pool.machine.get_status().reveal_deadline_ms
+    run_until(pool, lambda: machine.time_ms > deadline_ms)
+    waves, draining_counts = machine.committees.attempt.waves, []
+    while machine.get_status().phase is Phase.REVEAL:
+        closed_count = waves.closed_count
+        pool.run_batch()
+        if waves.closed_count > closed_count:
+            nodes = machine.pool.storage_health.get_undrained_nodes(deadline_ms)
+            draining_counts.append(len(nodes))
+    assert draining_counts == [10, 2, 0]
+    assert finish_round(pool).header.reveal_count == len(WORKERS)
+
+
+def test_instant_reports_leave_a_small_wave_the_whole_duration_of_its_reference():
+    reference = start_progress(0, 50)
+    add_reports(reference, 26, 500)
+    fast, slow = (start_progress(2000, 7, reference) for _ in range(2))
+    add_reports(fast, 4, 2000)
+    add_reports(slow, 4, 2500)
+    assert fast.compute_grace_start_ms(2100) == slow.compute_grace_start_ms(2100) == 3100
+
+
+def test_no_grace_period_starts_before_that_of_the_missed_wave():
+    reference = start_progress(0, 50)
+    progress = start_progress(2000, 50, reference)
+    add_reports(progress, 26, 2500)
+    assert progress.compute_grace_start_ms(2100) == math.inf
+    add_reports(reference, 26, 2600)
+    assert progress.compute_grace_start_ms(2100) == 5200
+
+
+def test_only_leaves_of_the_last_wave_get_backups_before_they_lack_a_quorum():
+    pool = create_pool(20, reveal_window_ms=60_000)
+    pool.offline = {
+        pool.validator_keys[item] for item in predict_draws(pool, 400).committees[0][:2]
+    }
+    pool.start_round(WORKERS)
+    waves = pool.machine.committees.attempt.waves
+    finish_round(pool)
+    draw_counts = [leaf.draw_count for leaf in waves.leaves if leaf.committee_index == 0]
+    assert draw_counts == [7, 7, 8]
+
+
+def test_last_sums_of_a_large_pool_have_several_assignees():
+    pool = create_pool(100, jury_size=5)
+    pool.start_round(WORKERS[:2])
+    merge = pool.machine.committees.merge
+    finish_round(pool)
+    assert {task.draw_count for task in merge.levels[0]} == {3}
