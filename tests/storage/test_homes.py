@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -74,6 +75,17 @@ async def test_whole_round_uses_one_connection_and_no_coordinator(cluster, monke
         assert await home.submit_commit(messages.commit_request) == receipt
         assert (await home.wait_for_statement(1, "0" * 64)).result is None
     assert len(addresses) == 1
+
+
+async def test_poll_for_the_commit_close_times_out_by_send_by(single_node_cluster, monkeypatch):
+    home = await single_node_cluster.create_home()
+    deadlines = (await open_round(single_node_cluster, home, reveal_window_ms=3000)).deadlines
+    monkeypatch.setattr(home, "get_pool_time_ms", lambda: deadlines.commit_deadline_ms)
+    monkeypatch.setattr(home, "_fetch_body", fetch_body := AsyncMock(side_effect=LookupError))
+    with pytest.raises(LookupError):
+        await home.wait_for_commit_close(1)
+    *_, wait_s, timeout_s = fetch_body.call_args.args
+    assert deadlines.commit_deadline_ms + 1000 * (wait_s + timeout_s) < deadlines.send_by_ms
 
 
 async def test_declarations_are_stored_only_once_for_a_key_with_a_slot(cluster):

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline import service
-from hearthline.client import storage_reveals
+from hearthline.client import storage_reveals, timing
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.protocol.crypto import Signed
@@ -78,7 +78,7 @@ async def test_client_leaves_a_faulty_node(get_faulty_state):
 async def test_client_leaves_a_silent_node_within_a_short_margin(monkeypatch):
     # Scaled up, so that a busy machine does not matter: two unshortened intervals take 32 s.
     monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 16)
-    monkeypatch.setattr(storage_reveals, "FULL_RETRY_MARGIN_S", 80)
+    monkeypatch.setattr(timing, "FULL_RETRY_MARGIN_S", 80)
     names = await upload_to_two_nodes(lambda *_: None, lambda name, *_: name == "b", 0, 20)
     assert names == ["a", "b"]
 

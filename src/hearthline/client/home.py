@@ -12,7 +12,7 @@ from hearthline.client.home_transport import HomeTransport, ResultT
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_reveals import RevealUpload
-from hearthline.client.timing import MAX_QUEUE_DELAY_S, OVERTIME_WAIT_MS
+from hearthline.client.timing import MAX_QUEUE_DELAY_S, OVERTIME_WAIT_MS, compute_timeout_scale
 from hearthline.client.wire import (
     MAX_WAIT_MS,
     CommitRequest,
@@ -76,8 +76,11 @@ class HomeClient(HomeTransport):
         status = self.latest_status or await self.get_status()
         while (status.round_number, status.phase is not Phase.COMMIT) <= (round_number, False):
             query = f"after_version={status.version}"
+            scale = compute_timeout_scale((status.reveal_deadline_ms - status.send_by_ms) / 1000)
             try:
-                await self._fetch_publication(query, self._choose_wait_ms(), has_fallback=True)
+                await self._fetch_publication(
+                    query, self._choose_wait_ms(scale), has_fallback=True, timeout_scale=scale
+                )
                 status = self.latest_status or status
             except RefusedError:  # every node has failed
                 status = await self._coordinator.get_status()
@@ -162,19 +165,24 @@ class HomeClient(HomeTransport):
             path, decode, message, queue_delay_s=min(delay_s, MAX_QUEUE_DELAY_S)
         )
 
-    def _choose_wait_ms(self) -> int:
+    def _choose_wait_ms(self, timeout_scale: float = 1.0) -> int:
         if (status := self.latest_status) is None:
             return OVERTIME_WAIT_MS
         is_commit = status.phase is Phase.COMMIT
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
-        return min(max(0, deadline_ms - self.get_pool_time_ms()) + OVERTIME_WAIT_MS, MAX_WAIT_MS)
+        overtime_ms = round(timeout_scale * OVERTIME_WAIT_MS)
+        return min(max(0, deadline_ms - self.get_pool_time_ms()) + overtime_ms, MAX_WAIT_MS)
 
     async def _fetch_publication(
-        self, query: str, wait_ms: int, has_fallback: bool = False
+        self, query: str, wait_ms: int, has_fallback: bool = False, timeout_scale: float = 1.0
     ) -> _PublicationResponse:
         path, send_ms = f"/v1/publication?{query}", get_monotonic_ms()
         response = await self.send_request(
-            path, self._decode_publication, wait_ms=wait_ms, has_fallback=has_fallback
+            path,
+            self._decode_publication,
+            wait_ms=wait_ms,
+            has_fallback=has_fallback,
+            timeout_scale=timeout_scale,
         )
         if response.publication is None:
             return response

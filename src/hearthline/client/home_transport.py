@@ -84,6 +84,7 @@ class HomeTransport:
         wait_ms: int = 0,
         queue_delay_s: float = 0.0,
         has_fallback: bool = False,
+        timeout_scale: float = 1.0,
     ) -> ResultT:
         """GET `path`, or POST `message` to it, until a node answers or refuses for good.
 
@@ -97,9 +98,8 @@ class HomeTransport:
         timeout_count = failure_count = 0
         while True:
             node = self.list_nodes()[0]
-            timeout_s = queue_delay_s + HOME_TIMEOUT_S * 2 ** min(
-                timeout_count, _MAX_DOUBLING_COUNT
-            )
+            factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
+            timeout_s = queue_delay_s + factor * HOME_TIMEOUT_S
             wait_s = max(0.0, wait_end_s - time.monotonic())
             try:
                 return decode(await self._fetch_body(node, path, body, wait_s, timeout_s))

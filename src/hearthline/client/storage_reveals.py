@@ -16,14 +16,13 @@ from hearthline.client.failover import (
     compute_backoff_s,
 )
 from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
-from hearthline.client.timing import FULL_RETRY_MARGIN_S, MIN_PROBE_INTERVAL_S
+from hearthline.client.timing import MIN_PROBE_INTERVAL_S, compute_timeout_scale
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
-_MIN_INTERVAL_FACTOR = 0.25
 _MAX_INTERVAL_FACTOR = 5
 _MAX_REDIRECT_COUNT = 4
 _MAX_BACKLOG_MS = 1000  # times the number of the transfer; the round waits for its busiest node
@@ -185,9 +184,8 @@ class RevealUpload:
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
         factor = max(1, self._transfer_count - 1, interval_s / MIN_PROBE_INTERVAL_S)
-        # A failover must fit the margin of a short window too.
-        margin_share = (self._deadline_s - self._send_by_s) / FULL_RETRY_MARGIN_S
-        factor = min(factor, _MAX_INTERVAL_FACTOR) * min(1, max(_MIN_INTERVAL_FACTOR, margin_share))
+        factor = min(factor, _MAX_INTERVAL_FACTOR)
+        factor *= compute_timeout_scale(self._deadline_s - self._send_by_s)
         return MIN_PROBE_INTERVAL_S * factor + 2 * self._probe_latency_s
 
     async def _probe_node(self, name: str) -> UploadState | None:

@@ -24,7 +24,7 @@ SUM_STALL_TIMEOUT_S = 1.5  # includes the time to log the sum
 SUSPICION_S = 3.0  # for which a failed node is tried last; by then the log marks a dead one down
 RESUME_TIMEOUT_S = 3.0  # without bytes of a body before its remainder is requested again
 MIN_PROBE_INTERVAL_S = 1.0  # of a reveal; two silent nodes in a row fit `FULL_RETRY_MARGIN_S`
-FULL_RETRY_MARGIN_S = 5.0  # the default `failover_ms`; a shorter margin shortens the probe interval
+FULL_RETRY_MARGIN_S = 5.0  # the default `failover_ms`, for which a worker's timeouts are chosen
 OPTIONAL_TRANSFER_TIMEOUT_S = 10.0  # of a warmup or an uplink probe, which a round can do without
 UPLINK_CONNECT_TIMEOUT_S = 2.0  # a node that answers later would make the uplink seem slow
 MIN_UPLINK_PROBE_S = 2.0  # latency, slow start and bursts distort a shorter transfer
@@ -32,3 +32,10 @@ MIN_UPLINK_PROBE_S = 2.0  # latency, slow start and bursts distort a shorter tra
 STREAM_IDLE_INTERVAL_S = 5.0  # bounds a handshake and its backoff; a ping follows two of them
 STREAM_STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay; about as long as an election
 NEAR_MARGIN_S = 0.02  # coordinators whose round trips differ by less share the clients
+
+_MIN_TIMEOUT_SCALE = 0.25  # leaves time for a round trip between continents
+
+
+def compute_timeout_scale(margin_s: float) -> float:
+    """Return the factor for timeouts that must fit `margin_s`, from send-by to the deadline."""
+    return min(1.0, max(_MIN_TIMEOUT_SCALE, margin_s / FULL_RETRY_MARGIN_S))
