@@ -47,9 +47,12 @@ The pause now grows with the commits, up to 0.8 s. This gain is inferred, not ye
 
 | Change | Gain by itself |
 |---|---|
-| A home checks the first reveal of a commit that it logged | One coordinator call per reveal instead of two |
+| A home checks the first reveal of a commit that it logged | One coordinator call per reveal instead of two. Three loops' CPU seconds for 1,000 reveals, in simultaneous rehearsals without TLS: 6.32, 7.20, 5.44 instead of 6.62, 7.60, 5.80 |
 | A sum's task is rebuilt only if its sources changed | Replaying a round that lost a storage node: 5,247 rebuilds instead of 59,790; 25% of the state machine's time instead of 39% |
 | The body's buffer is allocated during the step vote | Hashing the body of 20,000 workers: 34 ms instead of 52, one run each |
+
+A first pair of those rehearsals, with TLS and 2,000 workers, starved its clients: many commits were late,
+and so were 496 reveals with the change and 328 without. The smaller pair refused none.
 
 ## Left
 
