@@ -88,8 +88,11 @@ def run_command(options, init_arguments, virtual_hosts):
         create_pool(options, init_arguments)
         saved_options = {name: getattr(options, name) for name in SAVED_OPTIONS}
         (options.directory / "options.json").write_text(json.dumps(saved_options))
-    if (ca_file := options.pool_directory / "tls" / "ca.pem").exists():
+    ca_file = options.pool_directory / "tls" / "ca.pem"
+    if ca_file.exists() and os.environ.get("SSL_CERT_FILE") != str(ca_file):
         os.environ["SSL_CERT_FILE"] = str(ca_file)
+        if options.command == "record":  # aiohttp has read the variable on import
+            os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
     if options.command in ("run", "nodes"):
         sys.exit(asyncio.run(run_processes(options, virtual_hosts)))
     if options.command == "record":
