@@ -15,6 +15,7 @@ NO_RESPONSE = 0
 RETRYABLE_STATUSES = (NO_RESPONSE, 408, 429, 503, 507)
 RETRY_DELAY_S = 0.2
 HEDGE_DELAY_S = 0.7
+MAX_TIMEOUT_S = 40
 PROTOCOL_HEADERS = {"Hearthline-Protocol": "3"}
 
 
@@ -64,14 +65,16 @@ class Recorder:
                 event["response"] = {"code": repr(body[:200])}
         return self.append_event(kind="request", **event)
 
-    async def retry_request(self, urls, *arguments, retry_statuses=(), **options):
+    async def retry_request(self, urls, *arguments, retry_statuses=(), timeout_s=5, **options):
         """Ask `urls` in rotation, the next one after HEDGE_DELAY_S, until a response is final."""
         tasks = set()
         for url in itertools.cycle(random.sample(urls, len(urls))):
-            tasks.add(asyncio.create_task(self.send_request(url, *arguments, **options)))
-            timeout_s = HEDGE_DELAY_S if len(tasks) < len(urls) else None
+            request = self.send_request(url, *arguments, timeout_s=timeout_s, **options)
+            tasks.add(asyncio.create_task(request))
+            timeout_s = min(2 * timeout_s, MAX_TIMEOUT_S)  # or new handshakes overload this client
+            delay_s = HEDGE_DELAY_S if len(tasks) < len(urls) else None
             done, tasks = await asyncio.wait(
-                tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+                tasks, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
             )
             for event in (task.result() for task in done):
                 if event["status"] not in (*RETRYABLE_STATUSES, *retry_statuses):
