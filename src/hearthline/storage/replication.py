@@ -77,14 +77,15 @@ class Replicator:
     async def store_preview(self, blob: BlobRef, location: Location) -> BlobRef:
         """Send the local `blob` to the next member of the copyset, without fsync.
 
-        Validators recompute a lost preview from its update.
+        Validators recompute a lost preview from its update, so no stalled node is awaited.
         """
         context, holders = self._context, [self._context.name]
         names = self.list_targets(blob.digest, location, holders if context.is_member else [])
         names = [name for name in names[: context.parameters.replica_count] if name != context.name]
         names.sort(key=lambda name: (name < context.name, name))  # all members then serve equally
-        with contextlib.suppress(RefusedError):
-            holders += await self.copy_blob(blob, location, names, is_cached=False, is_synced=False)
+        holders += await self.copy_blob(
+            blob, location, names, min_count=0, is_cached=False, is_synced=False
+        )
         return BlobRef(blob.digest, blob.size, tuple(holders))
 
     async def copy_blob(
@@ -112,7 +113,7 @@ class Replicator:
             return attempt.name
 
         stall_timeout_s = STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
-        if min_count < count:  # a slow node must not reduce the number of copies
+        if 0 < min_count < count:  # a slow node must not reduce the number of copies
             stall_timeout_s += self._context.parameters.storage_timeout_ms / 1000
         policy = FailoverPolicy(
             stall_timeout_s,
