@@ -105,7 +105,12 @@ class _Machine:
             async with asyncio.TaskGroup() as tasks:
                 self._start_servers()
                 supervisor = tasks.create_task(self._supervise_processes())
-                async with watch_pool(self._context) as watcher:
+                # Hundreds of supervisors would add a tenth to the coordinators' load.
+                share = self._share
+                uses_home = bool(share.generators) and not (
+                    share.coordinators or share.has_operator
+                )
+                async with watch_pool(self._context, uses_home=uses_home) as watcher:
                     self._watcher = watcher
                     await self._run_rounds(watcher, start_time_s)
                 supervisor.cancel()
