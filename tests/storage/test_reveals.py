@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.storage import node, reveals
+from hearthline.storage import node, reveals, timing
 from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
 
 NODE = "storage-0"
@@ -154,6 +154,7 @@ async def test_slow_node_redirects_only_a_late_reveal_whose_sender_allows_it(tmp
             )
             uploads = asyncio.ensure_future(cluster.upload_reveals(others, slow_client))
             await wait_until(has_all_uploads)
+            await asyncio.sleep(2 * timing.RATE_WINDOW_S)
             assert await get_refusal_code(last, "true") == expected
             assert await get_refusal_code(last, "false") == "wrong_offset"
             uploads.cancel()

@@ -31,7 +31,7 @@ from hearthline.protocol.records import Status
 ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
-CHUNK_SIZE = 256 * 1024
+CHUNK_SIZE = 2**19
 
 
 class StorageTransport:
@@ -174,9 +174,9 @@ class StorageTransport:
 
 
 async def split_buffer(data: Buffer) -> AsyncGenerator[Buffer, None]:
-    """Yield views of `data` of at most `CHUNK_SIZE` bytes."""
-    for start in range(0, len(data), CHUNK_SIZE):
-        yield memoryview(data)[start : start + CHUNK_SIZE]
+    """Yield views of `data` that are small enough to show the progress of a slow link."""
+    for start in range(0, len(data), size := CHUNK_SIZE // 2):
+        yield memoryview(data)[start : start + size]
 
 
 async def read_file(

@@ -44,8 +44,8 @@ async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, 
                 message = f"the body stalled or is slower than {MIN_BYTES_PER_S} bytes/s"
                 raise RefusedError(ErrorCode.REQUEST_TIMEOUT, message) from None
             start_s = time.monotonic()  # this node was paused, and the sender was not
-        except (HttpProcessingError, web.RequestPayloadError, OSError):
-            chunk = b""
+        except (HttpProcessingError, web.RequestPayloadError, OSError, RuntimeError):
+            chunk = b""  # aiohttp raises RuntimeError if the connection closed between two reads
         if not chunk:
             raise RefusedError(ErrorCode.REQUEST_TIMEOUT, f"the body ended {size} bytes early")
         timeout_s += len(chunk) / MIN_BYTES_PER_S - (time.monotonic() - start_s)

@@ -22,7 +22,7 @@ from hearthline.storage import timing
 
 ResultT = TypeVar("ResultT")
 
-WRITE_BUFFER_SIZE = 512 * 1024
+WRITE_BUFFER_SIZE = 2**20
 
 _MAX_BUFFERED_CHUNKS = 512  # at most IOV_MAX
 _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to write them

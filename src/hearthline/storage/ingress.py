@@ -30,6 +30,7 @@ class _Body:
 
     request: web.Request
     remaining_size: int
+    start_s: float = field(default_factory=time.monotonic)
     progress_s: float = field(default_factory=time.monotonic)
     is_awaiting_bytes: bool = True
 
@@ -68,7 +69,10 @@ class Ingress:
         """Refuse a reveal that an idle node would receive in time, and this one would not."""
         context, remaining_s, rate = self._context, self._get_remaining_s(), self._get_rate()
         sizes = self._list_outstanding_sizes()
-        is_saturated = len(sizes) >= _SATURATING_UPLOAD_COUNT or (
+        # The rate does not reflect uploads yet that have all just begun.
+        measured_s = time.monotonic() - 2 * timing.RATE_WINDOW_S
+        measured_count = sum(body.start_s < measured_s for body in self._bodies)
+        is_saturated = min(len(sizes), measured_count) >= _SATURATING_UPLOAD_COUNT or (
             sizes and 2 * rate > context.parameters.storage_bytes_per_s
         )
         is_late = sum(sizes) + size > rate * remaining_s

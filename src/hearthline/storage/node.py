@@ -342,7 +342,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         server = StorageServer(context, bucket)
         application = server.create_application()
         async with service.serve_application(
-            application, addresses.listen, config.tls, read_buffer_size=CHUNK_SIZE
+            application, addresses.listen, config.tls, read_buffer_size=CHUNK_SIZE // 2
         ):
             _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()

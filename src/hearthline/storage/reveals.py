@@ -31,7 +31,7 @@ from hearthline.storage.upload import UpdateDescription, Upload
 MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
-MAX_CONCURRENT_COPIES = 16  # the others wait in order, instead of opening more connections
+MAX_CONCURRENT_COPIES = 10  # each has a warm connection; the others wait in order
 
 _UploadKey = tuple[int, PublicKey]  # round number and worker
 _Precheck = asyncio.Task[Signed[Receipt] | None]

@@ -17,8 +17,8 @@ from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.replication import Replicator
+from hearthline.storage.reveals import MAX_CONCURRENT_COPIES
 
-_CONNECTIONS_PER_PEER = 4  # concurrent copies at the peak of a burst
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 
 
@@ -72,5 +72,5 @@ class ConnectionWarmer:
         targets = self._replicator.list_targets(context.pool_id, location, [context.name])
         replica_count = context.parameters.replica_count
         for name in targets[: replica_count + (replica_count > 1)]:  # with the first substitute
-            warmups[name] = Warmup(name, _CONNECTIONS_PER_PEER, is_for_uploads=True)
+            warmups[name] = Warmup(name, MAX_CONCURRENT_COPIES, is_for_uploads=True)
         return [warmup for name, warmup in warmups.items() if name != context.name]
