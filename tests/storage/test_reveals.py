@@ -86,7 +86,7 @@ async def test_upload_resumes_while_its_old_connection_is_still_open(single_node
 
 async def test_client_resumes_after_a_lost_connection(proxied_cluster):
     cluster = proxied_cluster
-    (submission,) = await cluster.open_reveal_window()
+    (submission,) = await cluster.open_reveal_window(replica_count=1)  # no peer uploads warm-ups
     proxy = cluster.proxies[NODE]
     proxy.cut_after_size = len(submission.data) * 3 // 4
     proxy.bytes_per_s = 200_000
