@@ -38,8 +38,19 @@ def check_publications(history):
         if "worker_key" in event and (worker := event["response"]["worker"]):
             expected = history.results.get((event["round_number"], event["worker_key"]))
             check("homes", worker["result"] == expected, "a home serves the recorded result", event)
+
+
+def check_declarations(history):
+    """Nodes delete the declarations of a final round, so only reads of an open one count."""
+    statuses = sorted(history.list_successes("/v1/status"), key=lambda event: event["start_s"])
+    open_until_s = {
+        event["response"]["round_number"]: event["start_s"]
+        for event in statuses
+        if event["response"]["phase"] != "final"
+    }
     for event in history.events["declarations"]:
-        check("homes", event["is_readable"], "acknowledged declarations survive the round", event)
+        if event["start_s"] < open_until_s.get(event["round_number"], 0):
+            history.check_promise("homes", event["is_readable"], "declarations survive", event)
 
 
 def check_uploads(history):
@@ -94,4 +105,4 @@ def summarize_rounds(history):
     return lines
 
 
-CHECKS = (check_streams, check_publications, check_uploads)
+CHECKS = (check_streams, check_publications, check_declarations, check_uploads)

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import random
 import secrets
+import time
 
 from benchmarks.independent.wire import PHASES, compute_digest, hash_tagged, solve_ticket
 
@@ -81,6 +82,7 @@ class Submitter:
 
     async def _fetch_declarations(self, digest):
         """Record whether any node serves the blob `digest` before the round is final."""
+        start_s = time.monotonic()
         tasks = [
             asyncio.create_task(self._observer.fetch_blob({"digest": digest})),
             asyncio.create_task(self._observer.wait_for_phase(self.round_number, "final")),
@@ -92,6 +94,7 @@ class Submitter:
             kind="declarations",
             round_number=self.round_number,
             digest=digest,
+            start_s=start_s,
             is_readable=tasks[0] in done,
         )
 
