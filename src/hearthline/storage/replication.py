@@ -1,5 +1,6 @@
 """Durable copies of local blobs on other nodes."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
 
@@ -144,9 +145,15 @@ class Replicator:
             await store.add_file(file, location)
 
     async def retain_blob(self, digest: Digest, location: Location) -> bool:
-        """Fsync an intact local copy of `digest` at `location`; return False if there is none."""
-        async with self._context.model_lock:
-            store = self._context.store
+        """Fsync an intact local copy of `digest` at `location`; return False if there is none.
+
+        A candidate is awaited while this node may still build it, which is faster than a copy.
+        """
+        context, store, idle_s = self._context, self._context.store, 0.0
+        is_candidate = location.kind is BlobKind.CANDIDATE
+        while is_candidate and store.get_path(digest) is None and idle_s < timing.STATUS_LAG_S:
+            await asyncio.sleep(timing.TRANSFER_POLL_S)
+            idle_s += 0 if context.model_lock.locked() else timing.TRANSFER_POLL_S
         if is_retained := await store.retain_blob(digest, location):
             await store.sync_blob(digest)
         return is_retained

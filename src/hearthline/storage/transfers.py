@@ -38,7 +38,7 @@ class TransferKind(Enum):
 
     COPY = 0.0  # between nodes, or a sum
     READ = 1.0
-    PREFETCH = 4.0  # a worker's mean; until finality, it only fills the link's idle time
+    PREFETCH = 4.0  # a worker's mean; until finality, it yields to other transfers and to builds
 
 
 class _Slot(NamedTuple):
@@ -165,11 +165,8 @@ class TransferQueue:
         if kind is TransferKind.COPY:
             return True
         now_s = time.monotonic()
-        if (
-            kind is TransferKind.PREFETCH
-            and self._context.status.mean
-            and now_s < self._link_free_s
-        ):
+        is_busy = now_s < self._link_free_s or self._context.build_lock.locked()
+        if kind is TransferKind.PREFETCH and self._context.status.mean and is_busy:
             return False
         if len(self._responses) >= MAX_ACTIVE_RESPONSES:
             number, (granted_s, abort_response) = next(iter(self._responses.items()))

@@ -1,0 +1,46 @@
+"""Candidate models wait neither for workers' downloads nor for copies between nodes."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+from hearthline.storage import timing
+from hearthline.storage.replication import Replicator
+from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.transfers import TransferKind, TransferQueue
+
+
+async def is_pending(task):
+    return not (await asyncio.wait([task], timeout=5 * timing.TRANSFER_POLL_S))[0]
+
+
+async def test_only_prefetches_yield_to_a_build():
+    context = Mock(build_lock=asyncio.Lock(), compute_transfer_s=lambda size: 0)
+    queue = TransferQueue(context, Mock(reveal_size=0))
+
+    async def generate_chunks():
+        yield b"mean"
+
+    async def send_chunks(kind):
+        return [chunk async for chunk in queue.pace_chunks(generate_chunks(), 4, kind)]
+
+    async with context.build_lock:
+        prefetch = asyncio.create_task(send_chunks(TransferKind.PREFETCH))
+        assert await send_chunks(TransferKind.READ) == [b"mean"]
+        assert await is_pending(prefetch)
+    assert await prefetch == [b"mean"]
+
+
+async def test_node_awaits_its_own_build_of_a_candidate_but_no_later_one(monkeypatch):
+    monkeypatch.setattr(timing, "STATUS_LAG_S", 600)
+    paths = {}
+    store = AsyncMock(get_path=paths.get)
+    store.retain_blob.side_effect = lambda digest, location: digest in paths
+    context = Mock(model_lock=asyncio.Lock(), store=store)
+    request = asyncio.create_task(
+        Replicator(context, Mock()).retain_blob("digest", Location(BlobKind.CANDIDATE, 1))
+    )
+    assert await is_pending(request)  # the node's status does not have the mean yet
+    async with context.model_lock:
+        paths["digest"] = "path"
+        assert await asyncio.wait_for(request, 60)
+    store.sync_blob.assert_awaited_once_with("digest")
