@@ -72,7 +72,8 @@ class Schedule:
         self.machine, self.scheduler = StateMachine(self.genesis_json, SECRET), Scheduler()
         self.validators = ScriptedValidators(self.machine)
         self.validators.choose_action = self.choose_action
-        self.lie_rate = self.rng.choice([0.1, 0.3, 0.6])
+        # A retry needs so many lies that over a third of the validators are suspended.
+        self.lie_rate = self.rng.choice([0.1, 0.3, 0.6] + ([] if self.is_minority else [0.8, 0.9]))
         self.pending = [entries.SetStorageNodes(world.STORAGE_NODES)]
         self.sent, self.log, self.records = [], [], []
         self.round_number, self.checkpoint = 0, (None, 0)
