@@ -17,7 +17,7 @@ from hearthline.protocol.committees.records import AuditResult, Evidence
 from hearthline.protocol.committees.step_search import StepSearch, open_evaluation_vote
 from hearthline.protocol.committees.sums import Sum, SumAssigner
 from hearthline.protocol.committees.tasks import ScoringStarted
-from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, Waves
+from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, VERSION_2_MAX_WAVE_COUNT, Waves
 from hearthline.protocol.records import BatchId
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.duplicates import DuplicateFinder
@@ -98,7 +98,8 @@ class Attempt:
 
     def close_wave(self) -> None:
         """Close the open wave, unless it is the last one that the seal needs."""
-        if self.waves.closed_count < MAX_WAVE_COUNT - 1 or self._stage is RevealStage.SEALED:
+        limit = MAX_WAVE_COUNT if isinstance(self.merge, RangeMerge) else VERSION_2_MAX_WAVE_COUNT
+        if self.waves.closed_count < limit - 1 or self._stage is RevealStage.SEALED:
             is_after_deadline = self._stage > RevealStage.OPEN
             self.waves.close_wave(is_after_deadline=is_after_deadline)
             if isinstance(self.merge, RangeMerge):

@@ -14,7 +14,8 @@ from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.records import LeafEvidence, LeafView, RepeatEvidence
 
-MAX_WAVE_COUNT = 8  # bounds the record's size, and how often a committee's locks can be observed
+MAX_WAVE_COUNT = 10  # bounds the record's size, and how often a committee's locks can be observed
+VERSION_2_MAX_WAVE_COUNT = 8
 
 
 class Waves:
