@@ -6,7 +6,9 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import aiohttp
+import pytest
 
+from hearthline.protocol.errors import RefusedError
 from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 
@@ -19,3 +21,9 @@ async def test_bytes_that_arrive_while_the_node_is_paused_are_not_a_timeout(monk
     # A resumed event loop reads its sockets and expires its timers in the same iteration.
     loop.call_soon(loop.call_soon, reader.feed_data, b"a")
     assert [chunk async for chunk in read_chunks(SimpleNamespace(content=reader), 1)] == [b"a"]
+
+
+async def test_body_whose_connection_closed_before_the_first_read_is_refused():
+    reader = aiohttp.StreamReader(Mock(connected=False), 2**16, loop=asyncio.get_running_loop())
+    with pytest.raises(RefusedError, match="ended 1 bytes early"):
+        await anext(read_chunks(SimpleNamespace(content=reader), 1))

@@ -49,7 +49,7 @@ async def read_message(request: web.Request, message_type: type[T], max_size: in
         raise RefusedError(
             ErrorCode.REQUEST_TIMEOUT, f"the body did not arrive within {BODY_TIMEOUT_S:g} s"
         ) from None
-    except (HttpProcessingError, web.RequestPayloadError, ConnectionError):
+    except (HttpProcessingError, web.RequestPayloadError, ConnectionError, RuntimeError):
         raise RefusedError(ErrorCode.MALFORMED, "the body is truncated or badly framed") from None
     check_size(len(body), max_size)
     return decode_message(body, message_type)
