@@ -8,12 +8,14 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [A newcomer's wait with two replays per validator](audit-order.md)
 - [Limits from the same round](baseline-limits.md)
 - [Using the commit window](commit-window-use.md)
+- [Copysets and warm connections](copysets.md)
 - [What a small pool costs in CPU time](cpu-efficiency.md)
 - [Exact copies and skipped declarations](exact-copies.md)
 - [From the last answer to the workers' results](finality-latency.md)
 - [A plan to order hardware from](hardware-plan.md)
 - [Home storage nodes](home-nodes.md)
 - [JSON data sets from the hub](hub-json.md)
+- [The independent check of protocol version 3](independent-check-3.md)
 - [Inputs and environments that differ from the fixtures](operator-inputs.md)
 - [Pay for partial shards](partial-shards.md)
 - [The coordinators' share of the last seconds](pipelined-appends.md)
@@ -28,6 +30,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Scoring before the reveal](scoring-before-reveal.md)
 - [The seal and a silent storage node](silent-storage-nodes.md)
 - [Streams instead of hedged requests](streams.md)
+- [The order of a storage node's transfers](transfer-queue.md)
 - [Joining etcd when a member's name does not resolve](unresolvable-peers.md)
 - [Stake only for exact values](unstable-values.md)
 - [An independent review of version 3](version-3-review.md)
