@@ -20,6 +20,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Pay for partial shards](partial-shards.md)
 - [The coordinators' share of the last seconds](pipelined-appends.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
+- [The tail of scoring after the deadline](scoring-tail.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
 - [Overlapping exports of ranges](range-exports.md)
 - [From the last reveal to the stored model](range-sums.md)
