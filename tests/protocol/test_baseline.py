@@ -32,6 +32,13 @@ def test_poison_below_the_divergence_limit_keeps_its_credit_but_not_its_weight()
     assert score_update(poisoned, baseline=baseline, is_audited=True) == honest
 
 
+def test_honest_update_with_twice_the_reference_divergence_keeps_its_weight():
+    samples = [(TYPICAL._replace(divergence=TYPICAL.divergence * 3 // 2), 64)] * 2
+    baseline = compute_baseline(SPEC, OPENING, RULES, samples)
+    honest = TYPICAL._replace(divergence=3 * TYPICAL.divergence)
+    assert score_update(honest, baseline=baseline) == score_update(TYPICAL)
+
+
 @pytest.mark.parametrize(
     ("spread_factor", "expected"), [(1, (ZeroReason.NOT_FROM_SHARD, 0)), (8, (None, MIN_WEIGHT))]
 )

@@ -1,11 +1,10 @@
 """Limits that follow the reference workers' updates of the same round.
 
-Honest divergences differ severalfold between rounds, with the slice and the model, but little
+Honest divergences differ severalfold between rounds, with the slice and the model, but less
 within one. Only a comparison on the same slice shows poison of the size of an honest update.
 """
 
 from collections.abc import Iterable
-from math import isqrt
 
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundBody, RoundOpening
@@ -13,7 +12,10 @@ from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline, Scori
 from hearthline.protocol.scoring.reference import Sample, summarize_samples
 from hearthline.protocol.scoring.rules import choose_excess_limit, compute_excess_error
 
-_DIVERGENCE_MARGIN = LOSS_SCALE // 50  # a fifth of the harm that must lose its weight
+# The tightest measured limit that admits 99.5% of honest updates, even with one reference update
+# (journal/baseline-limits.md).
+_MAX_DIVERGENCE_PERCENT = 175
+_DIVERGENCE_MARGIN = LOSS_SCALE // 20
 
 
 def compute_baseline(
@@ -28,10 +30,7 @@ def compute_baseline(
     if not samples:
         return None
     typical = summarize_samples(opening.reference, samples)
-    # About one standard deviation of honest updates: a quarter on 42 tokens.
-    slice_tokens = rules.slice_sequence_count * rules.slice_length
-    deviation = 3 * typical.divergence // (2 * isqrt(slice_tokens))
-    max_divergence = typical.divergence + deviation + _DIVERGENCE_MARGIN
+    max_divergence = typical.divergence * _MAX_DIVERGENCE_PERCENT // 100 + _DIVERGENCE_MARGIN
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
     if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
         return Baseline(max_divergence)
