@@ -48,10 +48,15 @@ at a load average of 35 to 200. The corpus is C headers, except in the first run
 | e1dda1e | 41 | real | isolation, one-way partitions in both directions, silent power loss of two hosts, power loss of all | 6 | 40,640 | 388 | 1 copy |
 | e1dda1e | 42 | real, 40 MB | the same, at other phases | 2 | 23,780 | 13 | 1 late upload |
 | e1dda1e | 43 | real | crash of a host, two wiped hosts twice, pauses of three and five | 5 | 32,948 | 417 | 2 copies |
+| 4a94101 | 32 | virtual | 10, with two power losses of all | 10 | 39,623 | 437 | 2 late uploads |
 
 No finished run lost an acknowledged commit, reveal or reward, accepted a late or mismatched reveal, or
 vested pay without training. No arrival stamp preceded its last byte, feeds were equal across failovers,
 and every model was recomputed exactly.
+
+The last run's two late uploads coincide with a stall of the client on the overloaded machine: retries that
+were due after 0.7 s started 11 s apart. Its last two rounds had almost no commits. The preview's fix has a
+test, but no run with 40 MB updates has followed it.
 
 The real runs were planned for 8, 3 and 8 rounds, and shortened to fit ten minutes. Rounds were final 7 to
 29 s after the deadline. After the power loss of all hosts, that took 72 s, and 154 s with 40 MB updates
