@@ -16,7 +16,7 @@ substituted alphabets. "Poison" is the share of updates with over 0.1 nats of ha
 | Version 2 | 63%, 65% | 0 |
 | 1.5 x the moving reference | 14%, 17% | 5-6% |
 | 1.39 x this round's reference updates + 0.03 nats | 4.6%, 6.6% | 1-2% |
-| **1.25 x the same + 0.02 nats** | 2.7%, 3.6% | 7% |
+| 1.25 x the same + 0.02 nats | 2.7%, 3.6% | 7% |
 | The same, on divergence minus gain | 2.9%, 3.2% | 7% |
 
 No limit that stops this poison spares 99.5% of honest updates, so it takes only their weight. Credit is unchanged, and audits
@@ -33,9 +33,29 @@ already take a poisoner's pay. The weight becomes 1, not 0, so that "paid" and "
 |---|---|---|---|---|---|
 | 0.2.0 | 1.901 | 1.934 | 1.911 | 1.947 | 1.903 |
 | The looser limit | 1.904 | 1.939 | | | |
-| **The tighter limit** | 1.916 | 1.941 | 1.927 | 1.956 | 1.905 |
+| The tighter limit | 1.916 | 1.941 | 1.927 | 1.956 | 1.905 |
 
 That is 0.010 nats on average, or 1.2% of the fall. I had guessed 0.003.
+
+### The final limit
+
+The black-box check found weight 1 on 29 of 257 honest updates, with 32-row shards of C headers. Twice, that was 6 of a round's 7. The tighter limit
+had ignored the variation between shards and the error of a median of two. The two goals conflict, and honest updates take priority.
+
+Each round below had 16 honest updates, from which the references were drawn 100 times. Honest cells give the percentage beyond the limit,
+with one and with three references. Poison cells are for three, over 153 and 98 harmful updates.
+
+| Factor, plus nats | C headers | Perl | Python | New seed: C headers | Novels | Three languages | Poison: novels | Three languages |
+|---|---|---|---|---|---|---|---|---|
+| 1.25, 0.02 | 11; 8.3 | 7.5; 6.2 | 11; 8.5 | 12; 8.7 | 7.2; 5.5 | 4.3; 2.4 | 2% | 10% |
+| 1.25, 0.05 | 3.7; 2.5 | 1.3; 0.9 | 3.1; 2.2 | 4.8; 3.5 | 1.8; 1.3 | 1.8; 0.8 | 4% | 17% |
+| 1.5, 0.05 | 1.1; 0.5 | 0.2; 0.1 | 0.9; 0.3 | 1.5; 1.0 | 0.4; 0.3 | 0.5; 0.1 | 8% | 21% |
+| **1.75, 0.05** | 0.24; 0.09 | 0.03; 0 | 0.21; 0.02 | 0.44; 0.17 | 0.10; 0.01 | 0.03; 0 | 13% | 24% |
+| 2, 0.05 | 0.12; 0.03 | 0; 0 | 0.07; 0 | 0.15; 0.04 | 0; 0 | 0; 0 | 22% | 29% |
+| 1.5 x the larger of this and the moving reference, 0.02 | 0.7; 0.4 | 0; 0 | 1.0; 0.7 | 0.7; 0.7 | 1.3; 1.3 | 0; 0 | 23% | 43% |
+
+The choice used the first three columns and six rounds of the novels. In ten of the check's own rounds, 1 of 56 honest updates is still beyond it, instead of 10.
+**Poison thus misses the goal of 5%.** Learning was not measured again. All weights below were measured with the earlier limits.
 
 ## Copies
 

@@ -19,7 +19,7 @@ that is fixed before the second reveal stays, so the values are merged at most o
 
 The rule applies only while the round's rules have no shard test. With one, the test rejects the copy, and the original keeps its weight.
 
-`scoring_study attackers --behaviors clone --by-variant`, rounds 1-10, seeds 911 and 912. Cells give the updates with a pending reward,
+`scoring_study attackers --behaviors clone --by-variant`, rounds 1-10, seeds 911 and 912, with a divergence limit of 1.25 times the baseline. Cells give the updates with a pending reward,
 and those with over a tenth of the honest weight.
 
 | Corpus | Honest, of 130 | Exact, of 40 | Rescaled, of 40 | Cosine 0.97, of 40 |
@@ -27,7 +27,7 @@ and those with over a tenth of the honest weight.
 | Substituted alphabets | 130; 119 | 12; 0 | 12; 10 | 12; 8 |
 | Three languages | 130; 117 | 17; 0 | 17; 9 | 16; 10 |
 
-No copy passed its replay. Of the 24 unweighted honest updates, 18 are the copied originals.
+With seed 608 and 16 rounds, 48 of 192 exact copies had a pending reward, and none was weighted. No copy passed its replay. Of the 24 unweighted honest updates, 18 are the copied originals.
 
 **Near-copies still get weight:** 37 of 160, including all 32 of rounds 1 and 2. Earlier seeds gave 8 of 240 for all three kinds, so that figure
 was optimistic. Calibration chose learning rates of 0.0004 and 0.0005 here, against 0.0025 and 0.0012 on the same corpora.
