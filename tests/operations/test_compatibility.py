@@ -140,26 +140,33 @@ def test_pool_stopped_in_mid_round_is_left_for_its_own_release(tmp_path):
                 assert database.execute(query).fetchall() == original.execute(query).fetchall()
 
 
-def test_stored_version_2_pool_verifies_and_vests_its_pending_pay(tmp_path):
-    pool = PoolDirectory(extract_fixture("pool-0.2.0", tmp_path) / "pool")
+def upgrade_version_2(pool, url):
+    status, balances = invoke_json("status", url)["status"], invoke_json("balances", url)
+    with pytest.raises(HearthlineError, match="pool upgrade"):
+        invoke_json("pool", "resume", pool.path)
+    changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
+    names = {change["name"].rpartition(".")[2] for change in changes}
+    assert names == {"max_rounds", "evaluation_budget", "audit_tolerance"}
+    assert invoke_json("pool", "apply", pool.path) == []
+    upgraded_status = invoke_json("status", url)["status"]
+    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (2, 3)
+    assert status["pending_amount"] > 0
+    for name in ("model", "spent_amount", "pending_amount", "remaining_round_count"):
+        assert upgraded_status[name] == status[name]
+    assert invoke_json("balances", url) == balances
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
+    pool = PoolDirectory(extract_fixture(f"pool-{release}", tmp_path) / "pool")
     with LocalPool(pool) as nodes:
         start_servers(nodes)
         url, stored_path = nodes.urls[0], pool.path / "settlements" / "settlement-0001.json"
         exported = invoke_command("settlement", url, "--number=1", "--json").stdout_bytes
         assert exported == stored_path.read_bytes()
-        status, balances = invoke_json("status", url)["status"], invoke_json("balances", url)
-        with pytest.raises(HearthlineError, match="pool upgrade"):
-            invoke_json("pool", "resume", pool.path)
-        changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
-        names = {change["name"].rpartition(".")[2] for change in changes}
-        assert names == {"max_rounds", "evaluation_budget", "audit_tolerance"}
-        assert invoke_json("pool", "apply", pool.path) == []
-        upgraded_status, last_round = invoke_json("status", url)["status"], status["round_number"]
-        assert (status["protocol_version"], upgraded_status["protocol_version"]) == (2, 3)
-        assert status["pending_amount"] > 0
-        for name in ("model", "spent_amount", "pending_amount", "remaining_round_count"):
-            assert upgraded_status[name] == status[name]
-        assert invoke_json("balances", url) == balances
+        if release == "0.2.0":
+            upgrade_version_2(pool, url)
+        last_round = invoke_json("status", url)["status"]["round_number"]
         for name in pool.list_node_names("validator"):
             nodes.start_validator(name)
         for name in pool.list_node_names("reference"):

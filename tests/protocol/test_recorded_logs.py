@@ -4,7 +4,7 @@ import pytest
 
 from devtools.recorded_logs import SCENARIOS, read_log, replay_log
 
-pytestmark = pytest.mark.parametrize("version", [2])
+pytestmark = pytest.mark.parametrize("version", [2, 3])
 
 
 @pytest.mark.parametrize("name", SCENARIOS)
