@@ -151,7 +151,7 @@ def test_unrevealed_commitments_leave_each_member_a_row_of_the_first_reveals(rev
     run_until(pool, lambda: pool.machine.committees.is_scored)
     events = list_events(pool, tasks.UpdateRevealed)
     rules = finish_round(pool).body.challenge.rules
-    assert rules.row_check_percent < 26 and 10 < rules.whole_row_reveal_count < 100
+    assert rules.row_check_percent == 22 and 10 < rules.whole_row_reveal_count < 100
     expected_count = min(len(events), 7 * rules.whole_row_reveal_count)
     assert sum(event.has_whole_row for _, event in events) == expected_count > 0
 

@@ -127,15 +127,25 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
     for commit_count in np.geomspace(1, capacity, 40).round().astype(int).tolist():
         plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
         assert plan.slice_sequence_count * plan.slice_length >= min(24, length)
-        assert plan.row_check_percent >= 15
+        assert plan.row_check_percent >= 22
         budget = (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count
         # Only whole rows and added uniform checks exceed the budget.
-        assert plan.tokens_per_validator <= budget * (2.05 if plan.whole_row_reveal_count else 1)
+        assert plan.tokens_per_validator <= budget * (1.95 if plan.whole_row_reveal_count else 1)
         if plan.row_check_percent >= 100:
             flooded = plan_evidence(spec, PARAMETERS, validator_count, capacity)
             assert (
                 flooded.row_check_percent >= 100 or flooded.whole_row_reveal_count >= commit_count
             )
+
+
+@pytest.mark.parametrize(("length", "batch_size"), [(64, 64), (128, 64), (128, 16)])
+@pytest.mark.parametrize("validator_count", [4, 12, 400])
+def test_evidence_for_50_workers_per_validator_needs_at_most_49_evaluations(
+    length, batch_size, validator_count
+):
+    spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
+    plan = plan_evidence(spec, PARAMETERS, validator_count, 50 * validator_count)
+    assert plan.tokens_per_validator <= 49 * spec.batch_token_count
 
 
 @pytest.mark.parametrize("length", [64, 128])
