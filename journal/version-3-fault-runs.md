@@ -30,6 +30,39 @@ later were accepted, which starvation does not explain. A trace of each upload s
 The runs used to count refusals of early reveals and then delete the logs. Such a refusal now fails the run, unless a
 majority of the coordinators or more than one storage node had a fault.
 
+## A hundred runs with two cores each
+
+Seeds 9000-9099 ran at c4bd3a3, two at a time on each of 25 idle four-core machines. None violated a safety property.
+Four failed a progress check, all in round 1, and **are not fixed**. Latencies are those of that round's first five
+honest reveals. Each seed was rerun once on 32 shared cores, with the same scenario and checks.
+
+| Seed | Failure | Evidence | Rerun |
+|---|---|---|---|
+| 9031 | `empty_round` | All storage nodes lost power 1.0-1.3 s after send-by. They had logged no reveal in the 2.3 s since the first began. | Passed: 12 accepted, 0.5-0.8 s |
+| 9070 | `empty_round` | Three nodes crashed and the fourth's disk filled, within 0.4 s after the deadline. They had logged no reveal in 2.7 s. | Passed: 7 accepted |
+| 9050 | `early_reveal_refused`, once | Latencies were 5-13 s. The reveal began 0.1 s before send-by, and a node crashed 0.1 s after the deadline. | Passed: 29 accepted |
+| 9061 | `early_reveal_refused`, once | Latencies were 10-16 s. A node crashed 2.7 s after the reveal began. The round has a `no_write_quorum` extension although no other storage node had a fault. | Passed: 29 accepted, 0.6-1.0 s |
+
+The history does not record a reveal's node, so it is an inference that the crashed node held the refused reveal.
+
+**Cause: too little CPU.** A run uses 7-8 cores at the start of the reveal window, of which validators take 3-5, since
+they now compute row gradients then. The manual still asked for two. In the fourth round, which has no fault, 71 of the
+100 runs accepted fewer than 33 updates (median 24.5). Only 7,816 of 12,000 honest reveals were attempted, so the runs
+that passed also tested less than planned. Of 1,422 begun by send-by, 16 were refused. Pinned to two shared cores, 9031
+and 9070 failed again in the same way, and 9061 passed with latencies of 8-12 s.
+
+**The limit is real.** Send-by protects a reveal only if a node logs it, or another receives it, before its node crashes.
+These runs have a margin of 1.5 s instead of the default 5 s, and every node was slower than that.
+
+| Option | Why not |
+|---|---|
+| Move the deadline for an outage after send-by | Whoever can stall storage could reopen the window for late reveals. |
+| Fsync each arrival time, and log it after a restart | A second durable state on every reveal's path. It does not cover a lost disk, as in 9061. |
+| Lower the validators' priority in the harness, or exempt slow rounds | That changes the run or the check in order to pass. |
+
+**Wrong guess:** that warming connections made round 1 fail. On two cores without any warm-up, 9031 still had an empty
+round, and 9070 accepted one update.
+
 ## The losing candidate model
 
 A node stored both candidates as permanent blobs, and remembered in memory which to delete. A restart at finality,
