@@ -1,6 +1,7 @@
 """Keeps a round's large buffers: in memory up to a limit, and the rest in a temporary file."""
 
 import asyncio
+import gc
 import mmap
 import tempfile
 import threading
@@ -37,6 +38,8 @@ class BufferStore:
 
         Writing to them now keeps page faults, which are slow in virtual machines, out of the burst.
         """
+        # A finished round's tasks form reference cycles, and any slice keeps its whole reservation.
+        gc.collect()
         size = min(size, MEMORY_LIMIT - self._memory_size)
         self._memory_size += size
         self._reserved = (await asyncio.to_thread(np.ones, size, np.uint8)).data
