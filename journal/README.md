@@ -18,9 +18,9 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [The independent check of protocol version 3](independent-check-3.md)
 - [Inputs and environments that differ from the fixtures](operator-inputs.md)
 - [Pay for partial shards](partial-shards.md)
+- [Version 3 under peak load](peak-load-3.md)
 - [The coordinators' share of the last seconds](pipelined-appends.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
-- [The tail of scoring after the deadline](scoring-tail.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
 - [Overlapping exports of ranges](range-exports.md)
 - [From the last reveal to the stored model](range-sums.md)
@@ -29,11 +29,13 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [What a restore spends](restore-budget.md)
 - [Drawing rows without the update's gain](row-draw.md)
 - [Scoring before the reveal](scoring-before-reveal.md)
+- [The tail of scoring after the deadline](scoring-tail.md)
 - [The seal and a silent storage node](silent-storage-nodes.md)
 - [Streams instead of hedged requests](streams.md)
 - [The order of a storage node's transfers](transfer-queue.md)
 - [Joining etcd when a member's name does not resolve](unresolvable-peers.md)
 - [Stake only for exact values](unstable-values.md)
+- [Version 3 under random faults](version-3-fault-runs.md)
 - [An independent review of version 3](version-3-review.md)
 - [Row checks that unrevealed commitments cannot thin](whole-row-checks.md)
 

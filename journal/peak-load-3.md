@@ -1,0 +1,70 @@
+# Version 3 under peak load
+
+All runs used TLS, two sites 80 ms apart, and 4 MiB as the default of `tcp_rmem` and `tcp_wmem`, also for 0.2.0.
+`docs/performance.md` has the method and the final figures, which are from c4bd3a3. The only later change to the
+product frees a validator's buffers earlier. Times are seconds after the deadline.
+
+## Every run
+
+| Commit | Run | Client | Refused | What it showed |
+|---|---|---|---|---|
+| 93f4bf7 | tenth, crash | 16.3 | 3 | Scored at 11.9. It ran beside the next one, on other machines. |
+| d7c8c73 | tenth, crash | 4.6 | 0 | Streams, homes, copysets, precomputed rows and range sums together. |
+| 65dbd09 | `coordinator_load`, full size, crash | 6.5 | 0 | No new connection, but loops at 71-84%. |
+| 2acd95c | 40 MB, crash | 44.6 | 48 | Concurrent copies all ended late; sums waited for audits (inferred). |
+| 9b2c0d2 | full, crash | 10.1 | 8 | Sealed at 4.3, scored at 6.4. |
+| e213494 | tenth, 1,500-byte packets, crash | 17.9 | 128 | The tunnels carried about 60 MB/s of the 86 needed. |
+| c4bd3a3 | tenth, three rounds | 3.6, 4.3, 3.7 | 0 | The step vote is the longest stage: 1.1-1.7 s. |
+| c4bd3a3 | tenth, 2 s evaluations, crash | 4.3 | 0 | |
+| c4bd3a3 | tenth, silent power loss | 10.8 | 8 | The step was chosen at 3.6; the seal waited for the silent node. |
+| c4bd3a3 | full, three rounds | 8.1, 8.4, 7.2 | 3, 1, 3 | Below. |
+| c4bd3a3 | 40 MB, crash | 32.9 | 25 | Sealed at 8.7, scored at 17.3, leaves summed at 24.8. |
+
+The parts landed within minutes of each other, so real machines never measured one by itself. Their own journal
+files have local and simulated comparisons. The rehearsal never ran at full size on 0.2.0. Two rehearsals were lost to
+its own faults, ports in the ephemeral range and malformed commits, which a small local run would have shown.
+
+The harness changed too. The storm scenarios declare their 300 MB/s links, because the default 100 MB/s paced the
+workers' means. The 206 supervisors now follow the status at storage nodes; their polls were 7-10% of the coordinators'
+loops. The large scenario has the 68 storage nodes that `plan` asks for instead of 63, and declares 1,600 ms per evaluation
+instead of 4,000, since its validators measure at most 1,330.
+
+## Where the full-size rounds spend their time
+
+| Stage | Round 1 | Round 2, crash | Round 3 |
+|---|---|---|---|
+| First wave after the deadline closed | 0.6 | 1.2 | 0.5 |
+| Sealed | 3.5 | 3.5 | 2.8 |
+| Scored | 3.9 | 5.4 | 3.4 |
+| Ranges summed | 5.9 | 5.7 | 4.8 |
+| Mean logged | 6.5 | 6.1 | 5.1 |
+| Step chosen, final | 7.2 | 7.4 | 5.9 |
+| Slowest probe | 8.1 | 8.4 | 7.2 |
+
+I had expected the crash to set the seal. It does not: the seal is as late without it. The shared machines average
+78% CPU at the deadline and the busiest are saturated, so a few storage nodes probably drain late.
+All seven refused reveals began 1.0-1.1 s before the deadline.
+
+Replaying round 2's log gave each task's times:
+
+- From 1.9 to 4.3 s, the log advanced only every 0.3-0.6 s, against 30 ms afterwards. In that span the coordinators apply
+  the reports and sums of two waves of 457 leaves each. Every dependent step then costs half a second.
+- The last reveals, of two storage nodes, were logged at 2.4-3.0 s, and held the seal.
+- One leaf of the wave that closed before the deadline ended the scoring. It drew two backups only at 4.3 s, and they answered by 5.4.
+  All other leaves had locked by 4.9.
+- The first step votes came 0.7 s after the mean, and the majorities 0.3-0.6 s later.
+
+In rounds 1 and 3, range sums took 2.0 and 1.2 s after the last leaf sum, against 0.35 s in round 2. I did not find why.
+That gap and the coordinators' loops are the next things to fix; either might reach 7 s.
+
+## Memory
+
+Validators peaked at 1.8 GB after one round, and after three at 2.9 GB in the median and 4.0 GB at most. I guessed
+that every finished round stayed alive. Locally, only 1 of 15 did, in a reference cycle that held its whole
+reservation; a collection now precedes the next one. The rest did not grow from the second to the third round, and is
+probably the allocator's. `plan` does not include it.
+
+## Attackers
+
+The checker flagged two `buried-poison` updates with a pending reward: one of 1,097 poisoners at full size, and one in the
+power-loss run. Six of 1,560 forgers got one too. No run lasted until their audits.
