@@ -69,3 +69,8 @@ and two more faults in the same round. Validators shared cores with the servers,
 - The client overloaded itself three times. Its training thread starved its event loop, 80 payout addresses
   at two per second cost it a round, and fixed timeouts caused a storm of TLS handshakes, which ended one run.
 - The two false violations were declarations that the stalled client first read after their round was final.
+
+## Repeat after the fixes
+
+At 62b7e6a, `--virtual-hosts --schedule deadlines --round-count 14 --seed 43` found no violation in 63,742 requests. The runs
+on real machines and with 40 MB updates were not repeated.

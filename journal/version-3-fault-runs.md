@@ -81,3 +81,8 @@ If a restore skipped the round, all its candidates stay, since one may have been
 - A node that cannot make three copies within about a second of refusals gives up a timely reveal. If two of four nodes
   fail after send-by, such reveals are late although the seal waits for a write quorum.
 - The window for commits has no rule for a margin below `storage_timeout_ms`, which takes a window under 6 s.
+
+## Further seeds
+
+Seeds 9100 onward ran at 62b7e6a, three at a time on 24 cores beside other checks. All 30 that finished passed. With the 100 above, that
+is 130 of the intended 200.
