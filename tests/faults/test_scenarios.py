@@ -18,7 +18,12 @@ from hearthline.bench.events import FaultInjected
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
-PEAK = ("reveal_deadline", -0.3)
+# A pool uses 8 cores in its reveal window. With fewer, the window grows, so that each core has the
+# same load and some reveals are logged before the peak's faults.
+WINDOW_FACTOR = max(
+    1, 8 / (len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count())
+)
+PEAK = ("reveal_deadline", -0.3 * WINDOW_FACTOR)
 requires_virtual_hosts = pytest.mark.skipif(
     sys.platform != "linux" or os.geteuid() != 0, reason="virtual hosts need root on Linux"
 )
@@ -28,6 +33,7 @@ def check_fault_groups(directory, coordinator_count, *fault_groups):
     faults = [fault for fault_group in fault_groups for fault in schedule_fault_group(*fault_group)]
     # The commit window follows the measured training time, so slow machines commit too.
     scenario = replace(build_fault_scenario(faults, coordinator_count), commit_window_s=None)
+    scenario = replace(scenario, reveal_window_s=scenario.reveal_window_s * WINDOW_FACTOR)
     report = run_benchmark(scenario, work_directory=directory)
     assert report["violations"] == []
     history = read_history([directory / "output"])
