@@ -1,11 +1,13 @@
 """The event loop of coordinators and storage nodes."""
 
 import asyncio
-from functools import partial
 from typing import Any
 
 import aiofastnet
 import uvloop
+
+# Eight records, half of the default: every connection keeps this buffer, also an unread one.
+_TLS_SEND_BUFFER_SIZE = 8 * (2**14 + 64)
 
 
 def create_server_loop() -> asyncio.AbstractEventLoop:
@@ -15,9 +17,13 @@ def create_server_loop() -> asyncio.AbstractEventLoop:
         if "transport" not in context:  # any client can make its own connection fail
             loop.default_exception_handler(context)
 
+    async def accept_socket(*arguments: Any, **options: Any) -> Any:
+        if options.get("ssl"):
+            options["ssl_outgoing_bio_size"] = _TLS_SEND_BUFFER_SIZE
+        return await aiofastnet.connect_accepted_socket(loop, *arguments, **options)
+
     loop = aiofastnet.loop_factory(uvloop.new_event_loop)()
     # aiofastnet replaces every other method that creates a transport.
-    accept_socket = partial(aiofastnet.connect_accepted_socket, loop)
     loop.connect_accepted_socket = accept_socket  # type: ignore[method-assign]
     loop.set_exception_handler(log_unexpected_error)
     return loop
