@@ -3,7 +3,8 @@
 All runs used TLS, two sites 80 ms apart, and 4 MiB as the default of `tcp_rmem` and `tcp_wmem`, also for 0.2.0.
 `docs/performance.md` has the method and the final figures, which are from c4bd3a3. Two later changes to the
 product save memory: a validator frees its buffers earlier, and a server's TLS send buffer is half as large. With the latter, an unread
-response holds 341-388 kB instead of 492-540 (eight runs each); halving the chunk size had made almost no difference. Times are seconds after the deadline.
+response holds 341-388 kB instead of 492-540 (eight runs each); halving the chunk size had made almost no difference.
+A reveal costs storage 59-62 CPU ms with it and 62-64 without, in three alternating runs. Times are seconds after the deadline.
 
 ## Every run
 

@@ -75,3 +75,5 @@ These are judgments from reading the code. None of the removals was built or tim
 Version 3 added streams, homes, copysets, precomputed row checks, range sums, reviews and refunds,
 and had to keep the HTTP API and the rules that they replace. Reaching 40,000 lines means dropping
 features: even without `bench` and `compat`, 42,400 would remain. No file exceeds 450 lines.
+
+The fixes and speed work that followed brought release 0.3.0 to 49,744 lines and 125 durations.
