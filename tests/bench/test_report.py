@@ -149,3 +149,18 @@ def test_unfinished_round_has_its_timeline_connections_and_loop_load():
     assert summary["client_timeline_ms"] == {"score": 700}
     assert summary["new_connections"] == {"coordinator": {"public": 30}}
     assert summary["max_loop_percent"] == {"coordinator-1": 46, "storage": 0}
+
+
+def test_delivery_lists_the_slowest_home_first_and_keeps_probes_out_of_the_percentiles():
+    history = build_valid_history()
+    fetches = [
+        events.RoundFetch(1, 0, "fast", "fast", -900, 1000, 1500, 1600, False, worker_index=0),
+        events.RoundFetch(1, 0, "slow", "fast", -900, 4000, 4100, 6000, True, worker_index=1),
+        events.RoundFetch(1, 1, "slow", "slow", -900, 3000, 3100, 3200, False, worker_index=2),
+        events.RoundFetch(1, 1, "fast", "fast", -900, 8000, 8100, 9000, False),
+    ]
+    summary = build_report(History(history.plan, history.events + fetches))["rounds"][0]
+    assert (summary["deadline_to_mean_s"]["max"], summary["deadline_to_model_s"]["p50"]) == (4, 3.2)
+    homes, (probe,) = summary["delivery"]["slowest_homes"], summary["delivery"]["probes"]
+    assert (list(homes), probe["model_ms"]) == (["slow", "fast"], 9000)
+    assert [homes["slow"][f"{name}_count"] for name in ("key", "moved", "download")] == [2, 1, 1]

@@ -105,7 +105,7 @@ class FinalRound(_Event, frozen=True):
 
 
 class StageSeen(_Event, frozen=True):
-    """A probe first saw `stage` of an open round `elapsed_ms` after the published deadline."""
+    """A probe or a load generator first saw `stage` `elapsed_ms` after the published deadline."""
 
     round_number: int
     stage: str
@@ -113,12 +113,20 @@ class StageSeen(_Event, frozen=True):
 
 
 class RoundFetch(_Event, frozen=True):
-    """Time from the reveal deadline until one key held its result, the model and the opening."""
+    """One client's requests at the end of a round. Times count from the published deadline."""
 
     round_number: int
+    machine_index: int
+    first_home: str
+    last_home: str
+    start_ms: int  # its reveal had been answered
+    mean_ms: int | None
     result_ms: int
     model_ms: int | None
-    opening_ms: int | None
+    is_model_downloaded: bool  # instead of computed from the mean
+    opening_ms: int | None = None  # of the next round
+    worker_index: int | None = None  # None for a probe
+    behavior: str = ""
 
 
 class ReadLatency(_Event, frozen=True):

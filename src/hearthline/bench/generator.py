@@ -13,6 +13,7 @@ import aiohttp
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.bench.delivery import record_stages
 from hearthline.bench.events import NOT_TRAINED, HeaderRead
 from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
@@ -162,6 +163,7 @@ class LoadGenerator:
             header_reads.add(await worker.fetch_round(opening, models))
 
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(record_stages(self._watcher, self._recorder, opening))
             victim = None
             while not self._watcher.has_reached(round_number, Phase.REVEAL) and (
                 submission := await asyncio.to_thread(next, submissions, None)

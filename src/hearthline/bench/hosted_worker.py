@@ -8,6 +8,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from hearthline.bench.delivery import fetch_final_round
 from hearthline.bench.events import (
     ACKNOWLEDGED,
     UNANSWERED,
@@ -15,7 +16,6 @@ from hearthline.bench.events import (
     CommitAttempt,
     HeaderRead,
     RevealAttempt,
-    RoundFetch,
 )
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
@@ -35,7 +35,6 @@ from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import (
     Phase,
-    RoundHeader,
     RoundOpening,
     compute_header_digest,
 )
@@ -153,21 +152,23 @@ class HostedWorker:
 
     async def fetch_round(self, opening: RoundOpening, models: ModelFollower | None) -> HeaderRead:
         """At finality, fetch the result, the next opening and, with `models`, the model."""
-        if models is not None:
-            await models.wait_for_mean(opening)
-        statement = await self.home.wait_for_statement(opening.round_number, self.key)
+        statement, fetch = await fetch_final_round(
+            self._watcher, self._context.machine_index, self.home, models, opening, self.key
+        )
         header = statement.header
         assert header is not None
-        result_ms = self._watcher.measure_since_deadline_ms(opening)
-        model_ms = await self._fetch_model(models, opening, header) if models else None
-        durations_ms = (model_ms, await self._fetch_next_opening(opening))
+        opening_ms = await self._fetch_next_opening(opening)
         for key in self._previous_keys:
             transfers = (await self.home.wait_for_statement(header.round_number, key)).transfers
             statement = msgspec.structs.replace(
                 statement, transfers=statement.transfers + transfers
             )
         self._recorder.record_event(summarize_statement(header.round_number, self.index, statement))
-        self._recorder.record_event(RoundFetch(header.round_number, result_ms, *durations_ms))
+        self._recorder.record_event(
+            msgspec.structs.replace(
+                fetch, opening_ms=opening_ms, worker_index=self.index, behavior=self.behavior
+            )
+        )
         source = f"a worker on machine {self._context.machine_index}"
         digest = shorten_digest(compute_header_digest(header))
         return HeaderRead(source, header.round_number, digest)
@@ -179,12 +180,6 @@ class HostedWorker:
         vested = sum(account.vested for account in accounts)
         pending = sum(account.pending for account in accounts)
         self._recorder.record_event(BalanceRead(self.index, vested, pending))
-
-    async def _fetch_model(
-        self, models: ModelFollower, opening: RoundOpening, header: RoundHeader
-    ) -> int:
-        await models.fetch_adapter(header.model, header.step)
-        return self._watcher.measure_since_deadline_ms(opening)
 
     async def _fetch_next_opening(self, opening: RoundOpening) -> int | None:
         if opening.round_number == self._context.plan.scenario.rounds:

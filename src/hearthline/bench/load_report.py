@@ -1,7 +1,7 @@
 """The parts of the report that describe the load of machines and servers."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from statistics import fmean
 from typing import Any
 
@@ -12,6 +12,15 @@ from hearthline.bench.history import History
 from hearthline.bench.timing import LOOP_WINDOW_MS, PEAK_OFFSET_S
 
 Report = dict[str, Any]
+
+
+def compute_percentiles_s(durations_ms: Iterable[int | None]) -> dict[str, float | None]:
+    """Return the percentiles of those `durations_ms` that are set, in seconds."""
+    values = [duration / 1000 for duration in durations_ms if duration is not None]
+    return {
+        name: float(np.percentile(values, percentile, method="inverted_cdf")) if values else None
+        for name, percentile in {"p50": 50, "p90": 90, "p99": 99, "max": 100}.items()
+    }
 
 
 def summarize_load(history: History, round_number: int) -> Report:

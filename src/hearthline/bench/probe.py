@@ -7,12 +7,12 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
+from hearthline.bench.delivery import fetch_final_round, record_stages
 from hearthline.bench.events import (
     BalanceRead,
     FinalRound,
     HeaderRead,
     ReadLatency,
-    StageSeen,
     StatusRead,
 )
 from hearthline.bench.history import Recorder, shorten_digest
@@ -29,7 +29,6 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import (
     Phase,
     RoundDiagnostics,
-    RoundOpening,
     Status,
     compute_header_digest,
 )
@@ -57,7 +56,7 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
         models = ModelFollower(home, context.pool.genesis.model)
         for round_number in range(1, context.plan.scenario.rounds + 1):
             recorder.record_event(
-                await _measure_finality(watcher, recorder, home, models, round_number)
+                await _measure_finality(context, watcher, recorder, home, models, round_number)
             )
             for index, key in enumerate(references):
                 statement = await watcher.coordinator.wait_for_statement(round_number, key)
@@ -71,6 +70,7 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
 
 
 async def _measure_finality(
+    context: MachineContext,
     watcher: PoolWatcher,
     recorder: Recorder,
     home: HomeClient,
@@ -82,37 +82,21 @@ async def _measure_finality(
     opening = await watcher.coordinator.get_opening(round_number)
     await home.choose_home()
     await models.fetch_adapter(opening.model)
-    stages = asyncio.create_task(_record_stages(watcher, recorder, opening))
+    stages = asyncio.create_task(record_stages(watcher, recorder, opening))
     await home.wait_for_commit_close(round_number)
-    await models.wait_for_mean(opening)
     key = opening.parameters.reference_workers[0]
-    header = (await home.wait_for_statement(round_number, key)).header
-    assert header is not None
-    await models.fetch_adapter(header.model, header.step)
-    elapsed_ms = watcher.measure_since_deadline_ms(opening)
+    statement, fetch = await fetch_final_round(
+        watcher, context.machine_index, home, models, opening, key
+    )
+    header, elapsed_ms = statement.header, fetch.model_ms
+    assert header is not None and elapsed_ms is not None
+    recorder.record_event(fetch)
     await stages
     rules = (await watcher.coordinator.get_challenge(round_number)).rules
     deadline_ms = opening.deadlines.reveal_deadline_ms
     summary = await watcher.coordinator.send_request(f"/v1/rounds/{round_number}/summary", _Summary)
     has_shard_test, timeline_ms = rules.min_excess is not None, summary.diagnostics.timeline_ms
     return FinalRound(header, deadline_ms, elapsed_ms, has_shard_test, timeline_ms)
-
-
-async def _record_stages(watcher: PoolWatcher, recorder: Recorder, opening: RoundOpening) -> None:
-    """Record each stage of the round until it is final, so that a stopped run has a timeline."""
-    number, seen_stages = opening.round_number, set[str]()
-
-    def record_new_stages() -> bool:
-        if watcher.has_reached(number, Phase.FINAL):
-            return True
-        outputs = [name for name in ("gradient", "mean", "recipe") if getattr(watcher.status, name)]
-        for stage in {watcher.status.phase.value, *outputs} - seen_stages:
-            seen_stages.add(stage)
-            elapsed_ms = watcher.measure_since_deadline_ms(opening)
-            recorder.record_event(StageSeen(number, stage, elapsed_ms))
-        return False
-
-    await watcher.wait_until(record_new_stages)
 
 
 @dataclass

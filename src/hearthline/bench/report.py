@@ -7,9 +7,9 @@ from itertools import chain
 from statistics import fmean
 
 import msgspec
-import numpy as np
 
 from hearthline.bench.checker import Violation, check_history
+from hearthline.bench.delivery_report import summarize_delivery
 from hearthline.bench.events import (
     ACKNOWLEDGED,
     CommitAttempt,
@@ -20,14 +20,18 @@ from hearthline.bench.events import (
     Recomputation,
     ResultRead,
     RevealAttempt,
-    RoundFetch,
     StageSeen,
     ValidatorOutcome,
     ValidatorUsage,
     Verification,
 )
 from hearthline.bench.history import History
-from hearthline.bench.load_report import Report, summarize_load, summarize_machines
+from hearthline.bench.load_report import (
+    Report,
+    compute_percentiles_s,
+    summarize_load,
+    summarize_machines,
+)
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import HONEST, UNPAID_LABELS
 from hearthline.protocol.records import Phase
@@ -86,21 +90,12 @@ def _find_warnings(summary: Report) -> Iterator[str]:
             )
 
 
-def _compute_percentiles_s(durations_ms: Iterable[int | None]) -> dict[str, float | None]:
-    values = [duration / 1000 for duration in durations_ms if duration is not None]
-    return {
-        name: float(np.percentile(values, percentile, method="inverted_cdf")) if values else None
-        for name, percentile in {"p50": 50, "p90": 90, "p99": 99, "max": 100}.items()
-    }
-
-
 def _summarize_round(history: History, final: FinalRound) -> Report:
     header = final.header
     number, deadline_ms = header.round_number, final.published_deadline_ms
     probes = [event for event in history.select_events(FinalRound) if event.header == header]
     elapsed_ms = sorted(probe.elapsed_ms for probe in probes)
     losses = dict(header.step_losses)
-    fetches = history.select_events(RoundFetch, number)
     verifications = history.select_events(Verification, number)
     recomputations = history.select_events(Recomputation, number)
     return {
@@ -124,9 +119,7 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         **_summarize_validators(history, number),
         "behaviors": _summarize_behaviors(history, number, _get_behavior_name),
         "labels": _summarize_behaviors(history, number, lambda commit: commit.label),
-        "deadline_to_result_s": _compute_percentiles_s(fetch.result_ms for fetch in fetches),
-        "deadline_to_model_s": _compute_percentiles_s(fetch.model_ms for fetch in fetches),
-        "deadline_to_next_round_s": _compute_percentiles_s(fetch.opening_ms for fetch in fetches),
+        **summarize_delivery(history, number),
         "status_reads": _summarize_status_reads(history.select_events(ReadLatency, number)),
         "verify_s": max((event.duration_s for event in verifications), default=None),
         "recomputed_update_count": sum(event.update_count for event in recomputations),
@@ -158,7 +151,7 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
         if reveal.worker_index in commits
     ]
     burst = [reveal for reveal in reveals if reveal.is_in_burst] or reveals
-    burst_latency = _compute_percentiles_s(reveal.latency_ms for reveal in burst)
+    burst_latency = compute_percentiles_s(reveal.latency_ms for reveal in burst)
     commit_outcomes = Counter(commit.outcome for commit in commits.values())
     reveal_outcomes = Counter(reveal.outcome for reveal in reveals)
     delivery_times_ms = _compute_delivery_times_ms(history, number)
@@ -174,7 +167,7 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
         "commit_outcomes": dict(commit_outcomes),
         "missed_commit_count": len(commits) - commit_outcomes[ACKNOWLEDGED],
         "unused_commit_window_s": (deadlines.commit_deadline_ms - last_ms) / 1000,
-        "commit_ack_s": _compute_percentiles_s(
+        "commit_ack_s": compute_percentiles_s(
             commit.latency_ms for commit in commits.values() if commit.outcome == ACKNOWLEDGED
         ),
         "reveal_outcomes": dict(reveal_outcomes),
@@ -182,8 +175,8 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
         "late_sent_reveal_count": late_sent_count,
         "reveal_ack_p99_s": burst_latency["p99"],
         "burst_reveal_ack_s": burst_latency,
-        "reveal_ack_s": _compute_percentiles_s(reveal.latency_ms for reveal in reveals),
-        "reveal_send_lag_s": _compute_percentiles_s(reveal.lag_ms for reveal in reveals),
+        "reveal_ack_s": compute_percentiles_s(reveal.latency_ms for reveal in reveals),
+        "reveal_send_lag_s": compute_percentiles_s(reveal.lag_ms for reveal in reveals),
     }
 
 

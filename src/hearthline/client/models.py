@@ -52,6 +52,7 @@ class ModelFollower:
         self, home: HomeClient, spec: ModelSpec, held_model: HeldModel | None = None
     ) -> None:
         self.held_model = held_model
+        self.download_count = 0  # of models that could not be computed
         self._home = home
         self._spec = spec
         self._inputs: _ModelInputs | None = None
@@ -91,6 +92,7 @@ class ModelFollower:
             held_model = _compute_model(self._spec, inputs, step)  # 4 ms per million values
         if held_model is None or held_model.digest != model.digest:
             _logger.debug("downloading model %s", model.digest)
+            self.download_count += 1
             data = memoryview(await self._home.fetch_relayed_blob(model))
             held_model = HeldModel(model.digest, decode_model(self._spec, data.toreadonly()))
         self.held_model = held_model
