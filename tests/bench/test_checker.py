@@ -2,8 +2,9 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.bench import events
-from hearthline.bench.checker import MAX_CLOCK_SKEW_MS, check_history
+from hearthline.bench.checker import check_history
 from hearthline.bench.history import History
+from hearthline.bench.timing import MAX_CLOCK_SKEW_MS
 from hearthline.protocol.records import Phase
 from tests.support.histories import REWARD, build_valid_history
 

@@ -119,7 +119,7 @@ async def test_worker_leaves_a_home_that_is_cut_off_from_the_coordinators(stack,
 
 async def test_poll_stays_open_at_its_home_during_an_outage(stack, monkeypatch):
     monkeypatch.setattr(home_transport, "HOME_TIMEOUT_S", 60)
-    monkeypatch.setattr(home_module, "OVERTIME_WAIT_MS", 1)
+    monkeypatch.setattr(home_module, "PUBLICATION_WAIT_MS", 1)
     coordinator = ScriptedCoordinator(1, is_connected=False)
     home = await connect_to_first_relay(stack, coordinator)
     poll = asyncio.create_task(home.get_status(after_version=1))

@@ -43,7 +43,7 @@ async def connect_to_faulty_node(fault, supports_range=True):
 
 @pytest.mark.parametrize("fault", ["stall", "disconnect"])
 async def test_interrupted_read_resumes_at_its_offset(fault, monkeypatch, tmp_path):
-    monkeypatch.setattr(storage_transport, "RESUME_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(storage_transport, "RESEND_TIMEOUT_S", 0.1)
     async with connect_to_faulty_node(fault) as client:
         assert await client.fetch_blob(BLOB) == DATA
         await client.download_blob(BLOB, tmp_path / "blob")

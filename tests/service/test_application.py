@@ -121,7 +121,7 @@ async def test_incomplete_bodies_share_a_memory_limit(port, monkeypatch):
 
 @pytest.mark.parametrize("data", [b"", b"GET /healthz HTTP/1.1\r\nHost:"])
 async def test_connection_without_a_complete_first_request_is_closed(monkeypatch, data):
-    monkeypatch.setattr("hearthline.service.application.KEEPALIVE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("hearthline.service.application.IDLE_CONNECTION_TIMEOUT_S", 0.5)
     async with serve_application(create_application("test"), "127.0.0.1:0") as port:
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         writer.write(data)
@@ -131,7 +131,7 @@ async def test_connection_without_a_complete_first_request_is_closed(monkeypatch
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_USER_TIMEOUT")
 async def test_client_that_stops_reading_is_disconnected_quietly(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(connections, "SEND_TIMEOUT_MS", 200)
+    monkeypatch.setattr(connections, "SILENCE_TIMEOUT_S", 0.2)
     with (tmp_path / "large").open("wb") as file:
         file.truncate(2**28)
     connection_task = asyncio.get_running_loop().create_future()

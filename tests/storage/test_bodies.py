@@ -9,12 +9,11 @@ import aiohttp
 import pytest
 
 from hearthline.protocol.errors import RefusedError
-from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 
 
 async def test_bytes_that_arrive_while_the_node_is_paused_are_not_a_timeout(monkeypatch):
-    monkeypatch.setattr(timing, "BODY_TIMEOUT_S", 0.01)
+    monkeypatch.setattr("hearthline.storage.bodies.REQUEST_TIMEOUT_S", 0.01)
     loop = asyncio.get_running_loop()
     reader = aiohttp.StreamReader(Mock(), 2**16, loop=loop)
     loop.call_soon(time.sleep, 0.05)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hearthline.local.storage import run_storage_process
 from hearthline.pool.files import write_to_store
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.storage import timing, transfers
+from hearthline.storage import transfers
 from tests.support.storage_cluster import run_cluster, run_proxied_cluster, wait_until
 
 
@@ -90,7 +90,7 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
 
 
 def run_storage_with_few_responses(pool, name):
-    transfers.MAX_ACTIVE_RESPONSES, timing.UNREAD_CHUNK_TIMEOUT_S = 8, 0.2
+    transfers.MAX_ACTIVE_RESPONSES, transfers.BODY_TIMEOUT_S = 8, 0.2
     run_storage_process(pool, name)
 
 

@@ -14,6 +14,7 @@ from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.protocol.parameters import Parameters
 
 SIZE = 100_000
 REVEAL = Signed(key="0" * 64, signature="0" * 128, body=Reveal(1, "0" * 64, SIZE, "0" * 64))
@@ -78,7 +79,7 @@ async def test_client_leaves_a_faulty_node(get_faulty_state):
 async def test_client_leaves_a_silent_node_within_a_short_margin(monkeypatch):
     # Scaled up, so that a busy machine does not matter: two unshortened intervals take 32 s.
     monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 16)
-    monkeypatch.setattr(timing, "FULL_RETRY_MARGIN_S", 80)
+    monkeypatch.setattr(timing, "DEFAULT_PARAMETERS", Parameters(failover_ms=80_000))
     names = await upload_to_two_nodes(lambda *_: None, lambda name, *_: name == "b", 0, 20)
     assert names == ["a", "b"]
 

@@ -14,7 +14,7 @@ from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 
 
 async def test_validator_logs_why_it_cannot_reach_the_pool(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(failover, "WARNING_INTERVAL_S", 0.2)
+    monkeypatch.setattr(failover, "REPORT_INTERVAL_S", 0.2)
     url = f"http://127.0.0.1:{find_free_ports(1)[0]}"
     validator = asyncio.create_task(run_validator([url], tmp_path))
     try:

@@ -29,11 +29,10 @@ from hearthline.bench.events import (
 from hearthline.bench.history import History, shorten_digest
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.tampering import TAMPERINGS
+from hearthline.bench.timing import MAX_CLOCK_SKEW_MS
 from hearthline.bench.watcher import compute_position
 from hearthline.bench.workers.behavior import HONEST, NOISE, UNPAID_LABELS
 from hearthline.protocol.records import Phase, compute_header_digest
-
-MAX_CLOCK_SKEW_MS = 500  # between machines; reads on one machine are ordered exactly
 
 
 class Violation(NamedTuple):

@@ -12,12 +12,7 @@ from typing import Literal
 import msgspec
 
 from hearthline.bench.plan import REFERENCE_COUNT, MachineContext
-from hearthline.bench.timing import (
-    COMMIT_MARGIN_MS,
-    COORDINATOR_LINGER_S,
-    NOTICE_INTERVAL_S,
-    POLL_INTERVAL_S,
-)
+from hearthline.bench.timing import COMMIT_MARGIN_MS, POLL_INTERVAL_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
@@ -33,6 +28,7 @@ from hearthline.protocol.entries import (
 from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
+from hearthline.timing import REPORT_INTERVAL_S, REQUEST_TIMEOUT_S
 
 Barrier = Literal["ready", "finished"]
 
@@ -61,12 +57,12 @@ class RunControl:
 
     async def wait_for_barrier(self, barrier: Barrier) -> list[int]:
         """Wait until every machine has reached `barrier`, and return their values."""
-        values, notice_time_s = [], time.monotonic() + NOTICE_INTERVAL_S
+        values, notice_time_s = [], time.monotonic() + REPORT_INTERVAL_S
         for index in range(len(self._plan.machines)):
             while (value := await self._read_barrier(barrier, index)) is None:
                 if time.monotonic() >= notice_time_s:
                     self._report_message(f"machine {index} is not {barrier}")
-                    notice_time_s += NOTICE_INTERVAL_S
+                    notice_time_s += REPORT_INTERVAL_S
                 await asyncio.sleep(POLL_INTERVAL_S)
             values.append(value)
         return values
@@ -75,7 +71,7 @@ class RunControl:
         """Wait until no machine needs this one's servers. Coordinators are the last to stop."""
         await self.wait_for_barrier("finished")
         if self._context.share.coordinators:
-            await asyncio.sleep(COORDINATOR_LINGER_S)
+            await asyncio.sleep(REQUEST_TIMEOUT_S)  # the other machines read the last barrier
 
     async def operate_pool(self, start_time_s: float) -> None:
         """Open round 1, replace the colluders for each later round, and stop after the last."""

@@ -14,11 +14,12 @@ from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms
-from hearthline.bench.timing import LEADER_LOOKUP_MARGIN_S, MAX_FAULT_OVERTIME_S
+from hearthline.bench.timing import MAX_CLOCK_SKEW_MS, MAX_FAULT_OVERTIME_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.pool.config import PoolConfig
 from hearthline.protocol.records import Phase
+from hearthline.timing import MIN_RETRY_DELAY_S, POLL_INTERVAL_S
 
 
 class _Health(msgspec.Struct):
@@ -28,7 +29,7 @@ class _Health(msgspec.Struct):
 async def fetch_leader_name(client: CoordinatorClient) -> str:
     """Return the name of the leading coordinator, once there is one."""
     while (name := (await client.send_request("/healthz", _Health)).writer) is None:
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(MIN_RETRY_DELAY_S)
     return name
 
 
@@ -106,7 +107,7 @@ class FaultInjector:
         plan = self._context.plan
         if plan.scenario.faults and len(plan.machines) == 1:
             while self._unfinished_count:
-                await asyncio.sleep(0.1)
+                await asyncio.sleep(POLL_INTERVAL_S)
             names = set(filter(self._nodes.is_running, self._nodes.names))
             await check_convergence(self._context, self._watcher.coordinator, names)
 
@@ -123,7 +124,8 @@ class FaultInjector:
         if prefix != LEADER or not self._context.share.coordinators:
             return fault.target
         is_deadline = fault.anchor.endswith("deadline")
-        offset_s = fault.offset_s - LEADER_LOOKUP_MARGIN_S if is_deadline else 0.0
+        # All machines name the leader before one of them kills it.
+        offset_s = fault.offset_s - MAX_CLOCK_SKEW_MS / 1000 if is_deadline else 0.0
         moment = (fault.round_number, fault.anchor, offset_s)
         await self._watcher.wait_for_anchor(*moment)
         if moment not in self._leader_lookups:

@@ -1,11 +1,9 @@
 """The durations of the harness, each with its reason."""
 
 POLL_INTERVAL_S = 0.5  # of barriers, repairs and starting processes, which no measurement includes
-NOTICE_INTERVAL_S = 15.0  # of messages that name the machine for which a barrier waits
-COORDINATOR_LINGER_S = 5.0  # in which the other machines read the last barrier
 COMMIT_MARGIN_MS = 3000  # of the commit window beyond training, for reservations and commits
 
-LEADER_LOOKUP_MARGIN_S = 0.5  # all machines name the leader before one of them kills it
+MAX_CLOCK_SKEW_MS = 500  # between machines; events on one machine are ordered exactly
 MAX_FAULT_OVERTIME_S = 300.0  # past the reveal deadline; ends a fault that blocks its round
 MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s
 DEADLINE_POLL_INTERVAL_S = 0.01  # so that a late reveal can follow the deadline closely

@@ -7,7 +7,6 @@ import typer
 
 from hearthline.cli.connections import query_pool
 from hearthline.cli.options import (
-    DEFAULT_TIMEOUT_S,
     DirectoryOption,
     JsonOption,
     KeyOption,
@@ -17,6 +16,7 @@ from hearthline.cli.options import (
     resolve_public_key,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.client.accounts import Statement
@@ -134,7 +134,7 @@ def _build_statement_command(
         key: KeyOption = None,
         directory: DirectoryOption = None,
         round_count: RoundsOption = 10,
-        timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+        timeout_s: TimeoutOption = REQUEST_TIMEOUT_S,
         as_json: JsonOption = False,
     ) -> None:
         from hearthline.client.accounts import fetch_statement
@@ -173,7 +173,7 @@ def set_payout_address(
     url: UrlArgument,
     address: Annotated[str, typer.Argument(metavar="ADDRESS", help="Where rewards are settled.")],
     directory: DirectoryOption = None,
-    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+    timeout_s: TimeoutOption = REQUEST_TIMEOUT_S,
     as_json: JsonOption = False,
 ) -> None:
     """Set the payout address of a key.

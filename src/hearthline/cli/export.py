@@ -15,7 +15,7 @@ from hearthline.cli.options import (
     UrlArgument,
 )
 from hearthline.cli.output import print_fields, print_json
-from hearthline.operations.timing import BULK_TIMEOUT_S
+from hearthline.timing import BULK_TIMEOUT_S
 
 
 def export_round(

@@ -13,7 +13,6 @@ from hearthline.protocol.errors import HearthlineError
 if TYPE_CHECKING:
     from nacl.signing import SigningKey
 
-DEFAULT_TIMEOUT_S = 10.0
 
 UrlArgument = Annotated[
     str, typer.Argument(metavar="URL", help="A coordinator's URL, or several separated by commas.")

@@ -8,7 +8,6 @@ import typer
 
 from hearthline.cli.connections import query_pool, run_as_operator, run_connected
 from hearthline.cli.options import (
-    DEFAULT_TIMEOUT_S,
     JsonOption,
     PoolArgument,
     PoolIdOption,
@@ -17,7 +16,7 @@ from hearthline.cli.options import (
     get_default_directory,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
-from hearthline.operations.timing import BULK_TIMEOUT_S
+from hearthline.timing import BULK_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.operations.connection import PoolClients
@@ -29,7 +28,7 @@ _EXPORTS_DIRECTORY = "exported-ranges"
 
 
 def show_balances(
-    url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
+    url: UrlArgument, timeout_s: TimeoutOption = REQUEST_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
     """List every key's pending, vested, forfeited and paid rewards."""
     balances = query_pool(url, timeout_s, lambda client: client.get_balances())

@@ -3,8 +3,9 @@
 from typing import TYPE_CHECKING, NamedTuple
 
 from hearthline.cli.connections import query_pool
-from hearthline.cli.options import DEFAULT_TIMEOUT_S, JsonOption, TimeoutOption, UrlArgument
+from hearthline.cli.options import JsonOption, TimeoutOption, UrlArgument
 from hearthline.cli.output import print_fields, print_json, print_note
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
@@ -147,7 +148,7 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
 
 
 def show_status(
-    url: UrlArgument, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S, as_json: JsonOption = False
+    url: UrlArgument, timeout_s: TimeoutOption = REQUEST_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
     """Show the latest round and why it is delayed."""
     from hearthline.local.health import HEALTHY

@@ -5,15 +5,10 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from hearthline.cli.connections import run_connected
-from hearthline.cli.options import (
-    JsonOption,
-    PoolIdOption,
-    TimeoutOption,
-    UrlArgument,
-)
+from hearthline.cli.options import JsonOption, PoolIdOption, TimeoutOption, UrlArgument
 from hearthline.cli.output import ExitCode, escape_text, print_json
-from hearthline.operations.timing import BULK_TIMEOUT_S
 from hearthline.protocol.errors import HearthlineError
+from hearthline.timing import BULK_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.operations.connection import PoolClients

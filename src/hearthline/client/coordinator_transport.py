@@ -18,17 +18,17 @@ from hearthline.client.failover import (
 )
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.client.stream import StreamGroup
-from hearthline.client.timing import (
-    COORDINATOR_TIMEOUT_S,
-    MAX_COORDINATOR_BACKOFF_S,
-    MAX_COORDINATOR_TIMEOUT_S,
-    WARNING_INTERVAL_S,
-)
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, SIGNATURE_HEADER
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.records import PoolInfo
 from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.timing import (
+    COORDINATOR_TIMEOUT_S,
+    REPORT_INTERVAL_S,
+    SILENCE_TIMEOUT_S,
+    STALL_TIMEOUT_S,
+)
 
 T = TypeVar("T")
 
@@ -36,7 +36,7 @@ T = TypeVar("T")
 _BULK_TIMEOUT_FACTOR = 4
 _IDENTITY_TIMEOUT = aiohttp.ClientTimeout(total=COORDINATOR_TIMEOUT_S / 2)
 _UPLOAD_TIMEOUT = aiohttp.ClientTimeout(
-    sock_connect=_BULK_TIMEOUT_FACTOR * COORDINATOR_TIMEOUT_S, sock_read=MAX_COORDINATOR_TIMEOUT_S
+    sock_connect=_BULK_TIMEOUT_FACTOR * COORDINATOR_TIMEOUT_S, sock_read=SILENCE_TIMEOUT_S
 )
 _RETRIES_PER_WARNING = 20
 
@@ -144,13 +144,13 @@ class CoordinatorTransport:
                 if isinstance(error, RefusedError) and not error.code.is_retryable:
                     raise
                 if has_timed_out := isinstance(error, TimeoutError):
-                    timeout_s = min(2 * timeout_s, MAX_COORDINATOR_TIMEOUT_S)
+                    timeout_s = min(2 * timeout_s, SILENCE_TIMEOUT_S)
                 failures[target] = "no response" if has_timed_out else describe_error(error)
             self._demote_url(target)
-            await asyncio.sleep(compute_backoff_s(retry_count, MAX_COORDINATOR_BACKOFF_S))
+            await asyncio.sleep(compute_backoff_s(retry_count, STALL_TIMEOUT_S))
             retry_count += 1
             if retry_count >= _RETRIES_PER_WARNING and time.monotonic() >= self._next_warning_s:
-                self._next_warning_s = time.monotonic() + WARNING_INTERVAL_S
+                self._next_warning_s = time.monotonic() + REPORT_INTERVAL_S
                 _logger.warning("retrying: %s", _describe_failures(request, failures))
 
     async def _fetch_body(self, url: str, request: Request, timeout_s: float) -> bytes:

@@ -18,13 +18,14 @@ from typing import Any, Generic, TypeVar
 import aiohttp
 import msgspec
 
-from hearthline.client.timing import (
+from hearthline.client.timing import DEFAULT_PARAMETERS
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.timing import (
+    ABANDON_TIMEOUT_S,
     MAX_RETRY_DELAY_S,
     MIN_RETRY_DELAY_S,
-    SUSPICION_S,
-    WARNING_INTERVAL_S,
+    REPORT_INTERVAL_S,
 )
-from hearthline.protocol.errors import ErrorCode, RefusedError
 
 ResultT = TypeVar("ResultT")
 
@@ -47,7 +48,7 @@ class FailoverPolicy:
     """When to start, repeat and abandon attempts."""
 
     stall_timeout_s: float  # the least time without progress before the next node is tried
-    abandon_timeout_s: float = 15.0  # without progress before an attempt is cancelled
+    abandon_timeout_s: float = ABANDON_TIMEOUT_S  # without progress; cancels an attempt
     retry_timeout_s: float = 0.0  # for this long, a failed node is tried again after all others
     max_backoff_s: float = MAX_RETRY_DELAY_S
     required_count: int = 1
@@ -82,8 +83,10 @@ class NodeHealth:
         self._successes = deque[tuple[float, NodeRequest]](maxlen=_RECENT_SUCCESS_COUNT)
 
     def suspect_node(self, name: str) -> None:
-        """Try `name` after the other nodes for a few seconds."""
-        self._suspected_until[name] = time.monotonic() + SUSPICION_S
+        """Try `name` after the other nodes, until the log would have marked it as down."""
+        self._suspected_until[name] = (
+            time.monotonic() + DEFAULT_PARAMETERS.storage_timeout_ms / 1000
+        )
 
     def record_success(self, request: NodeRequest) -> None:
         """Record that `request` has succeeded."""
@@ -160,7 +163,7 @@ class FailoverOperation(Generic[ResultT]):
                 wake_s = min(self._check_progress(), self._start_attempts())
                 if self._has_enough_results():
                     return self._results
-                timeout_s = min(wake_s - time.monotonic(), WARNING_INTERVAL_S)
+                timeout_s = min(wake_s - time.monotonic(), REPORT_INTERVAL_S)
                 if self._running:
                     done, _ = await asyncio.wait(
                         self._running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
@@ -260,7 +263,7 @@ class FailoverOperation(Generic[ResultT]):
 
     def _warn_of_failures(self, description: str) -> None:
         now_s, health = time.monotonic(), self._health
-        is_due = now_s - max(self._start_s, health.last_warning_s) >= WARNING_INTERVAL_S
+        is_due = now_s - max(self._start_s, health.last_warning_s) >= REPORT_INTERVAL_S
         if is_due and self._failures:
             health.last_warning_s = now_s
             _logger.warning("retrying: %s", self.describe_failure(description))

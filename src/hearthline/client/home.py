@@ -12,14 +12,8 @@ from hearthline.client.home_transport import HomeTransport, ResultT
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_reveals import RevealUpload
-from hearthline.client.timing import MAX_QUEUE_DELAY_S, OVERTIME_WAIT_MS, compute_timeout_scale
-from hearthline.client.wire import (
-    MAX_WAIT_MS,
-    CommitRequest,
-    Publication,
-    PublicationResponse,
-    WorkerResult,
-)
+from hearthline.client.timing import MAX_WAIT_MS, PUBLICATION_WAIT_MS, compute_timeout_scale
+from hearthline.client.wire import CommitRequest, Publication, PublicationResponse, WorkerResult
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import PublicKey, Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -27,6 +21,7 @@ from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reservation, Reveal, Slot
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status, WorkerStatement
 from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.timing import ABANDON_TIMEOUT_S
 
 MAX_FORWARDED_ITEMS_SIZE = 2**18
 
@@ -162,15 +157,15 @@ class HomeClient(HomeTransport):
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
         delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
         return await self.send_request(
-            path, decode, message, queue_delay_s=min(delay_s, MAX_QUEUE_DELAY_S)
+            path, decode, message, queue_delay_s=min(delay_s, ABANDON_TIMEOUT_S)
         )
 
     def _choose_wait_ms(self, timeout_scale: float = 1.0) -> int:
         if (status := self.latest_status) is None:
-            return OVERTIME_WAIT_MS
+            return PUBLICATION_WAIT_MS
         is_commit = status.phase is Phase.COMMIT
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
-        overtime_ms = round(timeout_scale * OVERTIME_WAIT_MS)
+        overtime_ms = round(timeout_scale * PUBLICATION_WAIT_MS)
         return min(max(0, deadline_ms - self.get_pool_time_ms()) + overtime_ms, MAX_WAIT_MS)
 
     async def _fetch_publication(

@@ -21,11 +21,12 @@ from hearthline.client.failover import (
 from hearthline.client.sessions import read_response
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
-from hearthline.client.timing import HOME_TIMEOUT_S, WARNING_INTERVAL_S
+from hearthline.client.timing import HOME_TIMEOUT_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
+from hearthline.timing import REPORT_INTERVAL_S
 
 ResultT = TypeVar("ResultT")
 
@@ -93,7 +94,7 @@ class HomeTransport:
         With `has_fallback`, this raises `unavailable` once every node has failed.
         """
         body = None if message is None else msgspec.json.encode(message)
-        warning_s = time.monotonic() + WARNING_INTERVAL_S
+        warning_s = time.monotonic() + REPORT_INTERVAL_S
         wait_end_s = time.monotonic() + wait_ms / 1000
         timeout_count = failure_count = 0
         while True:
@@ -107,7 +108,7 @@ class HomeTransport:
                 if isinstance(error, RefusedError) and not _is_fault_of_node(error):
                     raise
                 if time.monotonic() >= warning_s:
-                    warning_s = time.monotonic() + WARNING_INTERVAL_S
+                    warning_s = time.monotonic() + REPORT_INTERVAL_S
                     _logger.warning("retrying after %s failed: %s", node.url, describe_error(error))
                 has_timed_out = isinstance(error, TimeoutError)
             self._nodes.sort(key=node.__eq__)

@@ -3,7 +3,7 @@
 import math
 import time
 
-from hearthline.client.timing import CLOCK_MARGIN_MS
+from hearthline.timing import NEAR_LATENCY_MS
 
 _MAX_DRIFT = 0.001  # between two monotonic clocks; NTP slews each by at most 0.0005
 
@@ -36,7 +36,7 @@ class PoolTimeEstimate:
         now_ms, max_offset_ms = get_monotonic_ms(), time_ms - send_ms + 1
         if self._offset_ms > max_offset_ms:
             # Not the lower bound: a delayed response would set the time back by its whole delay.
-            self._offset_ms = max_offset_ms - CLOCK_MARGIN_MS
+            self._offset_ms = max_offset_ms - NEAR_LATENCY_MS
         self._offset_ms = max(self._offset_ms, time_ms - now_ms)
         if (max_time_ms := self.get_max_time_ms()) is not None and max_time_ms < time_ms:
             self._upper_bound = (time_ms, now_ms)  # that node may replace the writer

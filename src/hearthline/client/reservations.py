@@ -7,12 +7,12 @@ from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
-from hearthline.client.timing import MAX_TICKET_SEARCH_S, MIN_RETRY_DELAY_S, TICKET_MARGIN_S
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reservation
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import compute_ticket, count_ticket_bits
+from hearthline.timing import LOG_CYCLE_S, MAX_RETRY_DELAY_S, MIN_RETRY_DELAY_S
 
 _NONCES_PER_STEP = 128
 _UNREACHABLE_BITS = 256
@@ -41,7 +41,7 @@ async def reserve_slot(
         except RefusedError as error:
             if error.code is ErrorCode.TICKET_TOO_WEAK:
                 await asyncio.to_thread(
-                    search.improve_ticket, opening.ticket_bits, MAX_TICKET_SEARCH_S
+                    search.improve_ticket, opening.ticket_bits, MAX_RETRY_DELAY_S
                 )
                 continue
             if error.code is not ErrorCode.POOL_FULL:
@@ -52,8 +52,8 @@ async def reserve_slot(
         if status.round_number != opening.round_number:
             remaining_s = 0.0
         is_contested |= refusal is not None or status.ticket_bits > opening.ticket_bits
-        if is_contested and remaining_s > TICKET_MARGIN_S:
-            duration_s = min(MAX_TICKET_SEARCH_S, remaining_s - TICKET_MARGIN_S)
+        if is_contested and remaining_s > LOG_CYCLE_S:
+            duration_s = min(MAX_RETRY_DELAY_S, remaining_s - LOG_CYCLE_S)
             await asyncio.to_thread(search.improve_ticket, _UNREACHABLE_BITS, duration_s)
         elif refusal is not None:
             raise RefusedError.from_refusal(refusal)

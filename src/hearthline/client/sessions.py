@@ -12,10 +12,10 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from hearthline.client.timing import IDLE_CONNECTION_TIMEOUT_S
 from hearthline.pool.config import is_loopback_url
 from hearthline.pool.tls import create_client_context
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
 
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE

@@ -10,19 +10,12 @@ from msgspec import Raw
 
 from hearthline.client.coordinator_transport import CoordinatorTransport, Request
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
-from hearthline.client.timing import HTTP_WAIT_MS, PUBLICATION_WAIT_MS, STREAM_WAIT_MS
-from hearthline.client.wire import (
-    Publication,
-    PublicationResponse,
-    is_round_published,
-)
+from hearthline.client.timing import PUBLICATION_WAIT_MS, STREAM_WAIT_MS
+from hearthline.client.wire import Publication, PublicationResponse, is_round_published
 from hearthline.compat.v1 import views
 from hearthline.protocol.crypto import PublicKey, Signed
-from hearthline.protocol.records import (
-    PoolInfo,
-    Status,
-    WorkerStatement,
-)
+from hearthline.protocol.records import PoolInfo, Status, WorkerStatement
+from hearthline.timing import STALL_TIMEOUT_S
 
 T = TypeVar("T")
 
@@ -152,8 +145,9 @@ class StatusClient:
 
     def choose_wait_ms(self) -> int:
         """Return the duration of a long poll."""
-        streams = self._transport.streams
-        return STREAM_WAIT_MS if streams is not None and streams.is_accepted else HTTP_WAIT_MS
+        if (streams := self._transport.streams) is not None and streams.is_accepted:
+            return STREAM_WAIT_MS
+        return round(1000 * STALL_TIMEOUT_S)  # without keepalives, only an answer shows progress
 
     async def send_request(
         self,

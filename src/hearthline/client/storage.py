@@ -28,12 +28,7 @@ from hearthline.client.failover import (
     NodeRequest,
 )
 from hearthline.client.storage_reveals import RevealUpload
-from hearthline.client.storage_transport import (
-    StorageTransport,
-    read_file,
-    split_buffer,
-)
-from hearthline.client.timing import STALL_TIMEOUT_S, SUM_STALL_TIMEOUT_S
+from hearthline.client.storage_transport import StorageTransport, read_file, split_buffer
 from hearthline.client.warmup import warm_reader
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
@@ -44,6 +39,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.placement import COPYSET_SIZE
+from hearthline.timing import ABANDON_TIMEOUT_S, NODE_TIMEOUT_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
 
@@ -55,7 +51,7 @@ MAX_ITEMS_SIZE = 2**24
 _FILE_STALL_S_PER_BYTE = 2e-7
 _RELAY_ATTEMPT_COUNT = 2
 _CONCURRENT_LISTINGS = 64
-_LISTING_TIMEOUT = aiohttp.ClientTimeout(sock_connect=3, sock_read=3)
+_LISTING_TIMEOUT = aiohttp.ClientTimeout(sock_connect=RESEND_TIMEOUT_S, sock_read=RESEND_TIMEOUT_S)
 
 
 class ItemsRequest(msgspec.Struct, frozen=True):
@@ -106,7 +102,7 @@ class StorageClient(StorageTransport):
 
         names = [*self.sort_by_distance(names), *self.sort_by_distance(self.urls)]
         description = f"the sum of task {message.body.task_id}"
-        await self._run_with_failover(names, run_attempt, description, SUM_STALL_TIMEOUT_S)
+        await self._run_with_failover(names, run_attempt, description, NODE_TIMEOUT_S)
 
     def rank_join_nodes(self, spec: ModelSpec, round_number: int) -> list[str]:
         """Return one live node of each host; the first JOIN_NODE_COUNT derive the round's mean.
@@ -275,7 +271,7 @@ class StorageClient(StorageTransport):
     ) -> ResultT:
         policy = FailoverPolicy(
             stall_timeout_s,
-            max(FailoverPolicy.abandon_timeout_s, 10 * stall_timeout_s),
+            max(ABANDON_TIMEOUT_S, 10 * stall_timeout_s),
             self._retry_timeout_s,
             skips_not_found=True,
         )
@@ -332,7 +328,7 @@ class StorageClient(StorageTransport):
             return await self.put_chunks(attempt, target, read_file(path), blob.size, BlobRef)
 
         names = self.placement.rank_nodes(blob.digest)
-        stall_timeout_s = 2 * SUM_STALL_TIMEOUT_S + blob.size * _FILE_STALL_S_PER_BYTE
+        stall_timeout_s = 2 * NODE_TIMEOUT_S + blob.size * _FILE_STALL_S_PER_BYTE
         return await self._run_with_failover(
             names, run_attempt, f"a record of {path}", stall_timeout_s
         )

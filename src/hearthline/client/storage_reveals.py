@@ -10,13 +10,14 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import (
-    REQUEST_ERRORS,
-    cancel_task,
-    compute_backoff_s,
-)
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task, compute_backoff_s
 from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
-from hearthline.client.timing import MIN_PROBE_INTERVAL_S, compute_timeout_scale
+from hearthline.client.timing import (
+    MAX_BACKLOG_MS,
+    MAX_DUPLICATE_BACKLOG_MS,
+    MIN_PROBE_INTERVAL_S,
+    compute_timeout_scale,
+)
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
@@ -25,8 +26,6 @@ from hearthline.protocol.messages import Receipt, Reveal
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
 _MAX_REDIRECT_COUNT = 4
-_MAX_BACKLOG_MS = 1000  # times the number of the transfer; the round waits for its busiest node
-_MAX_DUPLICATE_BACKLOG_MS = 300  # a second copy of a complete upload must not add to an overload
 _MAX_CORRUPTION_COUNT = 2
 _CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
 
@@ -109,7 +108,7 @@ class RevealUpload:
         self._transfer_count += not is_duplicate
         count, query = self._transfer_count, ""
         if is_duplicate:
-            query = f"may_redirect=true&max_backlog_ms={_MAX_DUPLICATE_BACKLOG_MS}"
+            query = f"may_redirect=true&max_backlog_ms={MAX_DUPLICATE_BACKLOG_MS}"
         elif count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1):
             query = "may_redirect=true"
             # On a congested network, each move can take half of the time for a failover.
@@ -117,7 +116,7 @@ class RevealUpload:
                 self._deadline_s - transfer.start_s
                 > count * (self._deadline_s - self._send_by_s) / 2
             ):
-                query += f"&max_backlog_ms={count * _MAX_BACKLOG_MS}"
+                query += f"&max_backlog_ms={count * MAX_BACKLOG_MS}"
         self._transfers[asyncio.create_task(self._send_data(transfer, query))] = transfer
 
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:

@@ -14,19 +14,15 @@ import msgspec
 import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import (
-    SYSTEM_RANDOM,
-    NodeHealth,
-    NodeRequest,
-)
+from hearthline.client.failover import SYSTEM_RANDOM, NodeHealth, NodeRequest
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
-from hearthline.client.timing import RESUME_TIMEOUT_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Status
+from hearthline.timing import RESEND_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
 
@@ -137,7 +133,7 @@ class StorageTransport:
                     raise RefusedError(ErrorCode.UNAVAILABLE, "it ignored the Range header")
                 try:
                     while not response.content.at_eof():
-                        async with asyncio.timeout(RESUME_TIMEOUT_S):
+                        async with asyncio.timeout(RESEND_TIMEOUT_S):
                             chunk, _ = await response.content.readchunk()
                         offset += len(chunk)
                         yield chunk

@@ -18,22 +18,25 @@ import aiohttp
 import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
-from hearthline.client.timing import NEAR_MARGIN_S, STREAM_IDLE_INTERVAL_S, STREAM_STALL_TIMEOUT_S
+from hearthline.client.timing import (
+    KEEPALIVE_INTERVAL_S,
+    STREAM_IDLE_INTERVAL_S,
+    STREAM_STALL_TIMEOUT_S,
+    STREAM_TIMEOUT_S,
+)
 from hearthline.client.wire import (
     FRAME_SIZE,
-    KEEPALIVE_INTERVAL_S,
     MAX_CALLS_PER_FRAME,
     STREAM_PATH,
-    STREAM_TIMEOUT_S,
     Call,
     CallFrame,
     Reply,
     ReplyFrame,
 )
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.timing import NEAR_LATENCY_MS, POLL_INTERVAL_S
 
 _DELAY_DECAY = 0.5  # per ping
-_CHECK_INTERVAL_S = 0.4 * KEEPALIVE_INTERVAL_S
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_receive=STREAM_TIMEOUT_S, ws_close=0)
 _FRAME_DECODER = msgspec.msgpack.Decoder(ReplyFrame)
 
@@ -162,14 +165,14 @@ class StreamGroup:
     async def _monitor_streams(self) -> None:
         while not self._session.closed:
             self._check_streams()
-            await asyncio.sleep(_CHECK_INTERVAL_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     def _check_streams(self) -> None:
         """Choose the active stream, repeat stalled calls on it, and send the due pings."""
         now_s = time.monotonic()
         if not (streams := [stream for stream in self._streams.values() if stream.is_open]):
             return
-        near_s = min(stream.round_trip_s for stream in streams) + NEAR_MARGIN_S
+        near_s = min(stream.round_trip_s for stream in streams) + NEAR_LATENCY_MS / 1000
         streams.sort(key=lambda stream: (stream.round_trip_s > near_s, stream.tiebreaker))
         self._active = active = max(
             streams,

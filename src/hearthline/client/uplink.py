@@ -10,12 +10,9 @@ import aiohttp
 
 from hearthline.client.home_transport import HomeTransport
 from hearthline.client.storage_transport import StorageTransport
-from hearthline.client.timing import (
-    MIN_UPLINK_PROBE_S,
-    OPTIONAL_TRANSFER_TIMEOUT_S,
-    UPLINK_CONNECT_TIMEOUT_S,
-)
+from hearthline.client.timing import MIN_UPLINK_PROBE_S
 from hearthline.protocol.errors import RefusedError
+from hearthline.timing import NODE_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 PROBE_PATH = "/v1/uplink-probes"
 MAX_PROBE_SIZE = 2**22
@@ -41,12 +38,12 @@ async def measure_uplink(home: HomeTransport, sufficient_rate: float) -> float |
 
 
 async def _measure_node(storage: StorageTransport, name: str, sufficient_rate: float) -> float:
-    async with asyncio.timeout(UPLINK_CONNECT_TIMEOUT_S):
+    async with asyncio.timeout(NODE_TIMEOUT_S):
         await _send_probe(storage, name, 0)
     for size in _PROBE_SIZES:
         start_s = time.monotonic()
         with contextlib.suppress(TimeoutError):  # the rate is then an upper bound
-            async with asyncio.timeout(OPTIONAL_TRANSFER_TIMEOUT_S):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 await _send_probe(storage, name, size)
         duration_s = time.monotonic() - start_s
         if duration_s >= MIN_UPLINK_PROBE_S or size >= sufficient_rate * MIN_UPLINK_PROBE_S:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage_transport import StorageTransport
-from hearthline.client.timing import OPTIONAL_TRANSFER_TIMEOUT_S
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 WARMUP_PATH = "/v1/warmup"
 PEER_WARMUP_PATH = "/internal/v1/warmup"
@@ -78,7 +78,7 @@ async def _transfer_bytes(
         data = io.BytesIO(bytes(upload_size)) if upload_size else None
         with contextlib.suppress(*REQUEST_ERRORS):
             async with (
-                asyncio.timeout(OPTIONAL_TRANSFER_TIMEOUT_S),
+                asyncio.timeout(REQUEST_TIMEOUT_S),
                 transport.open_response(warmup.name, method, path, data=data) as response,
             ):
                 sizes.append(sum([len(chunk) async for chunk in response.content.iter_any()]))

@@ -20,12 +20,9 @@ POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
 STREAM_PATH = "/v1/stream"
-STREAM_TIMEOUT_S = 30.0  # of silence, after which either side closes a stream
-KEEPALIVE_INTERVAL_S = 0.25  # between the frames on a stream with unanswered calls
 FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size
 MAX_CALLS_PER_FRAME = 256
 MAX_PAGE_SIZE = 1000
-MAX_WAIT_MS = 30_000
 MAX_ENTRIES_PER_REQUEST = 500
 MAX_REPORTS_PER_REQUEST = 16
 

@@ -4,15 +4,12 @@ import asyncio
 import gc
 
 from hearthline.coordinator.replica import Replica
-from hearthline.coordinator.timing import (
-    MAINTENANCE_INTERVAL_S,
-    MAX_BATCH_INTERVAL_S,
-    PEAK_WINDOW_MS,
-)
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, MAX_BATCH_INTERVAL_S
 from hearthline.protocol.records import Phase
 
 # Python's 700 promotes the objects of every waiting request, which causes full collections.
 YOUNG_OBJECT_COUNT = 20_000
+_PEAK_SHARE = 1 / 8  # at the end of the reveal window, in which half of a burst arrives
 _PEAK_OBJECT_COUNT = 2_000_000  # more than the end of a round with 20,000 workers allocates
 
 
@@ -28,7 +25,8 @@ async def schedule_collections(replica: Replica) -> None:
         is_revealing = status.phase is Phase.REVEAL
         if is_revealing:
             replica.archive.release_round()
-        is_busy = replica.machine.is_finalizing or (is_revealing and remaining_ms < PEAK_WINDOW_MS)
+        peak_ms = _PEAK_SHARE * replica.machine.parameters.reveal_window_ms
+        is_busy = replica.machine.is_finalizing or (is_revealing and remaining_ms < peak_ms)
         gc.set_threshold(_PEAK_OBJECT_COUNT if is_busy or was_busy else YOUNG_OBJECT_COUNT)
         was_busy = is_busy
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)

@@ -20,9 +20,10 @@ from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
 from hearthline.coordinator.round_tables import ArchivedRound, ChunkQuery, read_chunk
 from hearthline.coordinator.schema import prepare_schema
-from hearthline.coordinator.timing import FLUSH_INTERVAL_S
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.timing import MAX_RETRY_DELAY_S
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -152,7 +153,7 @@ class Database:
         """Write buffered changes until cancelled."""
         while True:
             if self._durable_ledger_version == self._ledger_version:
-                await self._waiters.wait_for_topic("requested", FLUSH_INTERVAL_S)
+                await self._waiters.wait_for_topic("requested", MAINTENANCE_INTERVAL_S)
             if self._changes.round_count:  # its write would take the GIL from the waiting polls
                 await asyncio.sleep(self.earliest_write_time - time.monotonic())
             changes, self._changes, version = self._changes, Changes(), self._ledger_version
@@ -170,4 +171,4 @@ class Database:
                     _logger.error("cannot write the database; retrying: %s", error.refusal.message)
                 self._write_failure = error.refusal.message
                 self._waiters.notify_topic("flushed")
-                await asyncio.sleep(FLUSH_INTERVAL_S)
+                await asyncio.sleep(MAX_RETRY_DELAY_S)

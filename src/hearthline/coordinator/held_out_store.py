@@ -12,12 +12,13 @@ from msgspec import Raw
 
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, TRANSFER_IDLE_TIMEOUT_S
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.pool.files import create_temporary_file, replace_durably
 from hearthline.pool.held_out import read_held_out_batch
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import DataSegment, ModelSpec
+from hearthline.timing import ABANDON_TIMEOUT_S
 
 _CACHED_BATCH_COUNT = 8
 
@@ -58,9 +59,7 @@ class HeldOutStore:
         try:
             with create_temporary_file(self.directory) as path:
                 with path.open("wb") as file:
-                    while chunk := await asyncio.wait_for(
-                        stream.readany(), TRANSFER_IDLE_TIMEOUT_S
-                    ):
+                    while chunk := await asyncio.wait_for(stream.readany(), ABANDON_TIMEOUT_S):
                         hasher.update(chunk)
                         await asyncio.to_thread(file.write, chunk)
                 if hasher.hexdigest() != digest:
@@ -88,7 +87,7 @@ class HeldOutStore:
         path = f"/internal/v1/held-out/{digest}"
         for name in await self._peers.fetch_durable_indexes():
             try:
-                async with self._peers.open_response(name, path, TRANSFER_IDLE_TIMEOUT_S) as reply:
+                async with self._peers.open_response(name, path, ABANDON_TIMEOUT_S) as reply:
                     return await self.store_file(digest, reply.content)
             except RefusedError as error:
                 _logger.warning("cannot fetch held-out file %s from %s: %s", digest, name, error)

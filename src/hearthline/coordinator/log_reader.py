@@ -15,14 +15,9 @@ from hearthline.coordinator.replication.log import (
     check_page,
 )
 from hearthline.coordinator.snapshots import restore_from_peers
-from hearthline.coordinator.timing import (
-    MAX_BARRIER_TIMEOUT_S,
-    MIN_BARRIER_TIMEOUT_S,
-    MIN_BATCH_INTERVAL_S,
-    PROBE_INTERVAL_S,
-    RETRY_DELAY_S,
-)
+from hearthline.coordinator.timing import MIN_BATCH_INTERVAL_S, PROBE_INTERVAL_S, RETRY_DELAY_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.timing import COORDINATOR_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 MAX_LONG_POLLS = 40_000
 
@@ -39,7 +34,7 @@ class LogReader:
         self._peers = peers
         self._waiters = Waiters()
         self._requested_time = 0.0
-        self._barrier_timeout_s = MIN_BARRIER_TIMEOUT_S
+        self._barrier_timeout_s = COORDINATOR_TIMEOUT_S
         self._barrier_time = -1.0  # when the last successful barrier started
 
     def require_available(self) -> None:
@@ -91,7 +86,7 @@ class LogReader:
             delay_s = RETRY_DELAY_S
             try:
                 if not replica.database.is_backlogged:
-                    records = await self._log.read_records(replica.position, MIN_BARRIER_TIMEOUT_S)
+                    records = await self._log.read_records(replica.position, COORDINATOR_TIMEOUT_S)
                     replica.apply_records(records)
                     delay_s = 0
             except OpenVersion1RoundError as error:
@@ -100,7 +95,7 @@ class LogReader:
                 await restore_from_peers(replica, self._peers)
                 if replica.has_open_version_1_round:
                     _logger.error("no running peer has finished the round: %s", error)
-                    delay_s = MIN_BARRIER_TIMEOUT_S
+                    delay_s = COORDINATOR_TIMEOUT_S
             except LogTrimmedError:
                 await restore_from_peers(replica, self._peers)
             except LogUnavailableError as error:
@@ -158,8 +153,8 @@ class LogReader:
             return f"{failure}: {error}"
         finally:
             reporter.cancel()
-        timeout_s = max(MIN_BARRIER_TIMEOUT_S, 2 * (time.monotonic() - start_time))
-        self._barrier_timeout_s = min(timeout_s, MAX_BARRIER_TIMEOUT_S)
+        timeout_s = max(COORDINATOR_TIMEOUT_S, 2 * (time.monotonic() - start_time))
+        self._barrier_timeout_s = min(timeout_s, REQUEST_TIMEOUT_S)
         return replica.describe_outdated_round()
 
     def _describe_blocked_replica(self) -> str | None:
@@ -168,7 +163,7 @@ class LogReader:
         return self._replica.describe_outdated_round()
 
     def _is_outage_long(self) -> bool:
-        return time.monotonic() - self._barrier_time > MIN_BARRIER_TIMEOUT_S + PROBE_INTERVAL_S
+        return time.monotonic() - self._barrier_time > COORDINATOR_TIMEOUT_S + PROBE_INTERVAL_S
 
     def _set_failure(self, failure: str | None) -> None:
         was_available, self.failure = self.failure is None, failure

@@ -10,9 +10,10 @@ from msgspec import Meta
 from hearthline.client.storage import ItemsRequest
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.client.timing import MAX_WAIT_MS
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.client.warmup import MAX_WARMUP_SIZE, WARMUP_PATH
-from hearthline.client.wire import MAX_WAIT_MS, CommitRequest
+from hearthline.client.wire import CommitRequest
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed

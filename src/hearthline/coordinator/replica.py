@@ -32,7 +32,6 @@ from hearthline.coordinator.replication.log import (
     LogRecord,
     LogTrimmedError,
 )
-from hearthline.coordinator.timing import MAX_PUBLICATION_DURATION_S, MIN_PUBLICATION_DURATION_S
 from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
 from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
 from hearthline.protocol.errors import Refusal
@@ -41,6 +40,7 @@ from hearthline.protocol.machine import Outcome, StateMachine
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundRecord, Status
 from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.timing import LOG_CYCLE_S
 
 EntryT = TypeVar("EntryT")
 
@@ -173,8 +173,10 @@ class Replica:
         """Publish and store the round that the last record made final, if any."""
         if (record := self._unconfirmed) is not None:
             self._unconfirmed, self._is_checkpoint_due = None, True
-            duration_s = MIN_PUBLICATION_DURATION_S + record.header.commit_count / RESULTS_PER_S
-            end_time = time.monotonic() + min(duration_s, MAX_PUBLICATION_DURATION_S)
+            # The next opening, heartbeats and the database wait until all sites have answered.
+            max_duration_s = self.machine.parameters.storage_timeout_ms / 1000 / 4
+            duration_s = LOG_CYCLE_S + record.header.commit_count / RESULTS_PER_S
+            end_time = time.monotonic() + min(duration_s, max_duration_s)
             self.publication_end_time = self.database.earliest_write_time = end_time
             self.archive.add_round(record)
             _logger.info("round %d is final", record.header.round_number)

@@ -14,9 +14,10 @@ from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError, check_page
 from hearthline.coordinator.round_tables import ArchivedRound, read_last_round_number
-from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, TRANSFER_IDLE_TIMEOUT_S
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
+from hearthline.timing import ABANDON_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -80,7 +81,7 @@ async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
 
 async def fetch_snapshot(peers: Peers, name: str) -> Snapshot:
     """Return the snapshot of coordinator `name`."""
-    data = await peers.send_request(name, "/internal/v1/snapshot", TRANSFER_IDLE_TIMEOUT_S)
+    data = await peers.send_request(name, "/internal/v1/snapshot", ABANDON_TIMEOUT_S)
     return msgspec.msgpack.decode(data, type=Snapshot)
 
 
@@ -90,10 +91,10 @@ async def fetch_ledger_changes(
     """Yield the rounds of `snapshot` after `last_round`, then its further settlements."""
     while snapshot.checkpoint is not None and last_round < snapshot.checkpoint.final_round_number:
         path = f"/internal/v1/next-record?after_round={last_round}"
-        data = await peers.send_request(name, path, TRANSFER_IDLE_TIMEOUT_S)
+        data = await peers.send_request(name, path, ABANDON_TIMEOUT_S)
         yield (final_round := ArchivedRound.from_json(data))
         last_round = final_round.round_number
     for number in range(settlement_count + 1, snapshot.settlement_count + 1):
         path = f"/v1/settlements/{number}"
-        data = await peers.send_request(name, path, TRANSFER_IDLE_TIMEOUT_S)
+        data = await peers.send_request(name, path, ABANDON_TIMEOUT_S)
         yield msgspec.json.decode(data, type=RecordedSettlement)

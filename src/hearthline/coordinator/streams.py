@@ -13,16 +13,8 @@ import msgspec
 import prometheus_client
 from aiohttp import WSMsgType, web
 
-from hearthline.client.wire import (
-    CREDENTIAL_HEADER,
-    FRAME_SIZE,
-    KEEPALIVE_INTERVAL_S,
-    STREAM_TIMEOUT_S,
-    Call,
-    CallFrame,
-    Reply,
-    ReplyFrame,
-)
+from hearthline.client.timing import KEEPALIVE_INTERVAL_S, STREAM_TIMEOUT_S
+from hearthline.client.wire import CREDENTIAL_HEADER, FRAME_SIZE, Call, CallFrame, Reply, ReplyFrame
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.coordinator.pool_api import check_feed_signature

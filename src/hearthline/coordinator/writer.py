@@ -34,18 +34,17 @@ from hearthline.coordinator.replication.log import (
 from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.coordinator.timing import (
     FINALIZING_BATCH_INTERVAL_S,
-    FORWARD_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
     PIPELINED_BATCH_INTERVAL_S,
     RETRY_DELAY_S,
-    TAKEOVER_DELAY_S,
 )
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.scheduler import Scheduler
+from hearthline.timing import RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
@@ -190,7 +189,7 @@ class Writer:
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
         due_time = min(tick_time, max(forward_time, replica.applied_time))
         due_time = max(due_time, replica.publication_end_time)
-        return min(due_time + TAKEOVER_DELAY_S, forward_time + FORWARD_TIMEOUT_S)
+        return min(due_time + STALL_TIMEOUT_S, forward_time + RESEND_TIMEOUT_S)
 
     async def _confirm_takeover(self) -> bool:
         """Return whether the takeover is still due on a current replica; this one may only lag."""
@@ -222,7 +221,7 @@ class Writer:
             pipelining.cancel()
         self.conflict_count += bool(appends)
         if replica.position == previous:
-            await replica.waiters.wait_for_topic("applied", TAKEOVER_DELAY_S)
+            await replica.waiters.wait_for_topic("applied", STALL_TIMEOUT_S)
 
     async def _pipeline_appends(self, appends: list[_Append]) -> None:
         """Start further appends and add them to `appends`, until cancelled."""
@@ -280,7 +279,7 @@ class Writer:
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
         body = msgspec.json.encode(list(proposals.values()))
         try:
-            await self._peers.send_call(target, "/internal/v1/proposals", FORWARD_TIMEOUT_S, body)
+            await self._peers.send_call(target, "/internal/v1/proposals", RESEND_TIMEOUT_S, body)
         except RefusedError:
             if target == self._forward_target and not proposals.keys().isdisjoint(self._forwarded):
                 self._has_forward_failed = True

@@ -12,9 +12,10 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.local.health import check_health
 from hearthline.local.pool import LocalPool
-from hearthline.local.timing import STABLE_UPTIME_S, SUPERVISOR_POLL_INTERVAL_S
+from hearthline.local.timing import STABLE_UPTIME_S
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Status
+from hearthline.timing import CHECK_INTERVAL_S
 
 RUNNING = "running"
 _MAX_CONSECUTIVE_FAILURES = 3
@@ -36,7 +37,7 @@ class Supervisor:
         self._failure_counts: Counter[str] = Counter()
 
     async def watch_pool(self) -> AsyncIterator[PoolHealth]:
-        """Yield the pool's health every second. Raise HearthlineError if a node keeps failing."""
+        """Yield the pool's health repeatedly. Raise HearthlineError if a node keeps failing."""
         config = self._local_pool.pool.config
         names = {node.url: node.name for node in config.coordinators}
         names |= {node.url: node.name for node in config.storage}
@@ -49,7 +50,7 @@ class Supervisor:
                 with contextlib.suppress(RefusedError):
                     status = await client.get_status()
                 yield PoolHealth(nodes | self._restart_exited_nodes(), status)
-                await asyncio.sleep(SUPERVISOR_POLL_INTERVAL_S)
+                await asyncio.sleep(CHECK_INTERVAL_S)
 
     def _restart_exited_nodes(self) -> dict[str, str]:
         states = {}

@@ -16,12 +16,12 @@ import torch
 
 from hearthline.model.kernels import limit_thread_count
 from hearthline.model.network import Network
+from hearthline.timing import CHECK_INTERVAL_S
 
 ParametersT = ParamSpec("ParametersT")
 ResultT = TypeVar("ResultT")
 ProgressCallback = Callable[[int, float], None]  # tokens through the model, and elapsed seconds
 
-_POLL_INTERVAL_S = 0.5
 _THREAD_DIVISOR = 8  # trial passes are short, so they keep fewer threads busy than whole ones
 
 
@@ -60,7 +60,7 @@ class JobRunner:
 
     def wait_for_result(self, future: Future[ResultT]) -> ResultT:
         """Return the result of `future`, and report the progress of all jobs meanwhile."""
-        while wait([future], _POLL_INTERVAL_S).not_done:
+        while wait([future], CHECK_INTERVAL_S).not_done:
             token_count = sum(network.token_count for network in self._copies)
             self._report_progress(token_count, time.monotonic() - self._start_s)
         return future.result()

@@ -10,7 +10,6 @@ import msgspec
 
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import PoolClients
-from hearthline.operations.timing import HEALTH_TIMEOUT_S
 from hearthline.pool.config_editing import override_parameters, write_parameters
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
@@ -20,6 +19,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Phase, Stake, Status
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -230,7 +230,7 @@ async def fetch_storage_reports(
 
     async def fetch_report(name: str) -> None:
         with suppress(RefusedError, aiohttp.ClientError, OSError):
-            async with asyncio.timeout(HEALTH_TIMEOUT_S):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 reports[name] = await storage.send_request(name, "GET", "/healthz", StorageReport)
 
     await asyncio.gather(*map(fetch_report, names))

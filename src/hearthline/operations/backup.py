@@ -13,7 +13,6 @@ from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.restore import copy_database
 from hearthline.operations.connection import PoolClients
-from hearthline.operations.timing import SNAPSHOT_POLL_INTERVAL_S, SNAPSHOT_TIMEOUT_S
 from hearthline.pool import directory as layout
 from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
@@ -24,6 +23,7 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.pool_state import PoolState
+from hearthline.timing import POLL_INTERVAL_S, SILENCE_TIMEOUT_S
 
 MANIFEST_FILE = "backup.json"
 # A suffix keeps a backup from being started as a pool, which would issue its rounds again.
@@ -128,7 +128,7 @@ async def _copy_current_database(
     """Copy a database that has reached the current log index to `path`, and return its state."""
     await connection.coordinator.get_status()  # makes the coordinator catch up with the log
     log_index = (await connection.coordinator.send_request("/healthz", dict[str, Any]))["log_index"]
-    deadline_s = time.monotonic() + SNAPSHOT_TIMEOUT_S
+    deadline_s = time.monotonic() + SILENCE_TIMEOUT_S
     urls = {node.name: node.url for node in pool.config.coordinators}
     async with create_session(pool.config.ca_file) as session:
         peers = Peers(urls, pool.operator_token, session)
@@ -136,5 +136,5 @@ async def _copy_current_database(
             for name, durable_index in (await peers.fetch_durable_indexes()).items():
                 if durable_index >= log_index:
                     return await copy_database(pool, peers, name, path)
-            await asyncio.sleep(SNAPSHOT_POLL_INTERVAL_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
     raise RefusedError(ErrorCode.UNAVAILABLE, f"no coordinator has stored log index {log_index}")

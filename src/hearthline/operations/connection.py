@@ -8,11 +8,11 @@ from hearthline.client.authentication import check_pool_id
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.operations.timing import BULK_TIMEOUT_S
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import OperatorEntry
 from hearthline.protocol.records import Phase, PoolInfo
+from hearthline.timing import BULK_TIMEOUT_S
 
 
 class PoolClients(NamedTuple):

@@ -33,10 +33,10 @@ from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis
+from hearthline.protocol.machine import FAST_TICK_MS
 from hearthline.protocol.parameters import Parameters
 
 EVALUATION_TIME_FACTOR = 3  # how much slower than this machine a supported validator may be
-MIN_EVALUATION_TIME_MS = 50
 FORECAST_ROUND_COUNT = 50  # rounds for which held-out data is sized, unless max_rounds is set
 
 _CALIBRATION_TOKEN_COUNT = 2**23
@@ -267,9 +267,8 @@ class _GenesisBuilder:
         )
         parameters = result.configuration.parameters
         if "evaluation_time_ms" not in fixed_names:
-            time_ms = max(
-                MIN_EVALUATION_TIME_MS, EVALUATION_TIME_FACTOR * result.evaluation_time_ms
-            )
+            # The log's clock cannot measure less than one tick.
+            time_ms = max(FAST_TICK_MS, EVALUATION_TIME_FACTOR * result.evaluation_time_ms)
             parameters = replace(parameters, evaluation_time_ms=time_ms)
         window_ms = choose_commit_window_ms(
             parameters.commit_window_ms,

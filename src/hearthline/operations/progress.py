@@ -2,9 +2,7 @@
 
 from collections.abc import Callable
 
-from hearthline.operations.timing import ESTIMATE_WARMUP_S, FIRST_REPORT_S, MIN_REPORT_INTERVAL_S
-
-_WARMUP_SHARE = 0.1  # startup distorts an estimate until this or `ESTIMATE_WARMUP_S` is reached
+from hearthline.timing import REPORT_INTERVAL_S
 
 
 def format_duration(duration_s: float) -> str:
@@ -18,18 +16,17 @@ class ProgressReporter:
     def __init__(self, name: str, report_line: Callable[[str], None]) -> None:
         self._name = name
         self._report_line = report_line
-        self._next_report_s = FIRST_REPORT_S
+        self._next_report_s = REPORT_INTERVAL_S
         self._elapsed_s = 0.0
 
     def report_share(self, share: float, elapsed_s: float) -> None:
         """Note that `share` of the step, between 0 and 1, has taken `elapsed_s`."""
         if elapsed_s < self._elapsed_s:
-            self._next_report_s = FIRST_REPORT_S
+            self._next_report_s = REPORT_INTERVAL_S
             self._report_line(f"{self._name}: starting again with adjusted settings")
         self._elapsed_s = elapsed_s
-        is_warm = share >= _WARMUP_SHARE or (share > 0 and elapsed_s >= ESTIMATE_WARMUP_S)
-        if elapsed_s < self._next_report_s or not is_warm or share >= 1:
+        if elapsed_s < self._next_report_s or not 0 < share < 1:
             return
-        self._next_report_s = elapsed_s + max(MIN_REPORT_INTERVAL_S, elapsed_s / 10)
+        self._next_report_s = elapsed_s + max(REPORT_INTERVAL_S, elapsed_s / 10)
         remaining = format_duration(elapsed_s * (1 - share) / share)
         self._report_line(f"{self._name}: {share:.0%}, about {remaining} left")

@@ -17,8 +17,8 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.timing import POLL_INTERVAL_S
 
-_LOCK_POLL_INTERVAL_S = 0.05
 _READ_SIZE = 2**20
 # Calls on a descriptor raise these without a file name. Sockets never raise them.
 _FILE_ERROR_NUMBERS = (
@@ -170,6 +170,6 @@ def fill_empty_directory(path: Path) -> Iterator[None]:
 async def lock_file(path: Path) -> AsyncIterator[None]:
     """Hold an exclusive lock on `path`. Polling keeps the wait cancellable."""
     while (lock := _try_lock(path)) is None:
-        await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
+        await asyncio.sleep(POLL_INTERVAL_S)
     with lock:
         yield

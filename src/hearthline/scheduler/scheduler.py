@@ -17,15 +17,11 @@ from hearthline.protocol.committees.entries import (
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
-from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.machine import FAST_TICK_MS, StateMachine
 from hearthline.protocol.records import Status
 from hearthline.scheduler import hedging
 from hearthline.scheduler.losses import LossDetector
-from hearthline.scheduler.timing import (
-    MAX_CHECK_INTERVAL_MS,
-    MIN_CHECK_INTERVAL_MS,
-    REPEAT_INTERVAL_MS,
-)
+from hearthline.timing import CHECK_INTERVAL_S, LOG_TIMEOUT_S
 
 # A wave closes when 1/divisor of the reveal window remains. Each wave costs a report per
 # assignment and a sum per leaf, so none closes in the last seconds, when the load peaks.
@@ -67,7 +63,7 @@ class _RoundScheduler:
         clock_ms, attempt = self._registry.clock_ms, self.committees.attempt
         if clock_ms < self._next_plan_ms:
             return []
-        self._next_plan_ms = clock_ms + MIN_CHECK_INTERVAL_MS
+        self._next_plan_ms = clock_ms + FAST_TICK_MS
         status = machine.get_status()
         lead_ms = self._registry.parameters.reveal_window_ms // WAVE_DIVISORS[-1]
         self._last_wave_ms = clock_ms + status.reveal_deadline_ms - status.now_ms - lead_ms
@@ -75,7 +71,7 @@ class _RoundScheduler:
         entries += self._losses.plan_recovery(machine)
         if attempt and _is_wave_due(attempt, status):
             entries.append(CloseWave(self._number, attempt.waves.closed_count))
-        expired_ms = clock_ms - REPEAT_INTERVAL_MS
+        expired_ms = clock_ms - round(1000 * LOG_TIMEOUT_S)
         entries = [item for item in entries if self._planned_ms.get(item, expired_ms) <= expired_ms]
         self._planned_ms.update(dict.fromkeys(entries, clock_ms))
         return entries
@@ -87,10 +83,11 @@ class _RoundScheduler:
         while self._timers and self._timers[0][0] <= clock_ms:
             task_ids.append(heapq.heappop(self._timers)[1])
         tasks = list(filter(None, map(registry.open_tasks.get, task_ids)))
-        for task in tasks:
+        max_delay_ms = round(1000 * CHECK_INTERVAL_S)
+        for task in tasks:  # each is examined again after an eighth of its age
             start_ms = _get_start_ms(task)
-            delay_ms = MAX_CHECK_INTERVAL_MS if start_ms is None else (clock_ms - start_ms) // 8
-            due_ms = clock_ms + min(delay_ms, MAX_CHECK_INTERVAL_MS)
+            delay_ms = max_delay_ms if start_ms is None else (clock_ms - start_ms) // 8
+            due_ms = clock_ms + min(delay_ms, max_delay_ms)
             heapq.heappush(self._timers, (due_ms, task.task_id))
         return tasks
 

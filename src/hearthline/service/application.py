@@ -26,7 +26,8 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, Refu
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import encode_response
-from hearthline.service.timing import KEEPALIVE_TIMEOUT_S, SHUTDOWN_TIMEOUT_S
+from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
+from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 
@@ -137,7 +138,7 @@ async def serve_application(
         access_log=None,
         auto_decompress=False,
         read_bufsize=read_buffer_size,
-        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()

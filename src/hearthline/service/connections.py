@@ -9,7 +9,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from enum import IntEnum
 
-from hearthline.service.timing import SEND_TIMEOUT_MS
+from hearthline.timing import SILENCE_TIMEOUT_S
 
 try:
     import resource
@@ -140,8 +140,9 @@ def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
 
 
 def _register_connection(accepted: socket.socket, priority: Priority) -> socket.socket:
-    if sys.platform == "linux":
-        accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SEND_TIMEOUT_MS)
+    if sys.platform == "linux":  # aiohttp itself waits forever for a client that stops reading
+        timeout_ms = round(1000 * SILENCE_TIMEOUT_S)
+        accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
     connection = AcceptedSocket(accepted.family, accepted.type, accepted.proto, accepted.detach())
     connection.priority = connection.min_priority = priority
     _connections[connection.fileno()] = connection

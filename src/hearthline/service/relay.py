@@ -18,12 +18,8 @@ from msgspec import Meta, Raw
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import compute_backoff_s
-from hearthline.client.wire import (
-    MAX_WAIT_MS,
-    Publication,
-    PublicationResponse,
-    is_round_published,
-)
+from hearthline.client.timing import MAX_WAIT_MS
+from hearthline.client.wire import Publication, PublicationResponse, is_round_published
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase, Status

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.storage import timing
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 MIN_BYTES_PER_S = 8192
 
@@ -28,9 +28,9 @@ def check_body_size(request: web.Request, expected_size: int) -> None:
 async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
     """Yield the `size` bytes of a body.
 
-    A sender is refused once it is `timing.BODY_TIMEOUT_S` behind the rate `MIN_BYTES_PER_S`.
+    A sender is refused once it is `REQUEST_TIMEOUT_S` behind the rate `MIN_BYTES_PER_S`.
     """
-    reader, timeout_s = request.content, timing.BODY_TIMEOUT_S
+    reader, timeout_s = request.content, REQUEST_TIMEOUT_S
     while size > 0:
         start_s = time.monotonic()
         if reader.is_eof() and reader.exception():
@@ -49,7 +49,7 @@ async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, 
         if not chunk:
             raise RefusedError(ErrorCode.REQUEST_TIMEOUT, f"the body ended {size} bytes early")
         timeout_s += len(chunk) / MIN_BYTES_PER_S - (time.monotonic() - start_s)
-        timeout_s = min(timeout_s, timing.BODY_TIMEOUT_S)
+        timeout_s = min(timeout_s, REQUEST_TIMEOUT_S)
         size -= len(chunk)
         yield chunk
 

@@ -10,12 +10,8 @@ from hearthline.protocol.entries import HeartbeatEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
-from hearthline.storage.timing import (
-    CLOCK_MARGIN_MS,
-    DRAIN_POLL_S,
-    HEARTBEAT_INTERVAL_S,
-    HEARTBEAT_POLL_S,
-)
+from hearthline.storage.timing import TRANSFER_POLL_S
+from hearthline.timing import CHECK_INTERVAL_S, NEAR_LATENCY_MS, POLL_INTERVAL_S
 
 _MAX_REPEATED_REVEALS = 2  # more are unlogged only if the log is slow, which repeats would worsen
 
@@ -59,8 +55,8 @@ class HeartbeatLogger:
         context, status = self._context, self._context.status
         if context.store.disk.error is not None or not context.is_member:
             self._loss_count += 1
-            return HEARTBEAT_POLL_S
-        now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - CLOCK_MARGIN_MS
+            return POLL_INTERVAL_S
+        now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - NEAR_LATENCY_MS
         deadline_ms, arrivals_ms = status.reveal_deadline_ms, self.unlogged_arrivals_ms
         if self.read_until_ms <= deadline_ms:
             now_ms = min(now_ms, deadline_ms)
@@ -73,7 +69,7 @@ class HeartbeatLogger:
             reveals = list(context.sent_reveals.values())
         else:
             reveals, drained_ms = [], min([drained_ms, *arrivals_ms.values()])
-        interval_s = min(HEARTBEAT_INTERVAL_S, context.parameters.storage_timeout_ms / 4000)
+        interval_s = min(CHECK_INTERVAL_S, context.parameters.storage_timeout_ms / 4000)
         if is_drained or time.monotonic() - self._sent_s >= interval_s:
             self._sent_s, self._drained_ms = time.monotonic(), drained_ms
             has_lost_uploads = self._loss_count > self._logged_loss_count
@@ -81,8 +77,8 @@ class HeartbeatLogger:
             entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, round_number)
             context.start_task(self._send_heartbeat(reveals, entry, self._loss_count))
         if is_awaited:
-            return min(HEARTBEAT_POLL_S, max(DRAIN_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
-        return HEARTBEAT_POLL_S
+            return min(POLL_INTERVAL_S, max(TRANSFER_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
+        return POLL_INTERVAL_S
 
     async def _send_heartbeat(
         self, reveals: list[RevealEntry], entry: HeartbeatEntry, loss_count: int

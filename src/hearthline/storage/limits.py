@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from hearthline.client.failover import cancel_task
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.storage import timing
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -59,10 +59,10 @@ async def run_concurrently(
 
 
 async def wait_for_coordinator(request: Awaitable[ResultT]) -> ResultT:
-    """Return the result of `request`, or refuse after `timing.REQUEST_TIMEOUT_S`."""
+    """Return the result of `request`, or refuse after `REQUEST_TIMEOUT_S`."""
     try:
-        async with asyncio.timeout(timing.REQUEST_TIMEOUT_S):
+        async with asyncio.timeout(REQUEST_TIMEOUT_S):
             return await request
     except TimeoutError:
-        message = f"no coordinator answered the storage node within {timing.REQUEST_TIMEOUT_S:g} s"
+        message = f"no coordinator answered the storage node within {REQUEST_TIMEOUT_S:g} s"
         raise RefusedError(ErrorCode.UNAVAILABLE, message) from None

@@ -24,13 +24,14 @@ from hearthline.storage.limits import run_concurrently
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import Handover
 from hearthline.storage.store import BlobKind, Location
+from hearthline.timing import BULK_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 MAX_INVENTORY_LENGTH = 2000
 
 _COPIES_PER_TARGET = 32  # concurrent, from all nodes together
 _MAX_CONCURRENT_TARGETS = 16
 _CONCURRENT_REMOVALS = 4
-_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=timing.REQUEST_TIMEOUT_S)
+_REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
 
 _logger = logging.getLogger(__name__)
 
@@ -125,9 +126,8 @@ class Repairer:
                 self._schedule_repairs(
                     Location(BlobKind.UPDATE, previous.final_round_number + 1).__le__
                 )
-                delay_s = min(
-                    timing.MAX_MODEL_DOWNLOAD_S, context.parameters.commit_window_ms / 10_000
-                )
+                # Background work waits while the workers download the model.
+                delay_s = min(BULK_TIMEOUT_S, context.parameters.commit_window_ms / 10_000)
                 self._idle_from_s = time.monotonic() + delay_s
             previous, previous_names = status, set(context.peers.urls)
 
@@ -161,7 +161,8 @@ class Repairer:
         if status.phase in (Phase.COMMIT, Phase.FINAL):
             return time.monotonic() >= self._idle_from_s
         now_ms = self._context.coordinator.get_pool_time_ms()
-        return now_ms > status.reveal_deadline_ms + timing.STALLED_ROUND_S * 1000
+        # A round that takes a second reveal window is stalled, and may be waiting for a repair.
+        return now_ms > status.reveal_deadline_ms + self._context.parameters.reveal_window_ms
 
     def _may_copy(self) -> bool:
         hosts = self._context.peers.placement.hosts

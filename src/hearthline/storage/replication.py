@@ -6,13 +6,8 @@ from collections.abc import AsyncGenerator
 
 from aiohttp import web
 
-from hearthline.client.failover import (
-    FailoverOperation,
-    FailoverPolicy,
-    NodeRequest,
-)
+from hearthline.client.failover import FailoverOperation, FailoverPolicy, NodeRequest
 from hearthline.client.storage_transport import read_file
-from hearthline.client.timing import STALL_TIMEOUT_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -22,6 +17,7 @@ from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferQueue
+from hearthline.timing import LOG_TIMEOUT_S, STALL_TIMEOUT_S
 
 _ABANDON_STALL_COUNT = 20
 
@@ -119,7 +115,7 @@ class Replicator:
         policy = FailoverPolicy(
             stall_timeout_s,
             _ABANDON_STALL_COUNT * stall_timeout_s,
-            timing.COPY_RETRY_TIMEOUT_S,
+            LOG_TIMEOUT_S,  # peers learn of a new peer token at different times
             required_count=count,
             min_count=min_count,
         )

@@ -25,8 +25,8 @@ from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
-from hearthline.storage.timing import HEARTBEAT_INTERVAL_S
 from hearthline.storage.upload import UpdateDescription, Upload
+from hearthline.timing import CHECK_INTERVAL_S
 
 MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
@@ -208,7 +208,7 @@ class RevealReceiver:
             arrivals_ms[upload.key] = min(arrivals_ms[upload.key], self._heartbeats.read_clock_ms())
             if arrivals_ms[upload.key] <= context.status.reveal_deadline_ms:
                 return True
-            await context.wait_for_change(context.status.version, HEARTBEAT_INTERVAL_S)
+            await context.wait_for_change(context.status.version, CHECK_INTERVAL_S)
         return False
 
     async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:

@@ -18,6 +18,7 @@ from aiohttp import web
 
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.service.timing import BODY_TIMEOUT_S
 from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
@@ -170,7 +171,7 @@ class TransferQueue:
             return False
         if len(self._responses) >= MAX_ACTIVE_RESPONSES:
             number, (granted_s, abort_response) = next(iter(self._responses.items()))
-            if now_s - granted_s < timing.UNREAD_CHUNK_TIMEOUT_S:
+            if now_s - granted_s < BODY_TIMEOUT_S:
                 return False
             del self._responses[number]
             abort_response()

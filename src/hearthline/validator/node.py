@@ -8,10 +8,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from hearthline.client.assets import AssetCache
-from hearthline.client.authentication import wait_for_pool
+from hearthline.client.authentication import fetch_authentic_pool, wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
-from hearthline.client.timing import MAX_RETRY_DELAY_S
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
@@ -19,14 +18,14 @@ from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key, pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.records import Phase, RoundOpening, Status
+from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
+from hearthline.timing import MAX_RETRY_DELAY_S
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
-from hearthline.validator.timing import UPGRADE_POLL_INTERVAL_S
 from hearthline.validator.usage import UsageRecorder
 
 _logger = logging.getLogger(__name__)
@@ -57,13 +56,11 @@ async def run_validator(
         stack.enter_context(lock_directory(directory))
         pool, known_urls = await wait_for_pool(urls, pool_id)
         pin_pool_id(directory, pool.pool_id)
-        while pool.replay_test is None:
-            _logger.info("waiting for the operator to run `hearthline pool upgrade`")
-            await asyncio.sleep(UPGRADE_POLL_INTERVAL_S)
-            pool, known_urls = await wait_for_pool(urls, pool.pool_id)
         coordinator = await stack.enter_async_context(
             CoordinatorClient(known_urls, role="validator", pool=pool)
         )
+        if pool.replay_test is None:
+            pool = await _wait_for_upgrade(coordinator, pool.pool_id)
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes, timeout_s=None))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())
         stack.callback(follower.task.cancel)
@@ -89,6 +86,14 @@ async def run_validator(
         await _serve_rounds(
             context, follower, recorder, functools.partial(round_class, context, auditor)
         )
+
+
+async def _wait_for_upgrade(coordinator: CoordinatorClient, pool_id: Digest) -> PoolInfo:
+    _logger.info("waiting for the operator to run `hearthline pool upgrade`")
+    status = await coordinator.get_status()
+    while status.protocol_version == 1:
+        status = await coordinator.get_status(status.version)
+    return await fetch_authentic_pool(coordinator, pool_id)
 
 
 class _StatusFollower:

@@ -8,8 +8,8 @@ from hearthline.client.accounts import warn_about_missing_address
 from hearthline.model.network import compute_merged_loss
 from hearthline.model.replay_test import check_replay_test
 from hearthline.model.self_test import check_self_test
+from hearthline.timing import REQUEST_TIMEOUT_S
 from hearthline.validator.context import ValidatorContext
-from hearthline.validator.timing import DOWNLOAD_SETUP_TIME_S
 
 _logger = logging.getLogger(__name__)
 
@@ -53,6 +53,6 @@ async def run_preflight(context: ValidatorContext) -> bool:
     if evaluation_ms > parameters.evaluation_time_ms:
         _logger.warning("evaluations are too slow for this pool; late reports earn nothing")
     expected_s = genesis.initial_model.size / parameters.validator_bytes_per_s
-    if download_s > DOWNLOAD_SETUP_TIME_S + expected_s:
+    if download_s > REQUEST_TIMEOUT_S + expected_s:  # setup says nothing about bandwidth
         _logger.warning("downloads are too slow for this pool; late reports earn nothing")
     return is_exact

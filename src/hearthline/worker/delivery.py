@@ -14,10 +14,10 @@ from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult, WorkerStatement
 from hearthline.protocol.scoring.credit import explain_zero
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
+from hearthline.timing import COORDINATOR_TIMEOUT_S
 from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_limit, describe_reward, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
-from hearthline.worker.timing import RECEIPT_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -84,9 +84,11 @@ class SubmissionSender:
             status = self._home.latest_status
             if status is not None and status.round_number == self._round_number:
                 end_s = self._home.convert_to_local_s(status.reveal_deadline_ms)
-                await asyncio.wait([upload], timeout=end_s + RECEIPT_TIMEOUT_S - time.monotonic())
+                await asyncio.wait(
+                    [upload], timeout=end_s + COORDINATOR_TIMEOUT_S - time.monotonic()
+                )
             statement = await self._wait_for_statement()
-            await asyncio.wait([upload], timeout=RECEIPT_TIMEOUT_S)
+            await asyncio.wait([upload], timeout=COORDINATOR_TIMEOUT_S)
             return statement, upload.result() if upload.done() else None
         finally:
             cancel_task(upload)

@@ -8,10 +8,10 @@ from prometheus_client import Counter, Gauge
 
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.service import METRICS_REGISTRY, create_application
+from hearthline.timing import REPORT_INTERVAL_S
 from hearthline.worker.earnings import describe_account
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import RoundOutcome
-from hearthline.worker.timing import PROGRESS_INTERVAL_S
 
 _logger = logging.getLogger(__name__)
 
@@ -61,7 +61,7 @@ class WorkerMonitor:
         self._gauges["trained_sequences"].set(sequence_count)
         now_s = time.monotonic()
         if is_finished or sequence_count == 0 or now_s >= self._next_log_time_s:
-            self._next_log_time_s = now_s + PROGRESS_INTERVAL_S
+            self._next_log_time_s = now_s + REPORT_INTERVAL_S
             _logger.info(
                 "round %d: trained %d of %d sequences, %.0f s left",
                 training_round.number,

@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hearthline.client.accounts import warn_about_missing_address
-from hearthline.client.timing import MAX_RETRY_DELAY_S
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
 from hearthline.service import serve_application
+from hearthline.timing import MAX_RETRY_DELAY_S
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
 from hearthline.worker.earnings import describe_account
 from hearthline.worker.monitoring import WorkerMonitor

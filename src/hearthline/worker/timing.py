@@ -3,9 +3,6 @@
 import time
 from collections.abc import Callable
 
-RECEIPT_TIMEOUT_S = 2.0  # for an upload, after the reveal deadline and after the round's end
-PROGRESS_INTERVAL_S = 10.0  # between log lines during training, which can take minutes
-
 # Building the update file takes about one more pass over the trained rows. A lower measured ratio
 # means slow steps, as in a first round or under passing load, and does not predict the next round.
 _MIN_FILE_TIME_RATIO = 1.0

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.timing import DEFRAGMENT_TIMEOUT_S, REQUEST_TIMEOUT_S
+from hearthline.coordinator.timing import ETCD_TIMEOUT_S
 
 ResponseT = TypeVar("ResponseT")
 Request = dict[str, object]
@@ -106,7 +106,7 @@ async def request_json(
     url: str,
     body: object,
     response_type: type[ResponseT],
-    timeout_s: float = REQUEST_TIMEOUT_S,
+    timeout_s: float | None = ETCD_TIMEOUT_S,
 ) -> ResponseT:
     """POST `body` to `url` (GET if it is None). Every failure raises `LogUnavailableError`."""
     method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
@@ -133,7 +133,7 @@ class EtcdClient:
         path: str,
         body: Request,
         response_type: type[ResponseT],
-        timeout_s: float = REQUEST_TIMEOUT_S,
+        timeout_s: float | None = ETCD_TIMEOUT_S,
     ) -> ResponseT:
         url = f"{self.url}/v3/{path}"
         return await request_json(self.session, url, body, response_type, timeout_s)
@@ -151,8 +151,11 @@ class EtcdClient:
         return await self._call_method("maintenance/status", {}, MemberStatus)
 
     async def defragment_database(self) -> None:
-        """Return the database file's free pages to the file system. Blocks the member."""
-        await self._call_method("maintenance/defragment", {}, object, DEFRAGMENT_TIMEOUT_S)
+        """Return the database file's free pages to the file system.
+
+        This blocks the member until it is done, so a timeout could only start it again.
+        """
+        await self._call_method("maintenance/defragment", {}, object, timeout_s=None)
 
     async def list_space_alarms(self) -> set[int]:
         """Return the IDs of the members, current or removed, whose NOSPACE alarm is active."""

@@ -27,7 +27,7 @@ from hearthline.coordinator.replication.log import (
     chain_record,
     check_page,
 )
-from hearthline.coordinator.replication.timing import POLL_INTERVAL_S, WATCH_FALLBACK_INTERVAL_S
+from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S
 
 MAX_ELECTION_TIMEOUT_COUNT = 6  # etcd waits one to two timeouts before each of three attempts
 
@@ -112,9 +112,7 @@ class EtcdLog:
         while True:
             if self._last_read == (after, self._changed):
                 with suppress(TimeoutError):
-                    async with asyncio.timeout_at(
-                        min(deadline, loop.time() + WATCH_FALLBACK_INTERVAL_S)
-                    ):
+                    async with asyncio.timeout_at(min(deadline, loop.time() + CHECK_INTERVAL_S)):
                         await self._changed.wait()
             records = await self._read_page(after)
             if records or loop.time() >= deadline:

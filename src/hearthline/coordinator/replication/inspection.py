@@ -13,8 +13,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from hearthline.coordinator.replication.etcd_client import Member
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.timing import POLL_INTERVAL_S
 from hearthline.coordinator.replication.wal import RaftPosition, WalState, read_wal_state
+from hearthline.timing import POLL_INTERVAL_S
 
 # This file marks a member directory, and its parent, once the member has served as a voter.
 SERVED_MARKER = "served"

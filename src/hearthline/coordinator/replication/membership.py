@@ -9,7 +9,7 @@ from yarl import URL
 from hearthline.coordinator.replication.etcd_client import Member
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
-from hearthline.coordinator.replication.timing import POLL_INTERVAL_S
+from hearthline.timing import POLL_INTERVAL_S
 
 _logger = logging.getLogger(__name__)
 _LEARNER_CHECK_COUNT = 4

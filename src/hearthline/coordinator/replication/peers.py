@@ -16,10 +16,10 @@ from yarl import URL
 from hearthline.coordinator.replication.etcd_client import EtcdClient, Member, request_json
 from hearthline.coordinator.replication.etcd_process import get_listen_url
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.timing import PEER_TIMEOUT_S
 from hearthline.coordinator.replication.wal import RaftPosition
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import HearthlineError
+from hearthline.timing import NODE_TIMEOUT_S
 
 
 class Stage(StrEnum):
@@ -99,7 +99,7 @@ class PeerGroup:
             url = f"{peer.supervisor_url.rstrip('/')}/v1/state"
             with suppress(LogUnavailableError):
                 states[peer.name] = await request_json(
-                    self.session, url, reserve_for, PeerState, PEER_TIMEOUT_S
+                    self.session, url, reserve_for, PeerState, NODE_TIMEOUT_S
                 )
 
         peers = [peer for peer in self.coordinators.values() if peer != self.own]

@@ -16,7 +16,7 @@ from aiohttp import web
 from yarl import URL
 
 from hearthline.coordinator.replication.peers import PeerGroup
-from hearthline.coordinator.replication.timing import REQUEST_TIMEOUT_S
+from hearthline.coordinator.timing import ETCD_TIMEOUT_S
 
 _CLUSTER_ID_HEADER = "X-Etcd-Cluster-ID"
 
@@ -41,7 +41,7 @@ async def replace_unresolvable_urls(
         members_url = f"{peers.coordinators[contact_name].etcd_peer_url}/members"
         with suppress(aiohttp.ClientError, OSError):
             async with (
-                asyncio.timeout(REQUEST_TIMEOUT_S),
+                asyncio.timeout(ETCD_TIMEOUT_S),
                 peers.session.get(members_url, raise_for_status=True) as response,
             ):
                 members = await response.json()
@@ -66,6 +66,6 @@ async def replace_unresolvable_urls(
 
 async def _is_resolvable(url: str) -> bool:
     with suppress(OSError, UnicodeError):
-        async with asyncio.timeout(REQUEST_TIMEOUT_S):
+        async with asyncio.timeout(ETCD_TIMEOUT_S):
             return bool(await asyncio.get_running_loop().getaddrinfo(URL(url).raw_host, None))
     return False

@@ -14,14 +14,10 @@ from msgspec.structs import replace
 from hearthline.coordinator.replication.etcd_client import Member, request_json
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.membership import get_peer_urls
-from hearthline.coordinator.replication.peers import (
-    BootstrapConfig,
-    PeerGroup,
-    PeerState,
-    Stage,
-)
-from hearthline.coordinator.replication.timing import POLL_INTERVAL_S, REQUEST_TIMEOUT_S
+from hearthline.coordinator.replication.peers import BootstrapConfig, PeerGroup, PeerState, Stage
 from hearthline.coordinator.replication.wal import EMPTY_POSITION
+from hearthline.coordinator.timing import ETCD_TIMEOUT_S
+from hearthline.timing import POLL_INTERVAL_S
 
 _BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
 
@@ -89,7 +85,7 @@ def compute_startup_delay_s(
     ):
         return 0.0
     request_count = sum(range(len(peers.coordinators) // 2 + 1))
-    return request_count * (REQUEST_TIMEOUT_S + 2 * election_s)
+    return request_count * (ETCD_TIMEOUT_S + 2 * election_s)
 
 
 def build_bootstrap(peers: PeerGroup, members: list[Member]) -> BootstrapConfig:

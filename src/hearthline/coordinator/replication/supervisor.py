@@ -9,7 +9,6 @@ import asyncio
 import logging
 import random
 import shutil
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,16 +21,12 @@ from hearthline.coordinator.replication.inspection import (
     inspect_directory,
 )
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.peers import (
-    BootstrapConfig,
-    PeerGroup,
-    PeerState,
-    Stage,
-)
+from hearthline.coordinator.replication.peers import BootstrapConfig, PeerGroup, PeerState, Stage
 from hearthline.coordinator.replication.placeholders import replace_unresolvable_urls
-from hearthline.coordinator.replication.timing import MAINTENANCE_INTERVAL_S, POLL_INTERVAL_S
 from hearthline.coordinator.replication.wal import EMPTY_POSITION
+from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.pool.files import write_atomically
+from hearthline.timing import POLL_INTERVAL_S
 
 _logger = logging.getLogger(__name__)
 
@@ -251,7 +246,10 @@ class MemberSupervisor:
             await asyncio.to_thread(write_atomically, path, b"")
         (self._directory / DATA_LOSS_MARKER).unlink(missing_ok=True)
         await self._delete_directories(keep=directory)
-        await _repeat_call(self._run_maintenance, MAINTENANCE_INTERVAL_S)
+        while True:
+            with suppress(LogUnavailableError):
+                await self._run_maintenance()
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
     async def _run_maintenance(self) -> None:
         status = await self._client.get_status()
@@ -278,10 +276,3 @@ class MemberSupervisor:
 
     def _get_backoff_factor(self) -> int:
         return 1 << min(self._failure_count, _MAX_BACKOFF_EXPONENT)
-
-
-async def _repeat_call(function: Callable[[], Awaitable[None]], interval_s: float) -> None:
-    while True:
-        with suppress(LogUnavailableError):
-            await function()
-        await asyncio.sleep(interval_s)
