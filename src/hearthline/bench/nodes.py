@@ -12,6 +12,7 @@ from pathlib import Path
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import Action
 from hearthline.local.pool import LocalPool
+from hearthline.service.logs import TIMINGS_VARIABLE
 
 BLOB_PATTERN = "blobs-v1/*/*"
 
@@ -21,6 +22,7 @@ class MachineNodes(LocalPool):
 
     def __init__(self, context: MachineContext) -> None:
         super().__init__(context.pool, context.data_directory / "logs")
+        self._environment = {**self._environment, TIMINGS_VARIABLE: "1"}
         self.stopped_names: set[str] = set()
         self._data_directory = context.data_directory
         self._rng = context.plan.create_rng("fault-actions")

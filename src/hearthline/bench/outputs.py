@@ -17,9 +17,12 @@ from hearthline.bench.history import (
 from hearthline.bench.plan import MachineContext
 from hearthline.local.processes import ProcessGroup
 from hearthline.pool.files import write_atomically
+from hearthline.service.logs import TIMINGS_LOGGER
 
 LOGS_FILE = "logs.txt.xz"
+TIMINGS_FILE = "timings.jsonl.xz"
 _MAX_LOG_BYTES = 400_000  # of all processes together, before compression
+_MAX_TIMING_BYTES = 8_000_000  # of one process; a coordinator logs about 1.5 MB per round
 MAX_WARNINGS_PER_NODE = 10
 _MAX_MESSAGE_LENGTH = 300
 
@@ -41,19 +44,30 @@ def write_history(
 
 
 def write_log_tails(group: ProcessGroup, output_directory: Path) -> None:
-    """Write the end of each process's log."""
-    logs = b"".join(
-        f"\n==> {name} <==\n".encode()
-        + read_tail(group.get_log_path(name), _MAX_LOG_BYTES // len(group.names))
-        for name in group.names
-    )
-    write_atomically(output_directory / LOGS_FILE, lzma.compress(logs))
+    """Write the end of each process's log, and the lines of `log_timing` in a separate file."""
+    tails, timings = [], []
+    for name in group.names:
+        messages, node_timings = _read_log(group.get_log_path(name))
+        tails += [f"\n==> {name} <==\n".encode(), messages[-_MAX_LOG_BYTES // len(group.names) :]]
+        timings.append(node_timings)
+    write_atomically(output_directory / LOGS_FILE, lzma.compress(b"".join(tails)))
+    write_atomically(output_directory / TIMINGS_FILE, lzma.compress(b"".join(timings)))
+
+
+def _read_log(path: Path) -> tuple[bytes, bytes]:
+    """Return the end of the log at `path` without the lines of `log_timing`, and those lines."""
+    messages: list[bytes] = []
+    timings: list[bytes] = []
+    for line in read_tail(path, _MAX_TIMING_BYTES).splitlines(keepends=True):
+        is_complete = line.startswith(b'{"time"') and line.endswith(b"}\n")
+        (timings if is_complete and TIMINGS_LOGGER.encode() in line else messages).append(line)
+    return b"".join(messages), b"".join(timings)
 
 
 def read_last_warnings(name: str, log_path: Path) -> list[LoggedWarning]:
     """Return the last warnings and errors in the log of the process `name`."""
     warnings = []
-    for data in read_tail(log_path, _MAX_LOG_BYTES).splitlines():
+    for data in _read_log(log_path)[0].splitlines():
         with suppress(msgspec.DecodeError, UnicodeDecodeError):  # a cut line, or other output
             line = msgspec.json.decode(data, type=_LogLine)
             if line.level not in ("debug", "info"):

@@ -40,6 +40,7 @@ from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
 from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
+from hearthline.coordinator.task_timings import log_task_timings
 from hearthline.coordinator.timing import RETRY_DELAY_S
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
@@ -159,6 +160,7 @@ async def run_background_tasks(
             tasks.create_task(peers.run_streams())
             tasks.create_task(schedule_collections(replica))
             tasks.create_task(prepare_finality(replica))
+            tasks.create_task(log_task_timings(coordinator))
             tasks.create_task(probe_silent_nodes(coordinator))
             tasks.create_task(_register_storage_nodes(coordinator))
     except ExceptionGroup as group:

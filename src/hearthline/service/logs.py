@@ -2,7 +2,11 @@
 
 import json
 import logging
+import os
 from datetime import UTC, datetime
+
+TIMINGS_VARIABLE = "HEARTHLINE_LOG_TIMINGS"  # off by default: it adds a line for every task
+TIMINGS_LOGGER = "hearthline.timings"
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
@@ -35,3 +39,15 @@ def configure_logging(role: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(role))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def are_timings_logged() -> bool:
+    """Return whether `log_timing` has an effect."""
+    return TIMINGS_VARIABLE in os.environ
+
+
+def log_timing(round_number: int, kind: str, times_ms: dict[str, int], **details: object) -> None:
+    """Log the pool times of the stages of one task, for `benchmarks/task_timings.py`."""
+    if are_timings_logged():
+        fields = {"round_number": round_number, "times_ms": times_ms, **details}
+        logging.getLogger(TIMINGS_LOGGER).info(kind, extra=fields)

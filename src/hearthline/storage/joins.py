@@ -21,6 +21,7 @@ from hearthline.protocol.committees.tasks import MeanInputs
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Phase, Status
+from hearthline.service.logs import log_timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.timing import SUBSTITUTE_DELAY_S
@@ -78,13 +79,17 @@ class MeanJoiner:
     async def _serve_inputs(self, round_number: int, inputs: MeanInputs) -> None:
         """Copy the sums. If they are complete, keep their mean, and log it while none is live."""
         context, mean = self._context, None
+        get_time_ms = context.coordinator.get_pool_time_ms
+        times_ms = {"received": get_time_ms()}
         await self._pull_sums(round_number, inputs)
         while inputs.total_weight:
             status = context.status
             try:
                 if is_new := mean is None or context.store.get_path(mean.digest) is None:
                     await self._pull_sums(round_number, inputs)
+                    times_ms["downloaded"] = get_time_ms()
                     mean = await self._build_mean(round_number, inputs)
+                    log_timing(round_number, "join", times_ms | {"computed": get_time_ms()})
                 assert mean is not None
                 holders = set(status.mean.holders if status.mean else ())
                 if is_new or holders.issubset(status.down_storage_nodes):

@@ -21,6 +21,7 @@ from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.service.logs import log_timing
 from hearthline.storage.bodies import VectorParser, check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import PartialFile
@@ -123,6 +124,7 @@ class SumReceiver:
     async def receive_sum(self, request: web.Request, message: Signed[SumClaim]) -> BlobRef:
         """Store and log the sum in the body of `request`, and return the stored blob."""
         context, claim = self._context, message.body
+        times_ms = {"requested": context.coordinator.get_pool_time_ms()}
         context.check_signature(message)
         counts = self._find_unchecked_counts(message)
         with self._precheck_limit.acquire_slot(counts is None):
@@ -147,7 +149,12 @@ class SumReceiver:
             entry = writer.build_entry(message, context.name)
             kind = BlobKind.RELAYED if claim.divisor else BlobKind.SUM
             await context.store.add_file(file, Location(kind, claim.round_number))
+        times_ms["stored"] = context.coordinator.get_pool_time_ms()
         outcome = await wait_for_coordinator(context.append_entry(entry))
+        times_ms["logged"] = context.coordinator.get_pool_time_ms()
+        is_range = claim.value_count < context.genesis.model.value_count
+        description = f"upload of a {'range' if is_range else 'leaf'} sum"
+        log_timing(claim.round_number, description, times_ms, task_id=claim.task_id)
         outcome.raise_refusal()
         if counts is not None:
             counts[message.key] -= 1

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -30,6 +31,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.tokens import Tokens
+from hearthline.service.logs import log_timing
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.buffers import BufferStore
 from hearthline.validator.context import ValidatorContext
@@ -73,6 +75,7 @@ class ValidatorRound:
         self._scorer_task: asyncio.Task[None] | None = None
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
         self._shared_calls: dict[tuple[object, ...], asyncio.Task[Any]] = {}
+        self._stage_times_ms: dict[int, dict[str, int]] = defaultdict(dict)  # by task ID
 
     async def run_until_final(self) -> None:
         """Process the feed from its start, which also resumes a round after a restart."""
@@ -110,7 +113,7 @@ class ValidatorRound:
                 self._cancel_task(event.task_id)
             case _:
                 self._cancel_task(event.task_id)  # a repeated task names new holders
-                self._tasks[event.task_id] = event, self._group.create_task(self.answer_task(event))
+                self._tasks[event.task_id] = event, self._group.create_task(self._run_task(event))
         self.feed.add_event(event)
 
     async def answer_task(self, task: tasks.Task) -> None:
@@ -156,17 +159,20 @@ class ValidatorRound:
     async def submit_report(self, report: Report) -> None:
         """Sign and submit `report`."""
         context = self.context
+        self._record_stage(report.task_id, "computed")
         message = sign_message(context.signing_key, context.pool.pool_id, report)
         await _log_refusal(report.task_id, context.coordinator.submit_report(message))
 
     async def submit_upload(self, task: tasks.UploadTask, values: SumValues) -> None:
         """Sign and upload `values` as the answer to `task`."""
+        self._record_stage(task.task_id, "computed")
         context, input_digest = self.context, await self._compute_input_digest(task)
         data, digest = await asyncio.to_thread(_encode_upload, values)
         claim = build_claim(
             self.spec, self.opening.round_number, task, input_digest, digest, len(data)
         )
         message = sign_message(context.signing_key, context.pool.pool_id, claim)
+        self._record_stage(task.task_id, "encoded")
         names = list_sum_nodes(context.storage, self.spec, claim.round_number, task)
         await _log_refusal(task.task_id, context.storage.upload_sum(message, data, names))
 
@@ -174,6 +180,26 @@ class ValidatorRound:
         """Return the round's challenge. Any task other than an audit implies that it exists."""
         get_challenge = self.context.coordinator.get_challenge
         return await self._call_once(get_challenge, self.opening.round_number)
+
+    async def _run_task(self, task: tasks.Task) -> None:
+        kind, task_id = f"validator's {type(task).__name__}", task.task_id
+        if isinstance(task, tasks.SumTask):
+            kind += " of a range" if task.inputs[0].part else " of a leaf"
+        elif isinstance(task, tasks.StepTask) and not task.step:
+            kind += " at step 0"
+        self._record_stage(task_id, "received")
+        try:
+            await self.answer_task(task)
+            self._record_stage(task_id, "logged")
+        except asyncio.CancelledError:
+            self._record_stage(task_id, "cancelled")
+            raise
+        finally:
+            times_ms = self._stage_times_ms.pop(task_id, {})
+            log_timing(self.opening.round_number, kind, times_ms, task_id=task_id)
+
+    def _record_stage(self, task_id: int, stage: str) -> None:
+        self._stage_times_ms[task_id][stage] = self.context.coordinator.get_pool_time_ms()
 
     async def _call_once(
         self,
@@ -228,6 +254,7 @@ class ValidatorRound:
             batch = self._group.create_task(self._call_once(self._fetch_batch, task.batch, None))
             if task.mean is not None:
                 direction = await self._call_once(self._fetch_direction, task.mean)
+                self._record_stage(task.task_id, "downloaded")
                 adapter = await asyncio.to_thread(
                     apply_step, self.spec, adapter, direction, task.step
                 )

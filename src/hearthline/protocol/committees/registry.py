@@ -54,6 +54,7 @@ class TaskRegistry:
         self.suspension_limit = len(keys)  # lowered once a new attempt is no longer possible
         self.unresponsive: set[int] = set()  # missed a grace period, and have not answered since
         self.open_tasks: dict[int, OpenTask] = {}
+        self.closed_ms: dict[OpenTask, int] = {}
         # Time since the round opened, without log outages, during which nobody can answer.
         self.clock_ms = 0
         self.last_answer_ms = 0
@@ -166,6 +167,7 @@ class OpenTask(ABC):
     def close_task(self) -> None:
         """Stop accepting answers, and tell the assignees that have not answered."""
         if self.registry.open_tasks.pop(self.task_id, None) is not None:
+            self.registry.closed_ms[self] = self.registry.clock_ms
             unanswered = self.assigned_ms.keys() - self.answered_ms.keys()
             self.registry.publish_event(unanswered, TaskClosed(self.task_id))
 
