@@ -111,14 +111,14 @@ async def test_publication_that_the_pool_did_not_sign_is_ignored(stack):
 
 
 async def test_worker_leaves_a_home_that_is_cut_off_from_the_coordinators(stack, monkeypatch):
-    monkeypatch.setattr(home_transport, "HOME_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.2)
     cut_off = ScriptedCoordinator(1, is_connected=False)
     home = await connect_to_first_relay(stack, cut_off, ScriptedCoordinator(2))
     assert (await home.get_status(after_version=1)).version == 2
 
 
 async def test_poll_stays_open_at_its_home_during_an_outage(stack, monkeypatch):
-    monkeypatch.setattr(home_transport, "HOME_TIMEOUT_S", 60)
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 60)
     monkeypatch.setattr(home_module, "PUBLICATION_WAIT_MS", 1)
     coordinator = ScriptedCoordinator(1, is_connected=False)
     home = await connect_to_first_relay(stack, coordinator)
@@ -144,7 +144,7 @@ async def test_successors_of_any_home_are_on_distinct_hosts_and_reach_the_other_
 
 
 async def test_repeated_long_poll_does_not_wait_again(stack, monkeypatch):
-    monkeypatch.setattr(home_transport, "HOME_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.2)
     waits_ms = []
 
     async def ignore_first_poll(request):

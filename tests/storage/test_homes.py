@@ -50,7 +50,7 @@ def list_declaration_holders(cluster, messages):
 
 
 async def test_whole_round_uses_one_connection_and_no_coordinator(cluster, monkeypatch):
-    monkeypatch.setattr(home_transport, "HOME_TIMEOUT_S", 60)
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 60)
     monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 60)
     async with create_session() as session:
         addresses, create_socket = [], session.connector._socket_factory

@@ -22,7 +22,7 @@ from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import summarize_statement
 from hearthline.bench.schedule import BURST_SHARE, compute_last_send_margin_ms
 from hearthline.bench.tampering import SubmissionPlan
-from hearthline.bench.timing import ANSWER_TIMEOUT_S, DEADLINE_POLL_INTERVAL_S, MAX_LATENESS_S
+from hearthline.bench.timing import MAX_LATENESS_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
 from hearthline.client.home import HomeClient
@@ -33,11 +33,8 @@ from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.protocol.crypto import PublicKey, Seed, Signed, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.protocol.records import (
-    Phase,
-    RoundOpening,
-    compute_header_digest,
-)
+from hearthline.protocol.records import Phase, RoundOpening, compute_header_digest
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 
 class HostedWorker:
@@ -217,7 +214,7 @@ class HostedWorker:
             status = await watcher.coordinator.get_status()
             if status.round_number > round_number or status.now_ms > status.reveal_deadline_ms:
                 return
-            await asyncio.sleep(DEADLINE_POLL_INTERVAL_S)
+            await asyncio.sleep((status.reveal_deadline_ms + 1 - status.now_ms) / 1000)
 
     async def _send_request(
         self, round_number: int, request: Coroutine[Any, Any, Signed[Receipt]]
@@ -228,7 +225,7 @@ class HostedWorker:
             is_final = False
             while not task.done() and not is_final:
                 is_final = self._watcher.has_reached(round_number, Phase.FINAL)
-                await asyncio.wait([task], timeout=ANSWER_TIMEOUT_S)
+                await asyncio.wait([task], timeout=REQUEST_TIMEOUT_S)
             return (ACKNOWLEDGED, task.result().body) if task.done() else (UNANSWERED, None)
         except RefusedError as error:
             return error.code, None

@@ -8,17 +8,10 @@ import aiohttp
 import msgspec
 
 from hearthline.bench.delivery import fetch_final_round, record_stages
-from hearthline.bench.events import (
-    BalanceRead,
-    FinalRound,
-    HeaderRead,
-    ReadLatency,
-    StatusRead,
-)
+from hearthline.bench.events import BalanceRead, FinalRound, HeaderRead, ReadLatency, StatusRead
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.results import summarize_statement
-from hearthline.bench.timing import READ_INTERVAL_S, READ_TIMEOUT_S
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
@@ -26,12 +19,8 @@ from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import (
-    Phase,
-    RoundDiagnostics,
-    Status,
-    compute_header_digest,
-)
+from hearthline.protocol.records import Phase, RoundDiagnostics, Status, compute_header_digest
+from hearthline.timing import POLL_INTERVAL_S, REQUEST_TIMEOUT_S
 
 
 class _Summary(msgspec.Struct):
@@ -120,7 +109,9 @@ class CoordinatorReader:
         self._watcher = watcher
         self._recorder = recorder
         self._name = coordinator.name
-        self._client = CoordinatorClient(coordinator.url, session=session, timeout_s=READ_TIMEOUT_S)
+        self._client = CoordinatorClient(
+            coordinator.url, session=session, timeout_s=REQUEST_TIMEOUT_S
+        )
         self._reads: dict[tuple[int, Phase], _PhaseReads] = defaultdict(_PhaseReads)
         self._last_read: StatusRead | None = None
         self._header_reads: set[HeaderRead] = set()
@@ -139,7 +130,7 @@ class CoordinatorReader:
                     reads.durations_ms.append(self._recorder.get_time_ms() - start_ms)
                     reads.failure_count += 1
                     self._checked_round_number = 0
-                await asyncio.sleep(READ_INTERVAL_S)
+                await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             self._record_summary()
 

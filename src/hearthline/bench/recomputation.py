@@ -10,12 +10,15 @@ from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.assets import AssetCache
+from hearthline.client.concurrency import run_concurrently
 from hearthline.model.network import Network
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import compute_mean
+from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.records import RoundBody
 from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.protocol.shards import Shard, derive_shard_seed
@@ -69,31 +72,31 @@ async def _recompute_measurements(
     gain_tolerance = rules.row_tolerance.error
     tolerances = rules.tolerance._replace(gain=gain_tolerance, excess=gain_tolerance)
     update_count, max_ratio, errors = 0, 0.0, []
-    remaining, scorer_lock = iter(sample), asyncio.Lock()
+    scorer_lock = asyncio.Lock()
 
-    async def compare_updates() -> None:
+    async def compare_update(update: tuple[Signed[Commit], Reveal, Measurement]) -> None:
         nonlocal update_count, max_ratio
-        for commit, reveal, recorded in remaining:
-            try:
-                data = await watcher.storage.fetch_final_update(reveal)
-            except RefusedError as error:
-                errors.append(f"the update of {commit.key} cannot be fetched: {error}")
-                continue
-            seed = derive_shard_seed(body.seed, commit.key)
-            shard = Shard(commit.key, seed, commit.body.sequence_count)
-            async with scorer_lock:
-                measurement = await asyncio.to_thread(scorer.measure_update, shard, data)
-            update_count += 1
-            rows = (Measurement._fields, recorded, measurement, tolerances)
-            for field, value, expected, tolerance in zip(*rows, strict=True):
-                max_ratio = max(max_ratio, abs(value - expected) / max(1, tolerance))
-                if abs(value - expected) > tolerance:
-                    errors.append(
-                        f"{field} of {commit.key} is recorded as {value}, "
-                        f"expected {expected} with tolerance {tolerance}"
-                    )
+        commit, reveal, recorded = update
+        try:
+            data = await watcher.storage.fetch_final_update(reveal)
+        except RefusedError as error:
+            errors.append(f"the update of {commit.key} cannot be fetched: {error}")
+            return
+        seed = derive_shard_seed(body.seed, commit.key)
+        shard = Shard(commit.key, seed, commit.body.sequence_count)
+        async with scorer_lock:
+            measurement = await asyncio.to_thread(scorer.measure_update, shard, data)
+        update_count += 1
+        rows = (Measurement._fields, recorded, measurement, tolerances)
+        for field, value, expected, tolerance in zip(*rows, strict=True):
+            max_ratio = max(max_ratio, abs(value - expected) / max(1, tolerance))
+            if abs(value - expected) > tolerance:
+                errors.append(
+                    f"{field} of {commit.key} is recorded as {value}, "
+                    f"expected {expected} with tolerance {tolerance}"
+                )
 
-    await asyncio.gather(*(compare_updates() for _ in range(_CONCURRENT_FETCH_COUNT)))
+    await run_concurrently(compare_update, sample, _CONCURRENT_FETCH_COUNT)
     return Recomputation(
         round_number, update_count, round(max_ratio, 4), errors[:_MAX_PROBLEM_COUNT]
     )

@@ -6,11 +6,7 @@ COMMIT_MARGIN_MS = 3000  # of the commit window beyond training, for reservation
 MAX_CLOCK_SKEW_MS = 500  # between machines; events on one machine are ordered exactly
 MAX_FAULT_OVERTIME_S = 300.0  # past the reveal deadline; ends a fault that blocks its round
 MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s
-DEADLINE_POLL_INTERVAL_S = 0.01  # so that a late reveal can follow the deadline closely
-ANSWER_TIMEOUT_S = 10.0  # after the round is final; a request then counts as unanswered
 
-READ_INTERVAL_S = 0.1  # of the reads from each coordinator, whose order is checked
-READ_TIMEOUT_S = 5.0  # exceeds an election, through which a coordinator holds a read
 PEAK_OFFSET_S = -10  # from the reveal deadline; new connections count from then on
 LOOP_WINDOW_MS = 5000  # over which an event loop's load is averaged; several samples
 SAMPLE_INTERVAL_S = 1.0  # the report gives the load of each second

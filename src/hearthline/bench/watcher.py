@@ -4,10 +4,11 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import Anchor
+from hearthline.client.concurrency import Notifier
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
@@ -43,7 +44,7 @@ class PoolWatcher:
         self.pool = pool
         self.status = status
         self._status_client = status_client
-        self._changed = asyncio.Event()
+        self._changed = Notifier()
         self._clock_origins_s: dict[int, float] = {}  # local time of pool time 0, by round
 
     def has_reached(self, round_number: int, phase: Phase) -> bool:
@@ -66,8 +67,7 @@ class PoolWatcher:
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:
         """Wait for a status after which `condition` holds."""
-        while not condition():
-            await self._changed.wait()
+        await self._changed.wait_until(condition)
 
     async def wait_for_phase(self, round_number: int, phase: Phase) -> None:
         """Wait until the pool is in `phase` of the round, or past it."""
@@ -84,9 +84,10 @@ class PoolWatcher:
             due_s = self.convert_to_local_s(getattr(self.status, f"{anchor}_ms")) + offset_s
             if due_s <= time.monotonic():
                 return
-            with suppress(TimeoutError):
-                async with asyncio.timeout(due_s - time.monotonic()):
-                    await self._changed.wait()
+            await self._wait_for_change(self.status.version, due_s - time.monotonic())
+
+    async def _wait_for_change(self, version: int, timeout_s: float) -> None:
+        await self._changed.wait_until(lambda: self.status.version != version, timeout_s)
 
     async def refresh_status(self, after_version: int | None = None) -> None:
         """Read the status once; with `after_version`, as a long poll."""
@@ -94,8 +95,7 @@ class PoolWatcher:
         previous, self.status = self.status, status
         self._clock_origins_s.setdefault(status.round_number, self.convert_to_local_s(0))
         if status.version != previous.version:
-            self._changed.set()
-            self._changed = asyncio.Event()
+            self._changed.notify_all()
         await self.storage.follow_status(status, self.coordinator)
 
     async def follow_status(self) -> None:

@@ -11,13 +11,14 @@ from nacl.signing import SigningKey
 
 from hearthline.client.coordinator_transport import Request
 from hearthline.client.pool_time import get_monotonic_ms
-from hearthline.client.status_client import StatusClient, create_decoder
+from hearthline.client.status_client import StatusClient
 from hearthline.client.wire import (
     CREDENTIAL_HEADER,
     MAX_ENTRIES_PER_REQUEST,
     MAX_PAGE_SIZE,
     Accepted,
     BatchPurpose,
+    create_decoder,
 )
 from hearthline.compat.v1 import views
 from hearthline.pool.files import compute_blob_ref

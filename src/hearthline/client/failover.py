@@ -7,7 +7,6 @@ while others progress. A small budget limits the requests that a wrong guess can
 import asyncio
 import logging
 import math
-import random
 import statistics
 import time
 from collections import deque
@@ -18,14 +17,10 @@ from typing import Any, Generic, TypeVar
 import aiohttp
 import msgspec
 
+from hearthline.client.retries import compute_backoff_s as compute_backoff_s
 from hearthline.client.timing import DEFAULT_PARAMETERS
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.timing import (
-    ABANDON_TIMEOUT_S,
-    MAX_RETRY_DELAY_S,
-    MIN_RETRY_DELAY_S,
-    REPORT_INTERVAL_S,
-)
+from hearthline.timing import ABANDON_TIMEOUT_S, REPORT_INTERVAL_S
 
 ResultT = TypeVar("ResultT")
 
@@ -38,7 +33,6 @@ _MAX_RETRY_TOKENS = 8.0
 _TOKENS_PER_SUCCESS = 0.1
 _RECENT_SUCCESS_COUNT = 16
 _STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
-SYSTEM_RANDOM = random.SystemRandom()  # training scripts seed the global generator, often equally
 
 _logger = logging.getLogger(__name__)
 
@@ -50,7 +44,6 @@ class FailoverPolicy:
     stall_timeout_s: float  # the least time without progress before the next node is tried
     abandon_timeout_s: float = ABANDON_TIMEOUT_S  # without progress; cancels an attempt
     retry_timeout_s: float = 0.0  # for this long, a failed node is tried again after all others
-    max_backoff_s: float = MAX_RETRY_DELAY_S
     required_count: int = 1
     min_count: int | None = None  # suffices once every other node has failed or stalled
     skips_not_found: bool = False  # whether another node may have what one node lacks
@@ -258,8 +251,7 @@ class FailoverOperation(Generic[ResultT]):
         if now_s - self._start_s < policy.retry_timeout_s:
             self._queue += [attempt.name, *self._skipped_names]
             self._skipped_names.clear()
-            backoff_s = compute_backoff_s(self._retry_count, policy.max_backoff_s)
-            self._backoff_until_s = now_s + backoff_s
+            self._backoff_until_s = now_s + compute_backoff_s(self._retry_count)
 
     def _warn_of_failures(self, description: str) -> None:
         now_s, health = time.monotonic(), self._health
@@ -267,12 +259,6 @@ class FailoverOperation(Generic[ResultT]):
         if is_due and self._failures:
             health.last_warning_s = now_s
             _logger.warning("retrying: %s", self.describe_failure(description))
-
-
-def compute_backoff_s(retry_count: int, max_backoff_s: float = MAX_RETRY_DELAY_S) -> float:
-    """Return the jittered, exponential delay that follows `retry_count` failed retries."""
-    backoff_s = min(max_backoff_s, MIN_RETRY_DELAY_S * 2.0 ** min(retry_count, 30))
-    return backoff_s * SYSTEM_RANDOM.uniform(0.5, 1.0)
 
 
 def describe_error(error: Exception) -> str:

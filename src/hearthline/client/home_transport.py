@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import random
 import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -18,15 +17,15 @@ from hearthline.client.failover import (
     compute_backoff_s,
     describe_error,
 )
+from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.client.sessions import read_response
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
-from hearthline.client.timing import HOME_TIMEOUT_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
-from hearthline.timing import REPORT_INTERVAL_S
+from hearthline.timing import NODE_TIMEOUT_S, REPORT_INTERVAL_S
 
 ResultT = TypeVar("ResultT")
 
@@ -100,7 +99,7 @@ class HomeTransport:
         while True:
             node = self.list_nodes()[0]
             factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
-            timeout_s = queue_delay_s + factor * HOME_TIMEOUT_S
+            timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S
             wait_s = max(0.0, wait_end_s - time.monotonic())
             try:
                 return decode(await self._fetch_body(node, path, body, wait_s, timeout_s))
@@ -119,7 +118,7 @@ class HomeTransport:
                 if has_fallback:
                     raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
                 with contextlib.suppress(TimeoutError):  # the operator may have replaced them all
-                    async with asyncio.timeout(HOME_TIMEOUT_S):
+                    async with asyncio.timeout(NODE_TIMEOUT_S):
                         self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
 
     async def _find_nearest_node(self, nodes: list[StorageNode]) -> StorageNode | None:
@@ -128,7 +127,7 @@ class HomeTransport:
             return nodes[0]
 
         async def reach_node(node: StorageNode) -> StorageNode:
-            await self._fetch_body(node, "/healthz", None, 0, HOME_TIMEOUT_S)
+            await self._fetch_body(node, "/healthz", None, 0, NODE_TIMEOUT_S)
             return node
 
         tasks = [
@@ -167,8 +166,7 @@ def _is_fault_of_node(error: RefusedError) -> bool:
 
 
 def _shuffle_nodes(nodes: Sequence[StorageNode]) -> list[StorageNode]:
-    generator = random.Random()  # training scripts seed the global one
-    return _spread_successors(generator.sample(nodes, len(nodes)))
+    return _spread_successors(SYSTEM_RANDOM.sample(nodes, len(nodes)))
 
 
 def _spread_successors(nodes: list[StorageNode]) -> list[StorageNode]:

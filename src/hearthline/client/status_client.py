@@ -1,8 +1,7 @@
 """The part of a coordinator client that follows the pool's status and time."""
 
 from collections.abc import Callable, Iterable
-from functools import cache
-from typing import Any, Literal, Self, TypeVar
+from typing import Literal, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -11,17 +10,18 @@ from msgspec import Raw
 from hearthline.client.coordinator_transport import CoordinatorTransport, Request
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.timing import PUBLICATION_WAIT_MS, STREAM_WAIT_MS
-from hearthline.client.wire import Publication, PublicationResponse, is_round_published
+from hearthline.client.wire import (
+    Publication,
+    PublicationResponse,
+    create_decoder,
+    is_round_published,
+)
 from hearthline.compat.v1 import views
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.records import PoolInfo, Status, WorkerStatement
 from hearthline.timing import STALL_TIMEOUT_S
 
 T = TypeVar("T")
-
-
-# `msgspec.json.decode` analyzes a type other than a Struct again in every call.
-create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
 
 
 class StatusClient:

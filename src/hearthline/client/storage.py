@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import math
-import os
-import uuid
 from collections.abc import (
     AsyncGenerator,
     AsyncIterator,
@@ -21,6 +19,7 @@ import aiohttp
 import msgspec
 from blake3 import blake3
 
+from hearthline.client.concurrency import run_concurrently
 from hearthline.client.failover import (
     REQUEST_ERRORS,
     FailoverOperation,
@@ -30,7 +29,7 @@ from hearthline.client.failover import (
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import StorageTransport, read_file, split_buffer
 from hearthline.client.warmup import warm_reader
-from hearthline.pool.files import compute_blob_ref
+from hearthline.pool.files import compute_blob_ref, create_temporary_file, replace_durably
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.messages import SumClaim
@@ -180,20 +179,16 @@ class StorageClient(StorageTransport):
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
 
         async def write_chunks(chunks: AsyncIterator[bytes]) -> None:
-            temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.partial")
             try:
-                with temporary_path.open("wb") as file:
-                    async for chunk in chunks:
-                        file.write(chunk)
-                    file.flush()
-                    await asyncio.to_thread(os.fsync, file.fileno())
-                temporary_path.replace(path)
+                with create_temporary_file(path.parent) as temporary_path:
+                    with temporary_path.open("wb") as file:
+                        async for chunk in chunks:
+                            file.write(chunk)
+                    await asyncio.to_thread(replace_durably, temporary_path, path)
             except (aiohttp.ClientError, TimeoutError, ConnectionError):
                 raise
             except OSError as error:  # another node cannot help
                 raise HearthlineError(f"cannot write {path}: {error}") from error
-            finally:
-                temporary_path.unlink(missing_ok=True)
 
         await self.read_blob(blob, write_chunks, self._choose_relays(blob))
 
@@ -248,17 +243,17 @@ class StorageClient(StorageTransport):
 
     async def _fetch_update_holders(self, round_number: int) -> dict[Digest, list[str]]:
         holders: dict[Digest, list[str]] = {}
-        slots, path = asyncio.Semaphore(_CONCURRENT_LISTINGS), f"/v1/updates/{round_number}"
+        path = f"/v1/updates/{round_number}"
 
         async def add_node(name: str) -> None:
             with contextlib.suppress(*REQUEST_ERRORS):
-                async with slots:
-                    for digest in await self.send_request(
-                        name, "GET", path, list[Digest], timeout=_LISTING_TIMEOUT
-                    ):
-                        holders.setdefault(digest, []).append(name)
+                for digest in await self.send_request(
+                    name, "GET", path, list[Digest], timeout=_LISTING_TIMEOUT
+                ):
+                    holders.setdefault(digest, []).append(name)
 
-        await asyncio.gather(*map(add_node, self.urls.keys() - self.health.down_names))
+        names = self.urls.keys() - self.health.down_names
+        await run_concurrently(add_node, names, _CONCURRENT_LISTINGS)
         return holders
 
     async def _run_with_failover(

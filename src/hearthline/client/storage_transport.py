@@ -14,7 +14,8 @@ import msgspec
 import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import SYSTEM_RANDOM, NodeHealth, NodeRequest
+from hearthline.client.failover import NodeHealth, NodeRequest
+from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed

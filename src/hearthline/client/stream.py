@@ -8,7 +8,6 @@ attempt: calls move only if keepalives stop while another coordinator answers a 
 import asyncio
 import itertools
 import math
-import random
 import time
 from collections import deque
 from collections.abc import Mapping, Sequence
@@ -18,6 +17,7 @@ import aiohttp
 import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.client.timing import (
     KEEPALIVE_INTERVAL_S,
     STREAM_IDLE_INTERVAL_S,
@@ -53,7 +53,7 @@ class _Stream:
         self.round_trip_s = STREAM_IDLE_INTERVAL_S  # the least observed
         self.latency_s = 0.0  # of the latest ping
         self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
-        self.tiebreaker = random.SystemRandom().random()
+        self.tiebreaker = SYSTEM_RANDOM.random()
         self._is_ping_due = self._is_ping_unanswered = False
         self._unsent_calls: deque[Call] = deque()
         self._is_frame_due = asyncio.Event()

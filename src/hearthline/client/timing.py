@@ -21,7 +21,6 @@ MIN_PROBE_INTERVAL_S = 1.0  # of a reveal; two silent nodes in a row fit into `f
 MAX_BACKLOG_MS = 1000  # times the number of the transfer; the round waits for its busiest node
 MAX_DUPLICATE_BACKLOG_MS = 300  # a second copy of a complete upload must not add to an overload
 MIN_UPLINK_PROBE_S = 2.0  # latency, slow start and bursts distort a shorter transfer
-HOME_TIMEOUT_S = 1.5  # beyond a long poll; it doubles, so that an outage causes few connections
 
 _MIN_TIMEOUT_SCALE = 0.25  # leaves time for a round trip between continents
 

@@ -6,12 +6,10 @@ import io
 import os
 import time
 
-import aiohttp
-
+from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.home_transport import HomeTransport
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.client.timing import MIN_UPLINK_PROBE_S
-from hearthline.protocol.errors import RefusedError
 from hearthline.timing import NODE_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 PROBE_PATH = "/v1/uplink-probes"
@@ -30,7 +28,7 @@ async def measure_uplink(home: HomeTransport, sufficient_rate: float) -> float |
     storage, names = home.storage, [node.name for node in home.list_nodes()]
     rates: list[float] = []
     for name in (names * _MAX_ATTEMPT_COUNT)[:_MAX_ATTEMPT_COUNT]:
-        with contextlib.suppress(aiohttp.ClientError, OSError, RefusedError):
+        with contextlib.suppress(*REQUEST_ERRORS):
             rates.append(await _measure_node(storage, name, sufficient_rate))
             if rates[-1] >= sufficient_rate or len(rates) == _CONFIRMATION_COUNT:
                 return max(rates)

@@ -1,6 +1,8 @@
 """The headers, limits and messages of the coordinators' HTTP API that are not in the log."""
 
-from typing import Annotated, ClassVar, Generic, Literal, TypeVar
+from collections.abc import Callable
+from functools import cache
+from typing import Annotated, Any, ClassVar, Generic, Literal, TypeVar
 
 import msgspec
 
@@ -25,6 +27,9 @@ MAX_CALLS_PER_FRAME = 256
 MAX_PAGE_SIZE = 1000
 MAX_ENTRIES_PER_REQUEST = 500
 MAX_REPORTS_PER_REQUEST = 16
+
+# `msgspec.json.decode` analyzes a type other than a Struct again in every call.
+create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
 
 
 class Accepted(msgspec.Struct, frozen=True):

@@ -15,7 +15,7 @@ from hearthline.local.pool import LocalPool
 from hearthline.local.timing import STABLE_UPTIME_S
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Status
-from hearthline.timing import CHECK_INTERVAL_S
+from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
 
 RUNNING = "running"
 _MAX_CONSECUTIVE_FAILURES = 3
@@ -42,7 +42,9 @@ class Supervisor:
         names = {node.url: node.name for node in config.coordinators}
         names |= {node.url: node.name for node in config.storage}
         async with create_session(config.ca_file) as session:
-            client = CoordinatorClient(config.coordinator_urls, session=session, timeout_s=1.0)
+            client = CoordinatorClient(
+                config.coordinator_urls, session=session, timeout_s=NODE_TIMEOUT_S
+            )
             while True:
                 nodes, status = dict.fromkeys(self._local_pool.names, RUNNING), None
                 for url, state in (await check_health(session, names)).items():

@@ -5,9 +5,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
-import aiohttp
 import msgspec
 
+from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.config_editing import override_parameters, write_parameters
@@ -229,7 +229,7 @@ async def fetch_storage_reports(
     reports = {}
 
     async def fetch_report(name: str) -> None:
-        with suppress(RefusedError, aiohttp.ClientError, OSError):
+        with suppress(*REQUEST_ERRORS):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 reports[name] = await storage.send_request(name, "GET", "/healthz", StorageReport)
 

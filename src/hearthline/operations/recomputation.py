@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.client.concurrency import run_concurrently
 from hearthline.client.storage import StorageClient
 from hearthline.compat.v1.records import decode_v1_update
 from hearthline.protocol.arithmetic.merge import (
@@ -101,7 +102,6 @@ async def _sum_updates(
 ) -> NDArray[np.int64]:
     """Stream the accepted updates into their weighted sum, in constant memory."""
     total = np.zeros(spec.value_count, np.int64)
-    remaining = (update for update in body.updates if update.weight)
     group: list[tuple[NDArray[np.int16], int]] = []
     update_size = 2 * spec.value_count
 
@@ -118,17 +118,12 @@ async def _sum_updates(
         subtotal = await asyncio.to_thread(compute_weighted_sum, spec.value_count, terms)
         np.add(total, subtotal, out=total)
 
-    async def add_updates() -> None:
-        for update in remaining:
-            group.append((await fetch_values(update), update.weight))
-            if len(group) * update_size >= _GROUP_SIZE:
-                await add_group()
+    async def add_update(update: UpdateResult) -> None:
+        group.append((await fetch_values(update), update.weight))
+        if len(group) * update_size >= _GROUP_SIZE:
+            await add_group()
 
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            for _ in range(min(_MAX_CONCURRENT_FETCHES, 1 + _MAX_FETCHED_SIZE // update_size)):
-                tasks.create_task(add_updates())
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
+    concurrency = min(_MAX_CONCURRENT_FETCHES, 1 + _MAX_FETCHED_SIZE // update_size)
+    await run_concurrently(add_update, (item for item in body.updates if item.weight), concurrency)
     await add_group()
     return total

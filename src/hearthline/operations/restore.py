@@ -35,8 +35,9 @@ from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.pool.usage_limits import UsageLimit, build_usage_limit, read_usage_limits
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import compute_write_quorum
+from hearthline.timing import REQUEST_TIMEOUT_S
 
-_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
 
 
 class RestoreResult(msgspec.Struct, frozen=True):

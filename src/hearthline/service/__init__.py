@@ -1,10 +1,6 @@
 """HTTP server plumbing that every role shares: refusals, health, metrics and logs."""
 
-from hearthline.service.application import (
-    METRICS_REGISTRY,
-    create_application,
-    serve_application,
-)
+from hearthline.service.application import METRICS_REGISTRY, create_application, serve_application
 from hearthline.service.connections import Priority
 from hearthline.service.logs import configure_logging
 from hearthline.service.requests import (
@@ -13,7 +9,6 @@ from hearthline.service.requests import (
     is_operator,
     read_message,
     read_parameters,
-    require_operator,
 )
 
 __all__ = [
@@ -26,6 +21,5 @@ __all__ = [
     "is_operator",
     "read_message",
     "read_parameters",
-    "require_operator",
     "serve_application",
 ]

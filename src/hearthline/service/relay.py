@@ -6,24 +6,25 @@ delay a round's end but cannot forge or reorder it.
 """
 
 import asyncio
-import itertools
 import time
 from collections import defaultdict
-from contextlib import suppress
+from functools import partial
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from msgspec import Meta, Raw
 
+from hearthline.client.concurrency import Notifier
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import compute_backoff_s
+from hearthline.client.retries import retry_refusals
 from hearthline.client.timing import MAX_WAIT_MS
 from hearthline.client.wire import Publication, PublicationResponse, is_round_published
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase, Status
 from hearthline.service.requests import encode_response, read_parameters
+from hearthline.timing import POLL_INTERVAL_S
 
 PUBLICATION_PATH = "/v1/publication"
 
@@ -58,12 +59,10 @@ async def wait_until_connected(coordinator: CoordinatorClient) -> None:
     Its client gets the first answer after an outage, and times out if this node is cut off.
     """
     end_s = time.monotonic() + MAX_WAIT_MS / 1000
-    for retry_count in itertools.count():
-        if coordinator.is_connected:
-            return
+    while not coordinator.is_connected:
         if time.monotonic() >= end_s:
             raise RefusedError(ErrorCode.UNAVAILABLE, "this node cannot reach a coordinator")
-        await asyncio.sleep(compute_backoff_s(min(retry_count, 2)))
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 class PublicationRelay:
@@ -73,7 +72,7 @@ class PublicationRelay:
         self._coordinator = coordinator
         self._follower: asyncio.Task[None] | None = None
         self._latest: tuple[Publication, Raw] | None = None  # decoded, and as the pool signed it
-        self._changed = asyncio.Event()
+        self._changed = Notifier()
         self._keys: dict[int, set[PublicKey]] = defaultdict(set)  # by round
         self._results: dict[int, asyncio.Task[dict[PublicKey, Raw]]] = {}  # by round
         self._lookup_slots = asyncio.Semaphore(_MAX_CONCURRENT_LOOKUPS)
@@ -92,17 +91,15 @@ class PublicationRelay:
         """Return the latest publication once `query` is satisfied or has expired."""
         if self._follower is None or self._follower.done():
             self._follower = asyncio.create_task(self._follow_coordinators())
-        with suppress(TimeoutError):
-            async with asyncio.timeout(MAX_WAIT_MS / 1000) as scope:
-                while self._latest is None:
-                    await self._changed.wait()
-                scope.reschedule(asyncio.get_running_loop().time() + query.wait_ms / 1000)
-                while not query.is_satisfied(self._latest[0].status):
-                    await self._changed.wait()
-                return self._latest
+        if self._latest is None:
+            await self._changed.wait_until(lambda: self._latest, MAX_WAIT_MS / 1000)
         if self._latest is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, "this node has not reached a coordinator")
-        await wait_until_connected(self._coordinator)
+        if not await self._changed.wait_until(
+            lambda: self._latest and query.is_satisfied(self._latest[0].status),
+            query.wait_ms / 1000,
+        ):
+            await wait_until_connected(self._coordinator)
         return self._latest
 
     async def _handle_request(self, request: web.Request) -> web.Response:
@@ -116,17 +113,13 @@ class PublicationRelay:
         return encode_response(PublicationResponse(now_ms, None if is_expired else signed, result))
 
     async def _follow_coordinators(self) -> None:
-        version, retry_count = None, 0
+        version = None
         while True:
-            try:
-                self._latest = await self._coordinator.wait_for_publication(version)
-            except RefusedError:
-                await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
-                continue
-            status, retry_count = self._latest[0].status, 0
+            poll = partial(self._coordinator.wait_for_publication, version)
+            self._latest = await retry_refusals(poll, "read the publication")
+            status = self._latest[0].status
             version = status.version
-            self._changed.set()
-            self._changed = asyncio.Event()
+            self._changed.notify_all()
             if status.phase is not Phase.COMMIT:
                 self._request_results(status.round_number)
 

@@ -2,14 +2,13 @@
 
 import asyncio
 import hmac
-from collections.abc import Callable
-from functools import cache
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from hearthline.client.wire import create_decoder
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service.timing import BODY_TIMEOUT_S
 
@@ -20,14 +19,12 @@ SMALL_BODY_SIZE = 2**14  # bodies up to this size are exempt from MAX_BUFFERED_S
 MAX_BUFFERED_SIZE = 2**27
 
 _buffered_size = 0  # bytes of incomplete bodies in this process
-# `msgspec.json.decode` analyzes a type other than a Struct again in every call.
-_create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
 
 
 def decode_message(data: bytes | bytearray | str, message_type: type[T]) -> T:
     """Decode JSON `data` as `message_type`, or refuse it as malformed."""
     try:
-        message: T = _create_decoder(message_type).decode(data)
+        message: T = create_decoder(message_type).decode(data)
         return message
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise RefusedError(
@@ -101,9 +98,3 @@ def is_operator(request: web.Request, token: str) -> bool:
     """Return whether `request` carries `Authorization: Bearer <token>`."""
     header = request.headers.get("Authorization", "")
     return header.isascii() and hmac.compare_digest(header, f"Bearer {token}")
-
-
-def require_operator(request: web.Request, token: str) -> None:
-    """Refuse `request` unless it carries the operator's `token`."""
-    if not is_operator(request, token):
-        raise RefusedError(ErrorCode.UNAUTHORIZED, "this endpoint requires the operator token")

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 
+from hearthline.client.concurrency import run_concurrently
 from hearthline.client.failover import compute_backoff_s
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
@@ -11,7 +12,6 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
-from hearthline.storage.limits import run_concurrently
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import PERMANENT, BlobKind, Location
 

@@ -6,6 +6,7 @@ import logging
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, NamedTuple, TypeVar
 
+from hearthline.client.concurrency import Notifier
 from hearthline.client.coordinator import CoordinatorClient, Outcome
 from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
@@ -59,7 +60,7 @@ class NodeContext:
         self._keys: StorageKeys | None = None
         self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
         self._status: Status | None = None
-        self._status_changed = asyncio.Event()
+        self._status_changed = Notifier()
         self._tasks: set[asyncio.Task[Any]] = set()
 
     @property
@@ -147,17 +148,15 @@ class NodeContext:
             if previous is None or status.version != previous.version:
                 await self._prepare_for_status(status, previous)
                 self._status = status
-                self._status_changed.set()
-                self._status_changed = asyncio.Event()
+                self._status_changed.notify_all()
 
     async def wait_for_status(
         self, predicate: Callable[[Status], object] = bool, timeout_s: float | None = None
     ) -> None:
         """Wait until there is a status that satisfies `predicate`, or for `timeout_s`."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while self._status is None or not predicate(self._status):
-                    await self._status_changed.wait()
+        await self._status_changed.wait_until(
+            lambda: self._status and predicate(self._status), timeout_s
+        )
 
     async def wait_for_change(self, version: int, timeout_s: float | None = None) -> None:
         """Wait until the status version exceeds `version`, or for `timeout_s`."""

@@ -3,14 +3,12 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator
+from collections.abc import Awaitable, Hashable, Iterator
 from typing import TypeVar
 
-from hearthline.client.failover import cancel_task
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.timing import REQUEST_TIMEOUT_S
 
-ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
 
@@ -39,23 +37,6 @@ class ConcurrencyLimit:
             self._counts[key] -= 1
             if not self._counts[key]:
                 del self._counts[key]
-
-
-async def run_concurrently(
-    operation: Callable[[ItemT], Awaitable[bool]], items: Iterable[ItemT], concurrency: int
-) -> bool:
-    """Return whether `operation` is true for all `items`. An exception cancels the others."""
-    remaining_items = iter(items)
-
-    async def process_items() -> bool:
-        return all([await operation(item) for item in remaining_items])
-
-    tasks = [asyncio.create_task(process_items()) for _ in range(concurrency)]
-    try:
-        return all(await asyncio.gather(*tasks))
-    finally:
-        for task in tasks:
-            cancel_task(task)
 
 
 async def wait_for_coordinator(request: Awaitable[ResultT]) -> ResultT:

@@ -7,7 +7,6 @@ from functools import partial
 
 from aiohttp import web
 
-from hearthline.client.timing import HOME_TIMEOUT_S
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -19,6 +18,7 @@ from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.transfers import TransferKind
+from hearthline.timing import NODE_TIMEOUT_S
 
 MAX_MEAN_REQUESTS = 8192  # and at most a quarter of RLIMIT_NOFILE
 
@@ -39,7 +39,7 @@ class MeanSender:
     ) -> web.StreamResponse:
         """Answer `request` with the round's mean, or with 204 if it cannot start in `timeout_s`."""
         context, is_over = self._context, partial(_is_round_over, round_number)
-        end_s = asyncio.get_running_loop().time() + timeout_s + HOME_TIMEOUT_S / 3
+        end_s = asyncio.get_running_loop().time() + timeout_s + NODE_TIMEOUT_S / 3
 
         def find_mean(status: Status) -> BlobRef | None:
             if status.mean is not None:

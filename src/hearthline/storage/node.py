@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,6 +13,7 @@ from prometheus_client import Gauge
 
 from hearthline import service
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.retries import retry_refusals
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE, MESSAGE_HEADER
@@ -160,7 +161,7 @@ class StorageServer:
         """Run all background loops until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._context.store.disk.monitor_health())
-            tasks.create_task(_restart_after_refusals(self._context.follow_status))
+            tasks.create_task(retry_refusals(self._context.follow_status, "follow the status"))
             await self._context.wait_for_status()
             for run_loop in (
                 self._heartbeats.send_heartbeats,
@@ -177,7 +178,7 @@ class StorageServer:
                 self._scrubber.scrub_suspects,
                 self._scrubber.scrub_all_blobs,
             ):
-                tasks.create_task(_restart_after_refusals(run_loop))
+                tasks.create_task(retry_refusals(run_loop, run_loop.__name__.replace("_", " ")))
             if self._archiver is not None:
                 tasks.create_task(self._archiver.archive_blobs())
 
@@ -364,12 +365,3 @@ def _read_header_message(request: web.Request, message_type: type[MessageT]) -> 
         message = f"the request is unsigned: it lacks the {MESSAGE_HEADER} header"
         raise RefusedError(ErrorCode.MALFORMED, message)
     return service.decode_message(request.headers[MESSAGE_HEADER], message_type)
-
-
-async def _restart_after_refusals(run_loop: Callable[[], Awaitable[None]]) -> None:
-    while True:
-        try:
-            await run_loop()
-        except RefusedError as error:
-            _logger.warning("%s restarts after a refusal: %s", run_loop.__name__, error)
-            await asyncio.sleep(timing.BACKGROUND_POLL_S)

@@ -11,6 +11,7 @@ from collections.abc import Callable
 import aiohttp
 import msgspec
 
+from hearthline.client.concurrency import run_concurrently
 from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
 from hearthline.client.warmup import MAX_CONNECTED_NODE_COUNT
 from hearthline.protocol.crypto import Digest
@@ -20,7 +21,6 @@ from hearthline.protocol.placement import COPYSET_SIZE
 from hearthline.protocol.records import Phase
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
-from hearthline.storage.limits import run_concurrently
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import Handover
 from hearthline.storage.store import BlobKind, Location

@@ -5,11 +5,11 @@ That is how anyone restores a lost blob, and how a removed node, whose token is 
 
 from collections.abc import Callable
 
+from hearthline.client.concurrency import run_concurrently
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.context import NodeContext
-from hearthline.storage.limits import run_concurrently
 from hearthline.storage.store import PERMANENT, Location
 
 _CONCURRENT_UPLOADS = 8

@@ -1,6 +1,5 @@
 """Opens the log implementation that a pool's configuration calls for."""
 
-import asyncio
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, closing
@@ -9,6 +8,7 @@ from pathlib import Path
 import aiohttp
 from yarl import URL
 
+from hearthline.client.concurrency import open_task_group
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.etcd_log import EtcdLog
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
@@ -65,17 +65,14 @@ async def _open_etcd_log(
         peers = PeerGroup(session, config.coordinators, own)
         log = EtcdLog(peers.get_client(name), config.etcd.election_ms)
         supervisor = MemberSupervisor(peers, launcher, log, directory, config.etcd.election_ms)
-        try:
-            async with (
-                peers.serve_state(credentials.create_context(ssl.Purpose.CLIENT_AUTH)),
-                asyncio.TaskGroup() as group,
-            ):
-                tasks = [
-                    group.create_task(supervisor.supervise_member()),
-                    group.create_task(log.watch_records()),
-                ]
-                yield log
-                for task in tasks:
-                    task.cancel()
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from errors.exceptions[0].__cause__
+        async with (
+            peers.serve_state(credentials.create_context(ssl.Purpose.CLIENT_AUTH)),
+            open_task_group() as group,
+        ):
+            tasks = [
+                group.create_task(supervisor.supervise_member()),
+                group.create_task(log.watch_records()),
+            ]
+            yield log
+            for task in tasks:
+                task.cancel()

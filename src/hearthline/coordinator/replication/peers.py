@@ -19,6 +19,7 @@ from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.wal import RaftPosition
 from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import HearthlineError
+from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import NODE_TIMEOUT_S
 
 
@@ -112,7 +113,7 @@ class PeerGroup:
         application = web.Application()
         application.router.add_get("/v1/state", self._handle_read)
         application.router.add_post("/v1/state", self._handle_reservation)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
         await runner.setup()
         url = get_listen_url(self.own.supervisor_url)
         try:

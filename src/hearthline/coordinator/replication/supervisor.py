@@ -12,6 +12,7 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
+from hearthline.client.concurrency import open_task_group
 from hearthline.coordinator.replication import membership, recovery
 from hearthline.coordinator.replication.etcd_log import MAX_ELECTION_TIMEOUT_COUNT, EtcdLog
 from hearthline.coordinator.replication.etcd_process import QUOTA_SIZE, EtcdLauncher
@@ -162,7 +163,7 @@ class MemberSupervisor:
         try:
             async with (
                 self._launcher.run_member(directory, options) as process,
-                asyncio.TaskGroup() as tasks,
+                open_task_group() as tasks,
             ):
                 if bootstrap is not None:
                     tasks.create_task(recovery.publish_bootstrap(self._peers, bootstrap))
@@ -170,8 +171,6 @@ class MemberSupervisor:
                 tasks.create_task(self._stop_when_stalled())
                 tasks.create_task(self._maintain_member(directory))
                 raise LogUnavailableError(f"etcd exited with status {await process.wait()}")
-        except ExceptionGroup as group:
-            raise group.exceptions[0] from None
         finally:
             self._leader = (0, 0)
             self._log.set_leader(None, 0)
