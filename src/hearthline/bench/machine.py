@@ -18,6 +18,7 @@ from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.server_metrics import sample_server
 from hearthline.bench.timing import POLL_INTERVAL_S, SAMPLE_INTERVAL_S
 from hearthline.bench.watcher import PoolWatcher, watch_pool
+from hearthline.client.concurrency import open_task_group
 from hearthline.local.pool import bypass_proxies
 from hearthline.local.signals import run_until_signal
 from hearthline.pool.files import write_atomically
@@ -102,7 +103,7 @@ class _Machine:
     async def run_share(self, start_time_s: float) -> bool:
         """Return True once this machine has nothing left to do or to serve."""
         try:
-            async with asyncio.TaskGroup() as tasks:
+            async with open_task_group() as tasks:
                 self._start_servers()
                 supervisor = tasks.create_task(self._supervise_processes())
                 # Hundreds of supervisors would add a tenth to the coordinators' load.
@@ -115,11 +116,8 @@ class _Machine:
                     await self._run_rounds(watcher, start_time_s)
                 supervisor.cancel()
         except BaseException as error:
-            cause = error
-            while isinstance(cause, BaseExceptionGroup):
-                cause = cause.exceptions[0]
-            self._record_failure(f"stopped early: {str(cause) or type(cause).__name__}")
-            raise cause from cause.__cause__
+            self._record_failure(f"stopped early: {str(error) or type(error).__name__}")
+            raise
         finally:
             self._write_output()
         return True

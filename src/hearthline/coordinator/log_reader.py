@@ -15,9 +15,9 @@ from hearthline.coordinator.replication.log import (
     check_page,
 )
 from hearthline.coordinator.snapshots import restore_from_peers
-from hearthline.coordinator.timing import MIN_BATCH_INTERVAL_S, PROBE_INTERVAL_S, RETRY_DELAY_S
+from hearthline.coordinator.timing import MIN_BATCH_INTERVAL_S, PROBE_INTERVAL_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.timing import COORDINATOR_TIMEOUT_S, REQUEST_TIMEOUT_S
+from hearthline.timing import COORDINATOR_TIMEOUT_S, MIN_RETRY_DELAY_S, REQUEST_TIMEOUT_S
 
 MAX_LONG_POLLS = 40_000
 
@@ -83,7 +83,7 @@ class LogReader:
         """Apply new records until cancelled."""
         replica = self._replica
         while True:
-            delay_s = RETRY_DELAY_S
+            delay_s = MIN_RETRY_DELAY_S
             try:
                 if not replica.database.is_backlogged:
                     records = await self._log.read_records(replica.position, COORDINATOR_TIMEOUT_S)
@@ -113,7 +113,7 @@ class LogReader:
                 self._barrier_time = max(self._barrier_time, start_time)
             self._waiters.notify_topic("finished")
             if self.failure is not None:
-                await asyncio.sleep(RETRY_DELAY_S)
+                await asyncio.sleep(MIN_RETRY_DELAY_S)
             else:
                 await self._wait_until_barrier_due()
                 await asyncio.sleep(start_time + MIN_BATCH_INTERVAL_S - time.monotonic())

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from hearthline.client.concurrency import open_task_group
 from hearthline.client.sessions import create_session
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, STREAM_PATH
 from hearthline.coordinator import (
@@ -41,18 +42,13 @@ from hearthline.coordinator.snapshots import run_trimming
 from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
 from hearthline.coordinator.task_timings import log_task_timings
-from hearthline.coordinator.timing import RETRY_DELAY_S
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
-from hearthline.service import (
-    METRICS_REGISTRY,
-    Priority,
-    create_application,
-    serve_application,
-)
+from hearthline.service import METRICS_REGISTRY, Priority, create_application, serve_application
+from hearthline.timing import MIN_RETRY_DELAY_S
 
 ENDPOINTS = [
     *submission_api.ENDPOINTS,
@@ -148,26 +144,20 @@ async def run_background_tasks(
 ) -> None:
     """Run until cancelled. The first task that fails halts the coordinator."""
     replica = coordinator.replica
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(coordinator.reader.follow_log())
-            tasks.create_task(coordinator.reader.run_barriers())
-            tasks.create_task(coordinator.writer.run_appends())
-            tasks.create_task(replica.database.run_flushes())
-            tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
-            tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
-            tasks.create_task(collector.follow_rounds())
-            tasks.create_task(peers.run_streams())
-            tasks.create_task(schedule_collections(replica))
-            tasks.create_task(prepare_finality(replica))
-            tasks.create_task(log_task_timings(coordinator))
-            tasks.create_task(probe_silent_nodes(coordinator))
-            tasks.create_task(_register_storage_nodes(coordinator))
-    except ExceptionGroup as group:
-        error: Exception = group
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None
+    async with open_task_group() as tasks:
+        tasks.create_task(coordinator.reader.follow_log())
+        tasks.create_task(coordinator.reader.run_barriers())
+        tasks.create_task(coordinator.writer.run_appends())
+        tasks.create_task(replica.database.run_flushes())
+        tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
+        tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
+        tasks.create_task(collector.follow_rounds())
+        tasks.create_task(peers.run_streams())
+        tasks.create_task(schedule_collections(replica))
+        tasks.create_task(prepare_finality(replica))
+        tasks.create_task(log_task_timings(coordinator))
+        tasks.create_task(probe_silent_nodes(coordinator))
+        tasks.create_task(_register_storage_nodes(coordinator))
 
 
 async def _register_storage_nodes(coordinator: Coordinator) -> None:
@@ -175,7 +165,7 @@ async def _register_storage_nodes(coordinator: Coordinator) -> None:
     parameters = SetParameters(coordinator.pool.config.parameters, is_initial=True)
     nodes = coordinator.pool.config.storage_nodes
     while not coordinator.replica.machine.pool.storage_nodes:
-        await asyncio.sleep(RETRY_DELAY_S)
+        await asyncio.sleep(MIN_RETRY_DELAY_S)
         with suppress(RefusedError):
             await coordinator.writer.propose_entries(
                 [parameters, SetStorageNodes(nodes, is_initial=True)]

@@ -1,7 +1,5 @@
 """A coordinator's durations. Safety needs none of them."""
 
-RETRY_DELAY_S = 0.05  # after a failed call of the log; much shorter than an election
-
 # Every append and barrier is a write of all members, so requests are collected for an interval.
 MIN_BATCH_INTERVAL_S = 0.02  # at a deadline
 MAX_BATCH_INTERVAL_S = 0.1  # long before one

@@ -37,14 +37,13 @@ from hearthline.coordinator.timing import (
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
     PIPELINED_BATCH_INTERVAL_S,
-    RETRY_DELAY_S,
 )
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.scheduler import Scheduler
-from hearthline.timing import RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import MIN_RETRY_DELAY_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 MAX_PROPOSAL_SIZE = 2**20
 MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
@@ -123,7 +122,7 @@ class Writer:
             while True:
                 if self._reader.failure is not None:
                     self._fail_proposals(self._reader.failure)
-                    await self._replica.waiters.wait_for_topic("writer", RETRY_DELAY_S)
+                    await self._replica.waiters.wait_for_topic("writer", MIN_RETRY_DELAY_S)
                     continue
                 self._start_forwarding(tasks)
                 self._run_scheduler()
@@ -215,7 +214,7 @@ class Writer:
         except LogUnavailableError as error:
             appends.clear()
             self._fail_proposals(f"cannot append to the log: {error}")
-            await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(MIN_RETRY_DELAY_S)
             return
         finally:
             pipelining.cancel()
