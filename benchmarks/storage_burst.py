@@ -52,13 +52,16 @@ def run_node(namespace_path, pool, name):
     run_storage_process(pool, name)
 
 
-def run_client_process(result_path, **arguments):
+def run_client_process(result_path, namespace_path, **arguments):
+    if namespace_path.exists():
+        with namespace_path.open() as namespace:
+            enter_namespace(namespace.fileno())
     result_path.write_bytes(pickle.dumps(asyncio.run(run_clients(**arguments))))
 
 
-async def run_clients(pool, template, round_number, deadline_s, reveals, reader_count):
-    """Return each worker's lead, acknowledgement latency, last read time and model time."""
-    config, spec = pool.config, pool.genesis.model
+async def run_clients(pool, template, round_number, deadline_s, reveals, reader_count, trace_s):
+    """Return each worker's lead, acknowledgement latency, read and model times; and the traces."""
+    config, spec, traces = pool.config, pool.genesis.model, []
     async with contextlib.AsyncExitStack() as stack:
         session = await stack.enter_async_context(create_session(config.ca_file))
         coordinator = CoordinatorClient(config.coordinator_urls, session=session)
@@ -82,6 +85,8 @@ async def run_clients(pool, template, round_number, deadline_s, reveals, reader_
                     latency_s = time.monotonic() - start_s
                     holders = reader.placement.copysets[upload.receipt_node]
                     blob = BlobRef(message.body.digest, message.body.size, holders)
+                    if latency_s > lead_s + trace_s:
+                        traces.append(f"slow at -{lead_s:.2f}: {upload.stages_ms} {upload.trace}")
                     del upload
                     await asyncio.gather(
                         *(reader.read_blob(blob, discard_chunks) for _ in range(reader_count))
@@ -89,13 +94,14 @@ async def run_clients(pool, template, round_number, deadline_s, reveals, reader_
                     read_s = time.monotonic() - deadline_s
                 except RefusedError:
                     latency_s = np.inf
+                    traces.append(f"refused at -{lead_s:.2f}: {upload.stages_ms} {upload.trace}")
             follower = ModelFollower(home, spec, base.held_model)
             await follower.wait_for_mean(opening)
             header = await header_task
             await follower.fetch_adapter(header.model, header.step)
             return lead_s, latency_s, read_s, time.monotonic() - deadline_s
 
-        return await asyncio.gather(*(run_worker(*reveal) for reveal in reveals))
+        return await asyncio.gather(*(run_worker(*reveal) for reveal in reveals)), traces
 
 
 async def discard_chunks(chunks):
@@ -120,13 +126,15 @@ def build_config(directory, network, node_count):
     return enable_tls(config, directory / "tls")
 
 
-def start_clients(cluster, options, template, submissions, deadline_s, seed):
+def start_clients(cluster, network, options, template, submissions, deadline_s, seed):
     """Return the result path of each process. The arrival rate rises linearly until the margin."""
     rng, margin_s = random.Random(seed), options.margin_s
+    leads_s = [margin_s] * options.last_workers
+    leads_s += [rng.triangular(margin_s, options.burst_s, margin_s) for _ in submissions]
     reveals = [
-        (index, submission.reveal, rng.triangular(margin_s, options.burst_s, margin_s))
-        for index, submission in enumerate(submissions)
+        (index, submission.reveal, leads_s[index]) for index, submission in enumerate(submissions)
     ] + [(0, None, 0)] * options.early_workers
+    rng.shuffle(reveals)
     paths = {
         f"clients-{index}": cluster.pool.path / f"{index}.pickle"
         for index in range(options.processes)
@@ -134,6 +142,8 @@ def start_clients(cluster, options, template, submissions, deadline_s, seed):
     for index, (name, path) in enumerate(paths.items()):
         arguments = {
             "result_path": path,
+            "namespace_path": network.get_namespace_path(name),
+            "trace_s": options.trace_s,
             "pool": cluster.pool,
             "template": template,
             "round_number": cluster.round_number,
@@ -145,7 +155,7 @@ def start_clients(cluster, options, template, submissions, deadline_s, seed):
     return paths
 
 
-async def run_round(cluster, options, seed):
+async def run_round(cluster, network, options, seed):
     processes, template = cluster.processes, build_update(cluster.build_update(), 0)
     indexes = {
         compute_digest(build_update(template, index)): index for index in range(options.workers)
@@ -158,7 +168,7 @@ async def run_round(cluster, options, seed):
     )
     status = await cluster.coordinator.get_status()
     deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
-    paths = start_clients(cluster, options, template, submissions, deadline_s, seed)
+    paths = start_clients(cluster, network, options, template, submissions, deadline_s, seed)
     if options.fault:
         await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
         getattr(processes, f"{options.fault}_node")(cluster.names.pop())
@@ -201,7 +211,12 @@ async def run_round(cluster, options, seed):
         await asyncio.sleep(options.vote_s)
     final_s = time.monotonic() - deadline_s
     await wait_until(lambda: not any(map(processes.is_running, paths)))
-    rows = [row for path in paths.values() for row in pickle.loads(path.read_bytes())]
+    rows = []
+    for name, path in paths.items():
+        new_rows, traces = pickle.loads(path.read_bytes())
+        rows += new_rows
+        for trace in traces:
+            print(name, trace)
     leads_s, latencies_s, reads_s, models_s = np.array(rows).T
     refused_leads_s = leads_s[np.isinf(latencies_s)]
     p50, p99 = np.percentile(latencies_s[np.isfinite(latencies_s)], [50, 99])
@@ -218,8 +233,10 @@ async def run_round(cluster, options, seed):
 
 
 async def run_once(directory, options, seed):
-    network = VirtualNetwork(directory, [f"storage-{index}" for index in range(options.nodes)])
-    network.limit_links(options.link_mbit_s * 10**6 // 8)
+    names = [f"storage-{index}" for index in range(options.nodes)]
+    senders = [f"clients-{index}" for index in range(options.processes) if options.shared_uplinks]
+    network = VirtualNetwork(directory, names + senders)
+    network.limit_links(options.link_mbit_s * 10**6 // 8, senders)
 
     def start_storage(processes, name):
         arguments = {"namespace_path": network.get_namespace_path(name), "pool": processes.pool}
@@ -231,7 +248,7 @@ async def run_once(directory, options, seed):
         config=build_config(directory, network, options.nodes),
         start_storage=start_storage,
     ) as cluster:
-        await run_round(cluster, options, seed)
+        await run_round(cluster, network, options, seed)
 
 
 def main():
@@ -241,6 +258,11 @@ def main():
     parser.add_argument("--link-mbit-s", type=int, default=5000, help="of each node, each way")
     parser.add_argument("--workers", type=int, default=1400, help="that reveal in the burst")
     parser.add_argument("--early-workers", type=int, default=600, help="that only fetch the model")
+    parser.add_argument("--last-workers", type=int, default=0, help="that start at the margin")
+    parser.add_argument("--shared-uplinks", action="store_true", help="one link per client process")
+    parser.add_argument(
+        "--trace-s", type=float, default=np.inf, help="print later receipts' traces"
+    )
     parser.add_argument("--update-mb", type=float, default=2.2)
     parser.add_argument("--burst-s", type=float, default=30, help="first reveal to deadline")
     parser.add_argument("--margin-s", type=float, default=1, help="last reveal to deadline")

@@ -43,11 +43,14 @@ class VirtualNetwork:
         """Return the file to which the network namespace of node `name` is bound."""
         return self._directory / f"{name}.net"
 
-    def limit_links(self, bytes_per_s: int) -> None:
-        """Limit what each node sends, and what it receives, to `bytes_per_s`."""
+    def limit_links(self, bytes_per_s: int, uplink_only_names: Sequence[str] = ()) -> None:
+        """Limit both directions of each link to `bytes_per_s`, but one of `uplink_only_names`."""
         limit = f"root tbf rate {8 * bytes_per_s} burst 70kb latency 50ms".split()
         for name in self.host_names[1:]:
-            for host, device in ((CLIENTS, f"port{self._indexes[name]}"), (name, "eth0")):
+            downlinks = (
+                [] if name in uplink_only_names else [(CLIENTS, f"port{self._indexes[name]}")]
+            )
+            for host, device in [(name, "eth0"), *downlinks]:
                 run_command(*self._build_prefix(host), "tc", "qdisc", "add", "dev", device, *limit)
 
     @contextmanager

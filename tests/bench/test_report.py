@@ -87,6 +87,8 @@ def test_reveal_that_its_own_link_cannot_deliver_is_not_timely():
     ]
     summary = build_report(History(plan, changed))["rounds"][0]
     assert (summary["timely_reveal_refused_count"], summary["late_sent_reveal_count"]) == (3, 1)
+    assert summary["shared_uplink_refused_count"] == 3  # all four end together
+    assert len(summary["refused_reveals"]) == 4
 
 
 def test_repeated_violations_are_counted():

@@ -90,6 +90,7 @@ async def test_metrics_count_connections_and_the_cpu_time_of_the_loop(port):
     _, metrics = await exchange_bytes(port, "GET /metrics")
     values = dict(line.rsplit(" ", 1) for line in metrics.splitlines())
     assert values['hearthline_accepted_connections_total{port="public"}'] == "2.0"
+    assert values['hearthline_first_requests_total{route="/healthz"}'] == "1.0"
     assert start_s <= float(values["hearthline_loop_cpu_seconds_total"]) <= time.thread_time()
 
 

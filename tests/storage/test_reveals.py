@@ -4,6 +4,7 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
@@ -24,6 +25,14 @@ async def test_receipt_means_logged_and_stored_on_replica_count_nodes(cluster):
     assert (await cluster.coordinator.get_status()).reveal_count == 12
     for name in cluster.names:
         assert await cluster.upload_reveals(submissions, cluster.create_client(name)) == receipts
+
+
+async def test_upload_records_its_events_and_the_stages_at_its_node(cluster):
+    (submission,) = await cluster.open_reveal_window()
+    upload = RevealUpload(cluster.client, submission.reveal, submission.data, [NODE])
+    await upload.obtain_receipt()
+    assert list(upload.stages_ms) == ["body", "file", "queue", "copies", "log"]
+    assert upload.trace[0].endswith(f" {NODE} started")
 
 
 async def test_invalid_reveals_are_refused_and_leave_no_trace(single_node_cluster):

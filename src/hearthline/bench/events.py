@@ -49,6 +49,8 @@ class RevealAttempt(_Event, frozen=True):
     latency_ms: int
     size: int = 0
     is_late: bool = False  # its last byte was sent after a status had shown the deadline as past
+    stages_ms: dict[str, int] = {}  # this and `trace` are those of a slow `RevealUpload`
+    trace: list[str] = []
 
 
 class ResultRead(_Event, frozen=True):
@@ -221,7 +223,7 @@ class ServerSample(_Event, frozen=True):
     deadline_offset_s: int
     duration_ms: int
     loop_cpu_ms: int
-    connection_counts: dict[str, int]  # accepted, by port
+    connection_counts: dict[str, int]  # accepted, by port and by the route of their first request
 
 
 class RoleUsage(_Event, frozen=True):

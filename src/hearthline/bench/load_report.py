@@ -27,10 +27,14 @@ def summarize_load(history: History, round_number: int) -> Report:
     """Return what is known about a round even if it never became final."""
     by_node: dict[str, list[ServerSample]] = defaultdict(list)
     connection_counts: dict[str, Counter[str]] = defaultdict(Counter)
+    route_counts: dict[str, Counter[str]] = defaultdict(Counter)
     for sample in history.select_events(ServerSample, round_number):
         by_node[sample.node].append(sample)
         if sample.deadline_offset_s >= PEAK_OFFSET_S:
-            connection_counts[sample.node.partition("-")[0]].update(sample.connection_counts)
+            role = sample.node.partition("-")[0]
+            by_port, by_route = connection_counts[role], route_counts[role]
+            for label, count in sample.connection_counts.items():
+                (by_route if label.startswith("/") else by_port)[label] += count
     percents = {node: _compute_peak_loop_percent(by_node[node]) for node in sorted(by_node)}
     storage_percents = [percents.pop(node) for node in by_node if node.startswith("storage")]
     stages: dict[str, int] = {}
@@ -40,6 +44,7 @@ def summarize_load(history: History, round_number: int) -> Report:
         "round_number": round_number,
         "client_timeline_ms": stages,
         "new_connections": {role: dict(counts) for role, counts in connection_counts.items()},
+        "new_connections_by_route": {role: dict(counts) for role, counts in route_counts.items()},
         "max_loop_percent": percents | {"storage": max(storage_percents, default=0)},
         "load": _summarize_seconds(history.select_events(MachineSample, round_number)),
     }

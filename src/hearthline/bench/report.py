@@ -1,9 +1,7 @@
 """Builds the JSON report from a merged history."""
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain
 from statistics import fmean
 
 import msgspec
@@ -32,6 +30,7 @@ from hearthline.bench.load_report import (
     summarize_load,
     summarize_machines,
 )
+from hearthline.bench.reveal_report import summarize_reveals
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import HONEST, UNPAID_LABELS
 from hearthline.protocol.records import Phase
@@ -150,17 +149,7 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
         for reveal in history.select_events(RevealAttempt, number)
         if reveal.worker_index in commits
     ]
-    burst = [reveal for reveal in reveals if reveal.is_in_burst] or reveals
-    burst_latency = compute_percentiles_s(reveal.latency_ms for reveal in burst)
     commit_outcomes = Counter(commit.outcome for commit in commits.values())
-    reveal_outcomes = Counter(reveal.outcome for reveal in reveals)
-    delivery_times_ms = _compute_delivery_times_ms(history, number)
-    late_sent_count = sum(
-        delivery_times_ms[reveal.worker_index] > deadlines.reveal_deadline_ms
-        for reveal in reveals
-        if reveal.outcome != ACKNOWLEDGED
-    )
-    refused_count = len(reveals) - reveal_outcomes[ACKNOWLEDGED]
     sent_times_ms = [commit.sent_pool_ms for commit in commits.values() if commit.commitment]
     last_ms = max(sent_times_ms, default=deadlines.commit_deadline_ms)
     return {
@@ -170,34 +159,8 @@ def _summarize_submissions(history: History, final: FinalRound) -> Report:
         "commit_ack_s": compute_percentiles_s(
             commit.latency_ms for commit in commits.values() if commit.outcome == ACKNOWLEDGED
         ),
-        "reveal_outcomes": dict(reveal_outcomes),
-        "timely_reveal_refused_count": refused_count - late_sent_count,
-        "late_sent_reveal_count": late_sent_count,
-        "reveal_ack_p99_s": burst_latency["p99"],
-        "burst_reveal_ack_s": burst_latency,
-        "reveal_ack_s": compute_percentiles_s(reveal.latency_ms for reveal in reveals),
-        "reveal_send_lag_s": compute_percentiles_s(reveal.lag_ms for reveal in reveals),
+        **summarize_reveals(history, final, reveals),
     }
-
-
-def _compute_delivery_times_ms(history: History, round_number: int) -> dict[int, float]:
-    """Return, by worker index, the earliest pool time of the last byte of its reveal.
-
-    Each machine sends its reveals in the order in which they start, at `link_mbit_s`.
-    """
-    plan, times_ms = history.plan, {}
-    bytes_per_ms = (plan.scenario.link_mbit_s or math.inf) * 1000 / 8
-    sends = {
-        reveal.worker_index: (reveal.scheduled_pool_ms + reveal.lag_ms, reveal.size)
-        for reveal in history.select_events(RevealAttempt, round_number)
-    }
-    for machine in plan.machines:
-        indexes = sends.keys() & chain(*map(plan.get_worker_indexes, machine.generators))
-        end_ms = 0.0
-        for index in sorted(indexes, key=sends.__getitem__):
-            start_ms, size = sends[index]
-            times_ms[index] = end_ms = max(end_ms, start_ms) + size / bytes_per_ms
-    return times_ms
 
 
 def _summarize_validators(history: History, round_number: int) -> Report:

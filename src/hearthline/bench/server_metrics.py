@@ -17,7 +17,11 @@ from hearthline.client.sessions import create_session
 from hearthline.protocol.records import Phase
 
 _LOOP_METRIC = "hearthline_loop_cpu_seconds_total"
-_CONNECTION_METRIC = "hearthline_accepted_connections_total"
+_METRICS = (
+    _LOOP_METRIC,
+    "hearthline_accepted_connections_total",
+    "hearthline_first_requests_total",
+)
 
 
 async def sample_server(context: MachineContext, watcher: PoolWatcher, name: str, url: str) -> None:
@@ -47,15 +51,13 @@ async def sample_server(context: MachineContext, watcher: PoolWatcher, name: str
 
 
 def _parse_counters(text: str) -> Counter[str]:
-    """Return the connection counts by port, and the loop's CPU time in ms under its metric."""
-    lines = [
-        line for line in text.splitlines() if line.startswith((_LOOP_METRIC, _CONNECTION_METRIC))
-    ]
+    """Return the connection counts by port and route, and the loop's CPU ms under its metric."""
+    lines = [line for line in text.splitlines() if line.startswith(_METRICS)]
     counters = Counter[str]()
     for family in text_string_to_metric_families("\n".join(lines)):
         for sample in family.samples:
             if sample.name == _LOOP_METRIC:
                 counters[_LOOP_METRIC] = round(sample.value * 1000)
             else:
-                counters[sample.labels["port"]] += round(sample.value)
+                counters[sample.labels.get("port") or sample.labels["route"]] += round(sample.value)
     return counters

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterable
@@ -27,6 +28,8 @@ _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
 _MAX_REDIRECT_COUNT = 4
 _MAX_CORRUPTION_COUNT = 2
+_MAX_TRACE_LENGTH = 16
+_SERVER_TIMING_PATTERN = re.compile(r"(\w{1,20});dur=([0-9]{1,9})")
 _CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
 
 
@@ -66,6 +69,9 @@ class RevealUpload:
     ) -> None:
         self.last_refusal: Refusal | None = None  # the latest that led to a retry
         self.receipt_node = ""  # the node that returned the receipt
+        self.stages_ms: dict[str, int] = {}  # the latest `Server-Timing` of a node
+        self.trace: list[str] = []  # the first events, each with its ms since the start
+        self._start_s = time.monotonic()
         self._transport = transport
         self._message = message
         self._data = memoryview(data)
@@ -101,8 +107,13 @@ class RevealUpload:
             for task in self._transfers:
                 cancel_task(task)
 
+    def _record_event(self, name: str, event: str) -> None:
+        if len(self.trace) < _MAX_TRACE_LENGTH:
+            self.trace.append(f"{1000 * (time.monotonic() - self._start_s):.0f} {name} {event}")
+
     def _start_transfer(self) -> None:
         transfer = _Transfer(self._names[0])
+        self._record_event(transfer.name, "started")
         self._names.rotate(-1)
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
@@ -130,8 +141,9 @@ class RevealUpload:
             elif not error.code.is_retryable and error.code is not ErrorCode.NOT_FOUND:
                 raise
             self.last_refusal = error.refusal
-        except REQUEST_ERRORS:
-            pass
+            self._record_event(name, error.code)
+        except REQUEST_ERRORS as error:
+            self._record_event(name, type(error).__name__)
         return None
 
     async def _wait_for_fault(self) -> None:
@@ -195,7 +207,9 @@ class RevealUpload:
             async with asyncio.timeout(self._get_probe_interval_s()):
                 state = await self._transport.send_request(name, "GET", path, UploadState)
         except REQUEST_ERRORS:
+            self._record_event(name, "failed a probe")
             return None
+        self._record_event(name, f"has {state.offset} bytes")
         self._probe_latency_s = time.monotonic() - start_s
         return state
 
@@ -222,12 +236,26 @@ class RevealUpload:
             async for chunk in split_buffer(self._data[offset:]):
                 transfer.sent_size += len(chunk)
                 yield chunk
+            self._record_event(transfer.name, "sent")
+
+        async def record_server_timing(
+            request: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType
+        ) -> aiohttp.ClientResponse:
+            response = await handler(request)
+            if stages := _SERVER_TIMING_PATTERN.findall(response.headers.get("Server-Timing", "")):
+                self.stages_ms = {stage: int(duration_ms) for stage, duration_ms in stages}
+            return response
 
         headers = {
             "Content-Length": str(len(self._data) - offset),
             MESSAGE_HEADER: msgspec.json.encode(self._message).decode(),
         }
-        path = f"/v1/reveals?{query}"
+        options = {"data": generate_body(), "middlewares": (record_server_timing,)}
         return await self._transport.send_request(
-            transfer.name, "PUT", path, Signed[Receipt], headers=headers, data=generate_body()
+            transfer.name,
+            "PUT",
+            f"/v1/reveals?{query}",
+            Signed[Receipt],
+            headers=headers,
+            **options,
         )

@@ -30,6 +30,7 @@ from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
 
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
+SERVER_TIMING = web.RequestKey[dict[str, int]]("server_timing")  # ms by stage, for that header
 
 _ACCEPTED_CONNECTIONS = web.AppKey("accepted_connections", Counter)
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
@@ -94,12 +95,18 @@ def _create_middleware(
         registry=registry,
     )
     get_histogram = cache(durations.labels)
+    first_requests = Counter(
+        "hearthline_first_requests", "Requests on new connections.", ["route"], registry=registry
+    )
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        start_time = time.monotonic()
+        start_time, resource = time.monotonic(), request.match_info.route.resource
+        route = resource.canonical if resource else "unmatched"
         if connection := find_connection(request.transport):
             connection.set_priority(get_priority(request))
+            if connection.is_new and resource:
+                first_requests.labels(route).inc()
         try:
             response = await handler(request)
         except RefusedError as error:
@@ -110,9 +117,10 @@ def _create_middleware(
         finally:
             if connection:
                 connection.finish_request()
-        route = request.match_info.route.resource
-        histogram = get_histogram(route.canonical if route else "unmatched", response.status)
-        histogram.observe(time.monotonic() - start_time)
+        if stages_ms := request.get(SERVER_TIMING):
+            metrics = (f"{name};dur={duration_ms}" for name, duration_ms in stages_ms.items())
+            response.headers["Server-Timing"] = ", ".join(metrics)
+        get_histogram(route, response.status).observe(time.monotonic() - start_time)
         return response
 
     return handle_request

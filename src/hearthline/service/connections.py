@@ -43,6 +43,7 @@ class AcceptedSocket(socket.socket):
 
     priority: Priority | None = None  # None once it is evicted or closed
     min_priority = Priority.IDLE
+    is_new = True  # until its first request has ended
 
     def set_priority(self, priority: Priority) -> None:
         """Make this the newest connection of `priority`, or of `OPERATOR` if it has that."""
@@ -54,6 +55,7 @@ class AcceptedSocket(socket.socket):
 
     def finish_request(self) -> None:
         """Note that no request is in progress."""
+        self.is_new = False
         self.set_priority(Priority.IDLE)
 
     def evict_connection(self) -> None:

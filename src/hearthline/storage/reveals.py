@@ -17,6 +17,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, Status
+from hearthline.service.application import SERVER_TIMING
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext, RoundSeeds
@@ -135,6 +136,7 @@ class RevealReceiver:
                 self._drop_upload(upload, "the coordinators need no upload; retry for the result")
 
         upload = self._open_upload(message, offset)
+        request[SERVER_TIMING] = upload.stages_ms
         precheck.add_done_callback(drop_if_decided)
         try:
             body = self._ingress.read_reveal(request, message.body.size - offset)
@@ -152,6 +154,7 @@ class RevealReceiver:
         self._awaited_prechecks.add(precheck)
         precheck.add_done_callback(self._awaited_prechecks.discard)
         self._heartbeats.unlogged_arrivals_ms[upload.key] = self._ingress.get_arrival_ms(request)
+        upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (self._incomplete.pop(upload.key), task)
 
@@ -216,20 +219,24 @@ class RevealReceiver:
         location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
+        upload.finish_stage("file")
         slot_count = round(timing.COPY_BACKLOG_S / context.compute_transfer_s(self._update_size))
         slot_count = min(max(2, slot_count), MAX_CONCURRENT_COPIES)
         self._uncopied_count += 1
         try:
             async with self._copy_slots.setdefault(slot_count, asyncio.Semaphore(slot_count)):
+                upload.finish_stage("queue")
                 blob, ((checksum, sketch), preview) = await asyncio.gather(
                     self._replicator.store_copies(blob, location),
                     self._describe_upload(upload, seeds),
                 )
         finally:
             self._uncopied_count -= 1
+        upload.finish_stage("copies")
         arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
         entry = RevealEntry(upload.message, arrival_ms, blob.holders, checksum, sketch, preview)
         outcome = await context.append_entry(entry)
+        upload.finish_stage("log")
         outcome.raise_refusal()
         return outcome.receipt
 

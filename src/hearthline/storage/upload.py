@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import NamedTuple
@@ -39,6 +40,8 @@ class Upload:
         self.message = message
         self.key = (message.body.round_number, message.key)
         self.file = context.store.disk.create_partial_file(size)
+        self.stages_ms: dict[str, int] = {}  # the duration of each finished stage
+        self._stage_start_s = time.monotonic()
         self._disk = context.store.disk
         self._header = header
         self._value_count = spec.value_count
@@ -50,6 +53,11 @@ class Upload:
     def has_request(self) -> bool:
         """Whether a request is sending this upload."""
         return self._request_scope is not None
+
+    def finish_stage(self, name: str) -> None:
+        """Record the time since the previous stage as the duration of the stage `name`."""
+        start_s, self._stage_start_s = self._stage_start_s, time.monotonic()
+        self.stages_ms[name] = round(1000 * (self._stage_start_s - start_s))
 
     def interrupt_request(self, reason: str) -> None:
         """Fail the request that is sending this upload, if any, with a retryable refusal."""
