@@ -8,7 +8,7 @@ import aiohttp
 from hearthline.client.failover import describe_error
 from hearthline.client.sessions import read_response
 from hearthline.protocol.errors import RefusedError
-from hearthline.timing import NODE_TIMEOUT_S
+from hearthline.timing import COORDINATOR_TIMEOUT_S
 
 HEALTHY = "healthy"
 
@@ -18,12 +18,15 @@ async def check_health(session: aiohttp.ClientSession, urls: Iterable[str]) -> d
 
     async def check_node(url: str) -> tuple[str, str]:
         try:
-            async with asyncio.timeout(NODE_TIMEOUT_S), session.get(f"{url}/healthz") as response:
+            async with (
+                asyncio.timeout(COORDINATOR_TIMEOUT_S),
+                session.get(f"{url}/healthz") as response,
+            ):
                 await read_response(response)
         except RefusedError as error:
             return url, error.refusal.message
         except TimeoutError:
-            return url, f"no response within {NODE_TIMEOUT_S:g} s"
+            return url, f"no response within {COORDINATOR_TIMEOUT_S:g} s"
         except aiohttp.ClientConnectorCertificateError as error:
             return url, describe_error(error)
         except aiohttp.ClientError as error:

@@ -14,6 +14,7 @@ from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import PERMANENT, BlobKind, Location
+from hearthline.timing import CHECK_INTERVAL_S
 
 _CONCURRENT_UPLOADS = 4
 
@@ -36,8 +37,7 @@ class Archiver:
         """Run until cancelled. While the bucket fails, the nodes repair their own copies."""
         while True:
             await asyncio.sleep(
-                timing.BACKGROUND_POLL_S
-                + compute_backoff_s(self.failure_count, timing.SCRUB_INTERVAL_S)
+                CHECK_INTERVAL_S + compute_backoff_s(self.failure_count, timing.SCRUB_INTERVAL_S)
             )
             if not (self._context.is_member and self._repairer.is_pool_idle()):
                 continue

@@ -8,7 +8,7 @@ import asyncio
 from hearthline.storage.context import NodeContext
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import PERMANENT, BlobKind, Location
-from hearthline.storage.timing import BACKGROUND_POLL_S
+from hearthline.timing import CHECK_INTERVAL_S
 
 
 class CandidateCollector:
@@ -22,7 +22,7 @@ class CandidateCollector:
         """Run until cancelled."""
         context = self._context
         while True:
-            await asyncio.sleep(BACKGROUND_POLL_S)
+            await asyncio.sleep(CHECK_INTERVAL_S)
             for location in context.store.list_locations() if self._repairer.is_pool_idle() else ():
                 is_final = location.round_number <= context.status.final_round_number
                 if location.kind is BlobKind.CANDIDATE and is_final:

@@ -19,6 +19,7 @@ from blake3 import blake3
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
+from hearthline.timing import CHECK_INTERVAL_S
 
 ResultT = TypeVar("ResultT")
 
@@ -105,7 +106,7 @@ class Disk:
                 if self.error is None:
                     _logger.error("the disk refuses writes: %s", error)
                 self.error = error
-            await asyncio.sleep(timing.BACKGROUND_POLL_S)
+            await asyncio.sleep(CHECK_INTERVAL_S)
 
     def _probe_disk(self) -> None:
         self._partial_directory.mkdir(parents=True, exist_ok=True)

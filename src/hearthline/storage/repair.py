@@ -24,7 +24,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import Handover
 from hearthline.storage.store import BlobKind, Location
-from hearthline.timing import BULK_TIMEOUT_S, REQUEST_TIMEOUT_S
+from hearthline.timing import BULK_TIMEOUT_S, CHECK_INTERVAL_S, REQUEST_TIMEOUT_S
 
 MAX_INVENTORY_LENGTH = 2000
 
@@ -141,7 +141,7 @@ class Repairer:
         """Process the scheduled repairs and apply retention, until cancelled."""
         context, retry_count = self._context, 0
         while True:
-            await asyncio.sleep(timing.BACKGROUND_POLL_S + compute_backoff_s(retry_count))
+            await asyncio.sleep(CHECK_INTERVAL_S + compute_backoff_s(retry_count))
             if self.is_pool_idle():
                 for location in filter(context.is_expired, context.store.list_locations()):
                     await context.store.remove_location(location)

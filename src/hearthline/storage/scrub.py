@@ -7,6 +7,7 @@ from hearthline.protocol.crypto import Digest
 from hearthline.storage import timing
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import BlobKind, BlobStore
+from hearthline.timing import CHECK_INTERVAL_S
 
 BYTES_PER_S = 20_000_000
 SUSPECT_BYTES_PER_S = 200_000_000
@@ -42,7 +43,7 @@ class Scrubber:
     async def _scrub_when_idle(self, digests: list[Digest]) -> None:
         for digest in digests:
             while not self._repairer.is_pool_idle():
-                await asyncio.sleep(timing.BACKGROUND_POLL_S)
+                await asyncio.sleep(CHECK_INTERVAL_S)
             await self._scrub_blob(digest, BYTES_PER_S)
 
     async def _scrub_blob(self, digest: Digest, bytes_per_s: int) -> None:

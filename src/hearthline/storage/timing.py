@@ -9,7 +9,6 @@ DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 SUBSTITUTE_DELAY_S = 1.0  # four log cycles, after which another node logs a missing mean or model
 
 # Background work
-BACKGROUND_POLL_S = 0.5  # of repairs, scrubs, the archive and the disk's health
 SCRUB_INTERVAL_S = 30.0  # between passes over all blobs, and at most between tries of the archive
 FULL_REPAIR_INTERVAL_S = 3600.0  # in case a loss went unannounced
 
