@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 
 from hearthline.bench.plan import REFERENCE_COUNT, MachineContext
+from hearthline.bench.scenario import Scenario
 from hearthline.bench.timing import COMMIT_MARGIN_MS, POLL_INTERVAL_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
@@ -34,6 +35,16 @@ Barrier = Literal["ready", "finished"]
 
 _TRAINING_TIME_FACTOR = 1.4
 _REPLAY_TIME_SHARE = 0.6  # of a key's training and update file
+
+
+def compute_commit_window_ms(scenario: Scenario, parameters: Parameters, training_ms: int) -> int:
+    """Return a commit window for load generators that train for `training_ms` without audits."""
+    factor = _TRAINING_TIME_FACTOR
+    if not scenario.in_round_audits:  # validators then replay on the same cores in this window
+        replays_per_key = scenario.validators * parameters.replays_per_validator / scenario.workers
+        factor += _REPLAY_TIME_SHARE * min(parameters.first_audit_size, replays_per_key)
+    window_ms = round(training_ms * factor) + COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
+    return window_ms * 100 // (100 - parameters.draw_percent)
 
 
 class RunControl:
@@ -98,15 +109,7 @@ class RunControl:
         if scenario.in_round_audits:
             parameters = self._fit_in_round_audits(parameters, training_ms)
         if scenario.commit_window_s is None and "commit_window_ms" not in scenario.parameters:
-            margin_ms = COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
-            # From round 2 on, validators replay shards on the same cores during the commit window.
-            replays_per_key = min(
-                parameters.first_audit_size,
-                scenario.validators * parameters.replays_per_validator / scenario.workers,
-            )
-            factor = _TRAINING_TIME_FACTOR + _REPLAY_TIME_SHARE * replays_per_key
-            window_ms = round(training_ms * factor) + margin_ms
-            window_ms = window_ms * 100 // (100 - parameters.draw_percent)
+            window_ms = compute_commit_window_ms(scenario, parameters, training_ms)
             parameters = msgspec.structs.replace(parameters, commit_window_ms=window_ms)
         self._report_message(
             f"the slowest load generator trains for {training_ms / 1000:.1f} s; "
