@@ -9,7 +9,7 @@ import shutil
 import sys
 import time
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -22,6 +22,7 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import RevealUpload
+from hearthline.model.network import Network
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import compute_blob_ref
 from hearthline.pool.keys import pin_pool_id
@@ -311,6 +312,23 @@ async def test_worker_without_a_slot_does_not_train(live_pool):
     logs = [live_pool.get_log_path(name).read_text() for name in names]
     assert sum("trained" in log for log in logs) == header.commit_count
     assert sum("no slot for this key" in log for log in logs) == 2 - header.commit_count >= 1
+
+
+async def test_worker_that_arrives_too_late_for_its_setup_waits_for_the_next_round(live_pool):
+    compute_gradient = Network.compute_gradient
+
+    def compute_gradient_slowly(network, adapter, tokens):
+        time.sleep(0.125 * len(tokens))  # the shortest update then needs 4 s
+        return compute_gradient(network, adapter, tokens)
+
+    async with join_as(live_pool, "late-arrival") as worker:
+        opening = await live_pool.open_round()
+        await asyncio.sleep(1)
+        with patch.object(Network, "compute_gradient", compute_gradient_slowly):
+            waiting = asyncio.create_task(worker.wait_for_round())
+            await wait_for_idle_pool(live_pool)
+        await live_pool.open_round()
+        assert (await waiting).number == opening.round_number + 1
 
 
 async def test_corrupt_cache_and_pending_files_are_replaced(live_pool, tmp_path):

@@ -20,8 +20,9 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.failover import compute_backoff_s
 from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
-from hearthline.model.adapter import build_lora_config
+from hearthline.model.adapter import Adapter, build_lora_config
 from hearthline.model.network import Network, load_base_model
+from hearthline.model.training import count_public_sequences
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
@@ -32,6 +33,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, RoundOpening
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ZeroReason
 from hearthline.protocol.shards import Shard, compute_shard_indexes
+from hearthline.protocol.tokens import Tokens
 from hearthline.worker.computation import UpdateBuilder
 from hearthline.worker.connection import PoolConnection, connect_pool
 from hearthline.worker.delivery import SubmissionSender
@@ -262,6 +264,7 @@ class Worker:
 
     async def _fetch_round(self, opening: RoundOpening) -> TrainingRound | str:
         """Return the round with a reserved shard, or the reason to skip it."""
+        is_late = self._home.get_pool_time_ms() > opening.deadlines.draw_deadline_ms
         await self._home.choose_home()
         await self.check_machine(opening.parameters)
         if not await self._uplink.can_upload_update(opening.parameters):
@@ -273,10 +276,22 @@ class Worker:
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
         tokens = await self._assets.fetch_rows(opening.data, indexes)
         tokens.flags.writeable = False  # the check before a submission relies on them
-        if (time_left_s := await self._measure_time_left_s(opening)) <= 0:
+        # A worker that arrived in time would gain nothing by waiting for the next round.
+        min_time_s = await self._estimate_min_work_s(opening, adapter, tokens) if is_late else 0
+        if (time_left_s := await self._measure_time_left_s(opening)) <= min_time_s:
             return "its commit deadline is too close"
         stop_time_s = self._budget.start_round(time_left_s)
         return TrainingRound(self.spec, opening, self.key, adapter, tokens, stop_time_s)
+
+    async def _estimate_min_work_s(
+        self, opening: RoundOpening, adapter: Adapter, tokens: Tokens
+    ) -> float:
+        """Return the time that the shortest valid update of the shard `tokens` needs."""
+        sequence_s = await asyncio.to_thread(self._builder.measure_sequence_time_s, adapter, tokens)
+        batch_size = opening.procedure.training_batch_size
+        sequence_count = min(len(tokens), math.ceil(MIN_SEQUENCE_COUNT / batch_size) * batch_size)
+        setup_s = sequence_s * count_public_sequences(opening.procedure)
+        return self._budget.estimate_work_s(setup_s, sequence_s * sequence_count)
 
     async def _measure_time_left_s(self, opening: RoundOpening) -> float:
         """Return the time until the commit of the round of `opening` must be sent."""

@@ -1,5 +1,6 @@
 """A worker's model computations, and the checks that keep it from forfeiting by accident."""
 
+import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -57,6 +58,12 @@ class UpdateBuilder:
         """Raise unless this machine reproduces the pool's known answer."""
         self.is_exact = check_replay_test(self._network, test, adapter, tokens, tolerance)
         self._checked_tolerance = tolerance
+
+    def measure_sequence_time_s(self, adapter: Adapter, tokens: Tokens) -> float:
+        """Return the time of one sequence's gradient under the machine's current load."""
+        rows, start_s = self._network.split_passes(tokens)[0], time.monotonic()
+        self._network.compute_gradient(adapter, rows)
+        return (time.monotonic() - start_s) / len(rows)
 
     def train_update(
         self,

@@ -6,7 +6,7 @@ from collections.abc import Callable
 # Building the update file takes about one more pass over the trained rows. A lower measured ratio
 # means slow steps, as in a first round or under passing load, and does not predict the next round.
 _MIN_FILE_TIME_RATIO = 1.0
-_FILE_TIME_SAFETY_FACTOR = 1.2  # a late commit loses the whole round
+_SAFETY_FACTOR = 1.2  # a late commit loses the whole round
 
 
 def compute_commit_margin_s(commit_window_ms: int) -> float:
@@ -44,6 +44,10 @@ class TimeBudget:
         """Allow for a machine that repeats the training before it builds the file."""
         self._file_time_ratio = _MIN_FILE_TIME_RATIO + 1
 
+    def estimate_work_s(self, setup_s: float, steps_s: float) -> float:
+        """Return the time to reserve for the setup, steps that take `steps_s`, and their file."""
+        return _SAFETY_FACTOR * setup_s + steps_s / self._compute_training_share()
+
     def start_round(self, time_left_s: float) -> float:
         """Return when training must stop if the commit is due in `time_left_s`."""
         self._steps_start_s = self._clock()
@@ -61,4 +65,4 @@ class TimeBudget:
         self._file_time_ratio = max(_MIN_FILE_TIME_RATIO, ratio)
 
     def _compute_training_share(self) -> float:
-        return 1 / (1 + _FILE_TIME_SAFETY_FACTOR * self._file_time_ratio)
+        return 1 / (1 + _SAFETY_FACTOR * self._file_time_ratio)
