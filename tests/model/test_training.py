@@ -17,13 +17,14 @@ from hearthline.model.network import Network
 from hearthline.model.preconditioner import DAMPING, CovarianceSketch
 from hearthline.model.presets import ModelOptions
 from hearthline.model.replay_test import check_replay_test
-from hearthline.model.training import ProcedureTrainer, measure_distance
+from hearthline.model.training import ProcedureTrainer, count_public_sequences, measure_distance
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import UNSCORED_FLAG
 from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig
 from hearthline.protocol.training.schedule import compute_procedure
+from hearthline.worker.timing import TimeBudget, compute_commit_margin_s
 from tests.support.scoring import calibrate_round, get_tiny_round
 
 TOLERANCE = Parameters().audit_tolerance
@@ -182,7 +183,7 @@ def test_update_of_an_upgraded_pool_fits_its_finer_units(tiny):
 
 @pytest.mark.parametrize(
     ("commit_window_ms", "training_sequence_count", "expected_range"),
-    [(420_000, 10**7, range(1400, 2100)), (420_000, 6400, range(90, 101)), (1, 10**7, [16])],
+    [(420_000, 10**7, range(1150, 1260)), (420_000, 6400, range(90, 101)), (1, 10**7, [16])],
 )
 def test_shard_fills_the_commit_window_unless_the_data_is_small(
     tiny, monkeypatch, commit_window_ms, training_sequence_count, expected_range
@@ -194,6 +195,20 @@ def test_shard_fills_the_commit_window_unless_the_data_is_small(
     )
     assert config.shard_sequence_count in expected_range
     assert config.learning_rate == 0.01
+
+
+@pytest.mark.parametrize("sequence_s", [0.09, 2.2])  # the stand-in and SmolLM2-135M
+def test_worker_that_is_a_third_slower_has_time_for_a_default_shard(monkeypatch, sequence_s):
+    monkeypatch.setattr(tuning, "measure_sequence_time_s", lambda *_: sequence_s)
+    monkeypatch.setattr(tuning, "search_learning_rate", lambda *_: 0.01)
+    monkeypatch.setattr(tuning, "count_pass_threads", lambda _: 1)
+    parameters, options = Parameters(), ModelOptions(update_rms=0.01)
+    config = tuning.tune_training(None, np.empty(1), np.ones((64, 2)), parameters, 10**7, options)
+    counts = (count_public_sequences(config), config.shard_sequence_count)
+    work_s = TimeBudget().estimate_work_s(*(4 / 3 * sequence_s * count for count in counts))
+    window_ms = parameters.commit_window_ms
+    after_draw_s = window_ms / 1000 * (1 - parameters.draw_percent / 100)
+    assert work_s < after_draw_s - compute_commit_margin_s(window_ms)
 
 
 def test_default_shard_of_a_large_adapter_keeps_previews(monkeypatch):

@@ -16,7 +16,7 @@ from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.tokens import Tokens
-from hearthline.protocol.training.procedure import TrainingProcedure
+from hearthline.protocol.training.procedure import TrainingConfig, TrainingProcedure
 
 RowReader = Callable[[Sequence[int]], Tokens]
 
@@ -76,7 +76,7 @@ def measure_distance(values: NDArray[np.int16], expected: NDArray[np.int16]) -> 
     return float(np.linalg.norm(difference)) / max(1, compute_update_norm(expected))
 
 
-def count_public_sequences(procedure: TrainingProcedure) -> int:
+def count_public_sequences(procedure: TrainingProcedure | TrainingConfig) -> int:
     """Return the number of training sequences that all workers of a round share."""
     (minimum, maximum), count = _PUBLIC_SEQUENCE_RANGE, procedure.shard_sequence_count
     return min(count, maximum, max(minimum, count // _SEQUENCES_PER_PUBLIC_SEQUENCE))

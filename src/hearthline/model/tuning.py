@@ -13,7 +13,7 @@ from hearthline.model.network import Network, count_targets, trim_padding
 from hearthline.model.parallel import count_pass_threads
 from hearthline.model.preconditioner import Preconditioner
 from hearthline.model.presets import ModelOptions
-from hearthline.model.training import UPDATE_RMS_UNITS, run_steps
+from hearthline.model.training import UPDATE_RMS_UNITS, count_public_sequences, run_steps
 from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
@@ -108,6 +108,7 @@ def tune_training(
     if shard_size is None:
         window_s = TRAINING_SHARE * parameters.commit_window_ms / 1000
         size = int(window_s / measure_sequence_time_s(network, adapter, rows))
+        size -= count_public_sequences(replace(parameters.training, shard_sequence_count=size))
         if 2 * len(adapter) >= parameters.min_preview_update_size:
             size = min(size, compute_max_previewed_shard(len(adapter)))
         size = max(_MIN_SHARD_SIZE, min(size, training_sequence_count // _MIN_SHARD_COUNT))

@@ -9,9 +9,9 @@ from hearthline.protocol.settings import describe_setting
 
 TrainingMode = Literal["replayed", "open"]
 
-# Of the commit window, for one thread to train a default shard. The draw, the downloads and the
-# declaration of gains take the rest.
-TRAINING_SHARE = 0.35
+# Of the commit window, for one thread's gradients of a default shard and of the public sequences.
+# Declaring the gains takes as long again. The draw, the downloads and the commit need the rest.
+TRAINING_SHARE = 0.3
 
 
 class TrainingConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
