@@ -13,7 +13,7 @@ import msgspec
 
 from hearthline.bench.plan import REFERENCE_COUNT, MachineContext
 from hearthline.bench.scenario import Scenario
-from hearthline.bench.timing import COMMIT_MARGIN_MS, POLL_INTERVAL_S
+from hearthline.bench.timing import COMMIT_MARGIN_MS
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
@@ -29,7 +29,7 @@ from hearthline.protocol.entries import (
 from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
-from hearthline.timing import REPORT_INTERVAL_S, REQUEST_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, REPORT_INTERVAL_S, REQUEST_TIMEOUT_S
 
 Barrier = Literal["ready", "finished"]
 
@@ -74,7 +74,7 @@ class RunControl:
                 if time.monotonic() >= notice_time_s:
                     self._report_message(f"machine {index} is not {barrier}")
                     notice_time_s += REPORT_INTERVAL_S
-                await asyncio.sleep(POLL_INTERVAL_S)
+                await asyncio.sleep(CHECK_INTERVAL_S)
             values.append(value)
         return values
 

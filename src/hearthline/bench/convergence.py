@@ -9,13 +9,13 @@ from hearthline.bench.events import Failure, HeaderRead
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.nodes import BLOB_PATTERN
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.timing import POLL_INTERVAL_S
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.pool.files import compute_file_digest
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import compute_header_digest
+from hearthline.timing import CHECK_INTERVAL_S
 
 
 async def check_convergence(
@@ -77,7 +77,7 @@ async def _check_copies(
                 f"{len(degraded)} blobs were not repaired; {degraded[0]} has "
                 f"{counts[degraded[0]]} intact copies, expected {expected_count}"
             )
-        await asyncio.sleep(POLL_INTERVAL_S)
+        await asyncio.sleep(CHECK_INTERVAL_S)
 
 
 def _count_intact_copies(context: MachineContext, storage_names: list[str]) -> Counter[Digest]:

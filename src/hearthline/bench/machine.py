@@ -16,7 +16,7 @@ from hearthline.bench.outputs import read_last_warnings, read_tail, write_histor
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.resources import ResourceSampler
 from hearthline.bench.server_metrics import sample_server
-from hearthline.bench.timing import POLL_INTERVAL_S, SAMPLE_INTERVAL_S
+from hearthline.bench.timing import SAMPLE_INTERVAL_S
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.concurrency import open_task_group
 from hearthline.local.pool import bypass_proxies
@@ -25,6 +25,7 @@ from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase, RoundHeader, Status
 from hearthline.service.connections import raise_open_file_limit
+from hearthline.timing import CHECK_INTERVAL_S
 
 _CLIENT_ROLES = ("generator", "probe", "verifier")
 _VALIDATOR_READY_TEXT = b"self-test passed"
@@ -319,4 +320,4 @@ class _Machine:
 
 async def _poll_until(condition: Callable[[], bool]) -> None:
     while not condition():
-        await asyncio.sleep(POLL_INTERVAL_S)
+        await asyncio.sleep(CHECK_INTERVAL_S)

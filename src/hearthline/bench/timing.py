@@ -1,6 +1,5 @@
 """The durations of the harness, each with its reason."""
 
-POLL_INTERVAL_S = 0.5  # of barriers, repairs and starting processes, which no measurement includes
 COMMIT_MARGIN_MS = 3000  # of the commit window beyond training, for reservations and commits
 
 MAX_CLOCK_SKEW_MS = 500  # between machines; events on one machine are ordered exactly
