@@ -1,0 +1,147 @@
+"""The synthetic reveals of `benchmarks.validator_burst`, and the server of their blobs."""
+
+import asyncio
+import ssl
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from aiohttp import web
+from blake3 import blake3
+from msgspec.structs import replace
+
+from devtools.faults.namespaces import enter_namespace
+from devtools.simulation import world
+from hearthline.client.storage_transport import split_buffer
+from hearthline.client.warmup import WARMUP_PATH
+from hearthline.local.event_loop import create_server_loop
+from hearthline.local.signals import run_until_signal
+from hearthline.protocol.arithmetic.previews import encode_preview, has_previews
+from hearthline.protocol.arithmetic.tensors import encode_mean, encode_update
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.entries import Batch, SetStorageNodes
+from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.shards import Shard
+
+SEED = "0" * 64
+SHARD = Shard(SEED, SEED, 16)
+ACCEPTED_SHARE = 0.8  # of the updates
+RELIABLE_SHARE = 0.8  # of the validators; only they sum updates
+VARIANT_OFFSET = 2**14  # of the two bytes in which the blobs of one kind differ
+
+
+class Reveal(NamedTuple):
+    lead_s: float  # from the start of the upload to the deadline
+    update: tasks.UpdateRevealed | None  # if the validator scores it
+    sum_input: tasks.SumInput | None  # if the validator sums it
+    is_accepted: bool
+
+
+class BurstInputs:
+    """Equal in every process that builds it from the same arguments."""
+
+    def __init__(self, options, spec, address):
+        self.options, self.spec, self.blob_parts = options, spec, {}
+        self.nodes = tuple(
+            StorageNode(f"storage-{index}", f"https://{address}:{10_000 + index}")
+            for index in range(options.storage_nodes)
+        )
+        training = replace(Parameters().training, shard_sequence_count=SHARD.sequence_count)
+        genesis = world.build_genesis(options.validators, Parameters(training=training), spec=spec)
+        machine = StateMachine(world.encode_genesis(genesis), world.SECRET)
+        machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
+        self.opening = machine.get_opening()
+        self.has_previews = has_previews(self.opening.parameters, spec.value_count)
+
+        values = np.random.default_rng(0).integers(-100, 100, spec.value_count, np.int16)
+        row_gains = np.arange(SHARD.sequence_count, dtype=np.int32)
+        self.gradient = self._add_blob(encode_mean(values))
+        self._declarations = self._add_blob(row_gains.tobytes())
+        self._scored_count = options.workers * Parameters().committee_size // options.validators
+        self._summed_count = round(options.workers / options.validators / RELIABLE_SHARE)
+        preview = b"".join(encode_preview(SEED, values, row_gains))
+        self._previews = self._add_variants(preview, self._scored_count)
+        update_count = self._summed_count if self.has_previews else self._scored_count
+        self._updates = self._add_variants(encode_update(spec, values, row_gains), update_count)
+
+    def draw_reveals(self, seed, burst_s):
+        """Return a round's reveals in order; 70% start in the last `burst_s`, at a rising rate."""
+        rng, count = np.random.default_rng(seed), self.options.workers
+        early_s = rng.uniform(burst_s, burst_s + self.options.early_s, count * 3 // 10)
+        late_s = rng.triangular(1, 1, burst_s, count - len(early_s))
+        scored = rng.permutation(count)[: self._scored_count].tolist()
+        summed = rng.permutation(count).tolist() if self.has_previews else scored
+        blobs = dict(zip(summed, self._updates, strict=False))
+        updates = {
+            index: tasks.UpdateRevealed(
+                index,
+                SHARD,
+                blobs.get(index, preview),
+                hash_tagged("check-seed", seed, index),
+                preview if self.has_previews else None,
+            )
+            for index, preview in zip(scored, self._previews, strict=True)
+        }
+        terms = {
+            index: tasks.SumInput(blobs[index], 0, self.spec.value_count, 500, SHARD.sequence_count)
+            for index in summed[: self._summed_count]
+        }
+        return [
+            Reveal(lead_s, updates.get(index), terms.get(index), rng.random() < ACCEPTED_SHARE)
+            for index, lead_s in enumerate(sorted([*early_s, *late_s], reverse=True))
+        ]
+
+    def list_commits(self, reveals):
+        seeds = (reveal.update.check_seed for reveal in reveals if reveal.update)
+        return tuple(tasks.AssignedCommit(SHARD, self._declarations, seed) for seed in seeds)
+
+    def _add_variants(self, data, count):
+        head, tail = data[:VARIANT_OFFSET], memoryview(data)[VARIANT_OFFSET + 2 :]
+        return [self._add_blob(head, index.to_bytes(2), tail) for index in range(count)]
+
+    def _add_blob(self, *parts):
+        hasher = blake3()
+        for part in parts:
+            hasher.update(part)
+        self.blob_parts[hasher.hexdigest()] = parts
+        first_index = 3 * len(self.blob_parts)
+        holders = (self.nodes[(first_index + offset) % len(self.nodes)].name for offset in range(2))
+        return BlobRef(hasher.hexdigest(), sum(map(len, parts)), tuple(holders))
+
+
+def serve_blobs(options, spec, address, namespace_path, credentials):
+    """Serve the blobs on the ports of all storage nodes, and discard uploaded sums."""
+    with namespace_path.open() as namespace:
+        enter_namespace(namespace.fileno())
+    inputs = BurstInputs(options, spec, address)
+
+    async def send_blob(request):
+        parts, response = inputs.blob_parts[request.match_info["digest"]], web.StreamResponse()
+        response.content_length = sum(map(len, parts))
+        await response.prepare(request)
+        for part in parts:
+            async for chunk in split_buffer(part):
+                await response.write(chunk)
+        return response
+
+    async def discard_body(request):
+        async for _ in request.content.iter_any():
+            pass
+        return web.Response(body=msgspec.json.encode(inputs.gradient))
+
+    async def run_server():
+        application = web.Application()
+        application.router.add_get("/v1/blobs/{digest}", send_blob)
+        application.router.add_get(WARMUP_PATH, discard_body)
+        application.router.add_put("/v1/sums", discard_body)
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.load_cert_chain(credentials.certificate_file, credentials.key_file)
+        await (runner := web.AppRunner(application, handler_cancellation=True)).setup()
+        for index in range(options.storage_nodes):
+            await web.TCPSite(runner, address, 10_000 + index, ssl_context=context).start()
+        await asyncio.Event().wait()
+
+    run_until_signal(run_server(), create_server_loop)
