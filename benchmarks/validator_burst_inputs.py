@@ -1,6 +1,7 @@
 """The synthetic reveals of `benchmarks.validator_burst`, and the server of their blobs."""
 
 import asyncio
+import contextlib
 import ssl
 from typing import NamedTuple
 
@@ -122,9 +123,10 @@ def serve_blobs(options, spec, address, namespace_path, credentials):
         parts, response = inputs.blob_parts[request.match_info["digest"]], web.StreamResponse()
         response.content_length = sum(map(len, parts))
         await response.prepare(request)
-        for part in parts:
-            async for chunk in split_buffer(part):
-                await response.write(chunk)
+        with contextlib.suppress(ConnectionError):  # the download of a rejected update is cancelled
+            for part in parts:
+                async for chunk in split_buffer(part):
+                    await response.write(chunk)
         return response
 
     async def discard_body(request):

@@ -1,4 +1,5 @@
 import asyncio
+import resource
 import subprocess
 import sys
 
@@ -6,6 +7,7 @@ import pytest
 
 from hearthline.client import failover
 from hearthline.pool.config import find_free_ports
+from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.errors import HearthlineError
 from hearthline.validator.node import run_validator
@@ -44,3 +46,14 @@ async def test_validator_signs_only_for_the_first_pool_that_its_key_joined(tmp_p
     async with start_cluster(pool):
         with pytest.raises(HearthlineError, match="belongs to pool 0000"):
             await run_validator(pool.config.coordinator_urls, directory)
+
+
+async def test_validator_may_open_a_connection_to_each_of_thousands_of_storage_nodes(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))
+    try:
+        with lock_directory(tmp_path), pytest.raises(HearthlineError):  # ends the start early
+            await run_validator([], tmp_path)
+        assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 1024
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)

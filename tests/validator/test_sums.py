@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.protocol.arithmetic.merge import WeightedSum
 from hearthline.protocol.arithmetic.tensors import encode_sum, encode_update
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.tasks import SumInput, SumTask
@@ -75,3 +76,25 @@ async def test_announced_inputs_are_downloaded_once_unless_their_holder_changes(
         total = await sums.compute_sum(SumTask(0, (kept, kept, replacement), 0, 10, 0, 0))
     assert total.tolist() == [4] * 10
     assert fetched == [item.blob for item in (kept, lost, omitted, replacement)]
+
+
+async def test_only_the_last_input_is_added_after_its_download(monkeypatch):
+    loop, is_first_added = asyncio.get_running_loop(), asyncio.Event()
+    add_terms = WeightedSum.add_terms
+
+    def record_terms(total, terms):
+        add_terms(total, terms)
+        loop.call_soon_threadsafe(is_first_added.set)
+
+    async def fetch_blob(blob):
+        if blob.digest == "2":
+            await asyncio.wait_for(is_first_added.wait(), 60)
+        return encode_sum(np.arange(10) * int(blob.digest))
+
+    monkeypatch.setattr(WeightedSum, "add_terms", record_terms)
+    monkeypatch.setattr("hearthline.protocol.arithmetic.merge._BLOCK_LENGTH", 4)
+    inputs = tuple(SumInput(BlobRef(digest, 0), 0, 10, weight=5) for digest in "21")
+    async with asyncio.TaskGroup() as group:
+        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group, has_previews=True)
+        total = await sums.compute_sum(SumTask(0, inputs, 0, 10, 0, 0))
+    assert total.tolist() == list(range(0, 150, 15))

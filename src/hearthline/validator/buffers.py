@@ -1,8 +1,10 @@
 """Keeps a round's large buffers: in memory up to a limit, and the rest in a temporary file."""
 
 import asyncio
+import contextlib
 import gc
 import mmap
+import sys
 import tempfile
 import threading
 from collections.abc import Hashable
@@ -42,7 +44,7 @@ class BufferStore:
         gc.collect()
         size = min(size, MEMORY_LIMIT - self._memory_size)
         self._memory_size += size
-        self._reserved = (await asyncio.to_thread(np.ones, size, np.uint8)).data
+        self._reserved = await asyncio.to_thread(_map_memory, size)
 
     def get_buffer(self, key: Hashable) -> Buffer | None:
         """Return the buffer of `key`, if there is one."""
@@ -70,3 +72,13 @@ class BufferStore:
             while remaining:
                 remaining = remaining[self._file.write(remaining) :]
             self._file_spans[key] = slice(offset, offset + len(data))
+
+
+def _map_memory(size: int) -> memoryview:
+    """Return `size` resident bytes outside the heap, which would not reuse so large a free span."""
+    mapping = mmap.mmap(-1, max(1, size), access=mmap.ACCESS_COPY)
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            mapping.madvise(mmap.MADV_HUGEPAGE)
+    np.frombuffer(mapping, np.uint8).fill(0)
+    return memoryview(mapping)[:size]

@@ -20,6 +20,7 @@ from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
+from hearthline.service.connections import raise_open_file_limit
 from hearthline.timing import MAX_RETRY_DELAY_S
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
@@ -49,6 +50,7 @@ async def run_validator(
     ("host:port") serves health and metrics.
     """
     keep_freed_memory()  # before any thread has its own arena
+    raise_open_file_limit()  # a connection to each storage node stays open
     signing_key = load_or_create_key(directory / "key")
     key = get_public_key(signing_key)
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))

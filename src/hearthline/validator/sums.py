@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.client.storage import JOIN_NODE_COUNT, StorageClient
-from hearthline.protocol.arithmetic.merge import compute_weighted_sum
+from hearthline.protocol.arithmetic.merge import WeightedSum
 from hearthline.protocol.arithmetic.tensors import decode_sum, decode_update
 from hearthline.protocol.committees.tasks import SumInput, SumTask, UploadTask
 from hearthline.protocol.crypto import Digest
@@ -64,16 +64,19 @@ class SumComputer:
             fetch.cancel()
 
     async def compute_sum(self, task: SumTask) -> SumValues:
-        """Return the weighted sum of the inputs of `task`."""
+        """Return the weighted sum of the inputs of `task`, which are added as they arrive."""
         items, fetches = {item.blob.digest: item for item in task.inputs}, self._fetches
         for digest in fetches[task.task_id].keys() - items.keys():
             fetches[task.task_id].pop(digest)[1].cancel()
         values = {digest: self.prefetch_input(task.task_id, item) for digest, item in items.items()}
-        await asyncio.wait(values.values())
-        terms = [(values[item.blob.digest].result(), item.weight) for item in task.inputs]
-        total = await asyncio.to_thread(compute_weighted_sum, task.value_count, terms)
+        total, pending = WeightedSum(task.value_count), set(values.values())
+        terms = [(values[item.blob.digest], item.weight) for item in task.inputs]
+        while pending:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            arrived = [(fetch.result(), weight) for fetch, weight in terms if fetch in done]
+            await asyncio.to_thread(total.add_terms, arrived)
         self.release_inputs(task.task_id)
-        return total
+        return total.compute_values()
 
     async def _fetch_input(self, item: SumInput) -> SumValues:
         downloads = self._downloads

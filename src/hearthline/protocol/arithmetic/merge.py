@@ -13,26 +13,49 @@ MAX_WEIGHT = 1023
 STEP_DENOMINATOR = 1000
 MOMENTUM_DENOMINATOR = 1000
 
+_BLOCK_LENGTH = 2**18  # of the products that exist at once; they stay in the cache
 
-def compute_weighted_sum(
-    value_count: int, terms: Iterable[tuple[NDArray[np.signedinteger[Any]], int]]
-) -> NDArray[np.int64]:
+Terms = Iterable[tuple[NDArray[np.signedinteger[Any]], int]]  # values and their weight
+
+
+class WeightedSum:
+    """The exact sum of `values * weight` over the terms so far."""
+
+    def __init__(self, value_count: int) -> None:
+        # int32 is 2.5x faster, so terms collect there for as long as no value can overflow.
+        self._partial, self._partial_bound = np.zeros(value_count, np.int32), 0
+        self._total: NDArray[np.int64] | None = None
+
+    def add_terms(self, terms: Terms) -> None:
+        """Add `terms`."""
+        for values, weight in terms:
+            bound = abs(int(weight)) << (8 * values.itemsize - 1)
+            if bound >= 2**31:
+                self._add_to_total(values if weight == 1 else values * np.int64(weight))
+                continue
+            if self._partial_bound + bound >= 2**31:
+                self._add_to_total(self._partial)
+                self._partial[:], self._partial_bound = 0, 0
+            for start in range(0, len(self._partial), _BLOCK_LENGTH):
+                block = slice(start, start + _BLOCK_LENGTH)
+                self._partial[block] += np.multiply(values[block], weight, dtype=np.int32)
+            self._partial_bound += bound
+
+    def compute_values(self) -> NDArray[np.signedinteger[Any]]:
+        """Return the sum, as int32 or int64. Add no terms afterwards."""
+        return self._partial if self._total is None else self._total + self._partial
+
+    def _add_to_total(self, values: NDArray[np.signedinteger[Any]]) -> None:
+        if self._total is None:
+            self._total = np.zeros(len(self._partial), np.int64)
+        self._total += values
+
+
+def compute_weighted_sum(value_count: int, terms: Terms) -> NDArray[np.int64]:
     """Return the exact sum of `values * weight` over `terms`."""
-    total = np.zeros(value_count, np.int64)
-    # int32 is 2.5x faster, so terms collect there for as long as no value can overflow.
-    partial, partial_bound = np.zeros(value_count, np.int32), 0
-    for values, weight in terms:
-        bound = abs(int(weight)) << (8 * values.itemsize - 1)
-        if bound >= 2**31:
-            total += values if weight == 1 else np.multiply(values, weight, dtype=np.int64)
-            continue
-        if partial_bound + bound >= 2**31:
-            total += partial
-            partial[:], partial_bound = 0, 0
-        partial += np.multiply(values, weight, dtype=np.int32)
-        partial_bound += bound
-    total += partial
-    return total
+    total = WeightedSum(value_count)
+    total.add_terms(terms)
+    return total.compute_values().astype(np.int64, copy=False)
 
 
 def compute_mean(total: NDArray[np.signedinteger[Any]], total_weight: int) -> NDArray[np.int16]:

@@ -60,12 +60,12 @@ class Attempt:
         self.updates: dict[int, ScoredUpdate] = {}
         self.audit_results: list[AuditResult] = []
         self.step_losses: tuple[tuple[int, int], ...] = ()
+        self.has_all_reveals = False  # in closed waves, unless a silent storage node returns
         self._audits = audits
         self._collector = BaselineCollector(context, self.waves)
         self._duplicate_finder = DuplicateFinder(context.registry.opening, context.rules)
         self._duplicates: list[tuple[int, int]] = []  # known when their weights were fixed
         self._stage = RevealStage.OPEN
-        self._has_all_reveals = False  # in closed waves, unless a silent storage node returns
         self._step_search: StepSearch | None = None
         self._unweighted_leaves: list[Leaf] = []  # locked, and awaiting an audit or the baseline
         self._auditing_leaves: set[Leaf] = set()
@@ -74,7 +74,7 @@ class Attempt:
     @property
     def is_scored(self) -> bool:
         """Whether every reveal of the round has its weight."""
-        return self._has_all_reveals and not self.waves.unlocked_count
+        return self.has_all_reveals and not self.waves.unlocked_count
 
     @property
     def is_complete(self) -> bool:
@@ -90,7 +90,7 @@ class Attempt:
 
     def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into the open wave. A mean and a step without it are void."""
-        self._has_all_reveals, self.step_losses = False, ()
+        self.has_all_reveals, self.step_losses = False, ()
         self._duplicate_finder.add_update(update.update_index, (update.checksum, update.sketch))
         leaf = self.waves.add_update(update)
         if isinstance(self.merge, RangeMerge):
@@ -116,6 +116,13 @@ class Attempt:
                 item.open_task()
                 self._reissued_sums.append(item)
 
+    def estimate_weights(self) -> None:
+        """Sum the leaves with a quorum. Late members keep their grace, but lose their bundles."""
+        leaves = [leaf for leaf in self.waves.list_unlocked_leaves() if leaf.has_quorum]
+        self.assigner.mark_unreliable(item for leaf in leaves for item in leaf.awaited)
+        for leaf in leaves:
+            self._start_provisional_sum(leaf, leaf.pop_estimates())
+
     def advance_tasks(self, stage: RevealStage, step_batch: BatchId | None) -> None:
         """Make every transition that the answers and the clock allow."""
         self.context.precomputation.publish_assignments()
@@ -127,13 +134,13 @@ class Attempt:
         is_new_stage, self._stage = stage > self._stage, stage
         if is_new_stage or stage >= RevealStage.DRAINED:
             self.close_wave()
-        self._has_all_reveals |= stage >= RevealStage.DRAINED and not self.waves.open_update_count
+        self.has_all_reveals |= stage >= RevealStage.DRAINED and not self.waves.open_update_count
         self._score_leaves(self.waves.advance_leaves())
         finished, self.assigner.finished = self.assigner.finished, []
         if isinstance(self.merge, RangeMerge):
             self.merge.advance_sums(finished, is_scored=self.is_scored)
         else:
-            self.merge.is_sealed = self._has_all_reveals
+            self.merge.is_sealed = self.has_all_reveals
             self.merge.advance_merges(self.waves.unlocked_count)
         may_vote = self.is_scored or isinstance(self.merge, RangeMerge)
         if step_batch is not None and may_vote and self.merge.total_weight:
@@ -230,7 +237,7 @@ class Attempt:
                     self._start_provisional_sum(leaf, leaf.results)
             else:
                 self._score_leaf(leaf, is_last=self.is_scored and leaf is leaves[-1])
-        # With previews, a sum spans many leaves, so a further report would usually change it.
+        # With previews, a sum spans many leaves, so it waits for `estimate_weights`.
         if not is_open and isinstance(self.merge, RangeMerge) and not self.merge.has_previews:
             for leaf in advanced_leaves:
                 self._start_provisional_sum(leaf, leaf.pop_estimates())

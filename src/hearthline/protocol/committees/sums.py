@@ -3,7 +3,7 @@
 import bisect
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator, Sequence, Set
+from collections.abc import Container, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -138,6 +138,11 @@ class SumAssigner:
             self.stored[name].append(task)
         self._balances[author] += 1
         self.record_misses(task, task.assigned_ms[author])
+
+    def mark_unreliable(self, validators: Iterable[int]) -> None:
+        """Prefer other validators to each of `validators`, until it uploads a sum."""
+        for validator in validators:
+            self._balances[validator] = -1
 
     def record_misses(self, task: "Sum", before_ms: int) -> None:
         """Count a miss for each awaited validator that got `task` before `before_ms`."""

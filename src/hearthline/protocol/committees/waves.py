@@ -43,6 +43,10 @@ class Waves:
         """The number of unlocked leaves in closed waves."""
         return sum(map(len, self._unlocked_leaves.values()))
 
+    def list_unlocked_leaves(self) -> list[Leaf]:
+        """Return the unlocked leaves of the closed waves, oldest wave first."""
+        return [leaf for leaves in self._unlocked_leaves.values() for leaf in leaves.values()]
+
     def add_update(self, update: RevealedUpdate) -> Leaf:
         """Add `update` to its committee's leaf in the open wave, and return that leaf."""
         index = self._context.draws.committee_indexes[update.update_index]
