@@ -159,6 +159,19 @@ async def test_validator_stream_grants_nothing_else_and_closes_on_a_malformed_fr
         assert (await socket.receive()).type is aiohttp.WSMsgType.CLOSE
 
 
+async def test_round_does_not_wait_for_a_validator_without_a_stream(cluster):
+    await cluster.change_parameters(quorum_size=3, grace_ms=3_600_000)
+    cluster.validator_keys.pop()
+    async with contextlib.AsyncExitStack() as stack:
+        for key in cluster.validator_keys:
+            client = CoordinatorClient(cluster.urls.values(), role="validator")
+            await (await stack.enter_async_context(client)).get_feed(1, key, 0)
+            await wait_for_streams(client)
+        submissions, _ = await cluster.commit_round(3, commit_window_ms=2000)
+        await cluster.client.append_entries([item.build_entry() for item in submissions])
+        assert (await asyncio.wait_for(cluster.finish_round(), 120)).accepted_count
+
+
 async def test_validator_stream_passes_the_configured_http_proxy(cluster, monkeypatch):
     (port,), url = find_free_ports(1), URL(cluster.urls["coordinator-0"])
     monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{port}")

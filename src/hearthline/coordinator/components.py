@@ -1,5 +1,7 @@
 """The parts of one running coordinator."""
 
+from collections import Counter
+
 from msgspec import Raw
 
 from hearthline.coordinator.concurrency import AdmissionQueue, TaskCache
@@ -30,6 +32,7 @@ class Coordinator:
         self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer)
         self.held_out = HeldOutStore(pool.held_out_directory, pool.genesis.model, peers)
         self.tokens = TokenTable(pool, replica)
+        self.stream_counts: Counter[str] = Counter()  # by key or principal
         self.response_cache = TaskCache[Raw](capacity=16)
         self.settlement_cache = TaskCache[bytes](capacity=4)
         self.admission_queues = {

@@ -35,6 +35,7 @@ from hearthline.coordinator.endpoints import Endpoint
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.presence import log_offline_validators
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
@@ -157,6 +158,7 @@ async def run_background_tasks(
         tasks.create_task(prepare_finality(replica))
         tasks.create_task(log_task_timings(coordinator))
         tasks.create_task(probe_silent_nodes(coordinator))
+        tasks.create_task(log_offline_validators(coordinator))
         tasks.create_task(_register_storage_nodes(coordinator))
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
@@ -48,7 +47,7 @@ class StreamServer:
         self._coordinator = coordinator
         self._endpoints = endpoints
         self.sessions: set[_StreamSession] = set()
-        self._stream_counts: Counter[str] = Counter()  # by key or principal
+        self._stream_counts = coordinator.stream_counts
         self._find_endpoint = lru_cache(maxsize=2**14)(self._match_path)
         self._accepted_streams = prometheus_client.Counter(
             "hearthline_accepted_streams", "Accepted streams.", ["role"], registry=registry

@@ -64,6 +64,13 @@ class StorageStopped(LogEntry, frozen=True):
     node: str
 
 
+class ValidatorsOffline(LogEntry, frozen=True):
+    """The validators of the open round that have no stream to the writer, by index."""
+
+    round_number: Count
+    validators: tuple[Count, ...]
+
+
 class PayoutAddressEntry(LogEntry, frozen=True):
     """A key's payout address. The ledger stores it; the state machine only orders it."""
 
@@ -181,7 +188,8 @@ OperatorEntry = (
     | SkipRounds
 )
 ClientEntry = ReservationEntry | CommitEntry | ReportEntry | PayoutAddressEntry | LeaveEntry
-Entry = ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | StorageStopped
+LivenessEntry = StorageStopped | ValidatorsOffline
+Entry = ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | LivenessEntry
 
 
 class Batch(msgspec.Struct, frozen=True):

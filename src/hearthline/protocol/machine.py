@@ -301,6 +301,9 @@ class StateMachine:
                 self.pool.storage_health.process_heartbeat(entry, self.time_ms)
             case entries.StorageStopped():
                 self.pool.storage_health.process_stop(entry)
+            case entries.ValidatorsOffline():
+                if self._round is not None and self._round.number == entry.round_number:
+                    self._round.committees.registry.set_offline_validators(entry.validators)
             case MeanEntry():
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.process_mean(entry)

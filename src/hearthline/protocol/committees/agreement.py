@@ -234,8 +234,12 @@ class Agreement(OpenTask):
         registry, progress = self.registry, self.progress
         if progress.end_ms is None:
             return math.inf
-        # An unresponsive validator has already had a whole grace period in this round.
-        due_ms = [self.due_ms[item] for item in absent if item not in registry.unresponsive]
+        # An unresponsive validator has already had a whole grace period in this round. An offline
+        # one has not, and loses it only to a majority of the pool, which would win any dispute.
+        skipped, suspended = registry.unresponsive, registry.suspended
+        if registry.offline and 2 * len(self.reports.keys() - suspended) <= len(registry.keys):
+            skipped = skipped - registry.offline
+        due_ms = [self.due_ms[item] for item in absent if item not in skipped]
         if not due_ms:
             return 0
         grace_ms = registry.parameters.grace_ms * len(due_ms)

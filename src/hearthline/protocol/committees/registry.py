@@ -53,6 +53,7 @@ class TaskRegistry:
         self.penalized: frozenset[int] = frozenset()  # suspended, or without the round's pay
         self.suspension_limit = len(keys)  # lowered once a new attempt is no longer possible
         self.unresponsive: set[int] = set()  # missed a grace period, and have not answered since
+        self.offline: set[int] = set()  # `unresponsive` too, but without having had a grace period
         self.open_tasks: dict[int, OpenTask] = {}
         self.closed_ms: dict[OpenTask, int] = {}
         # Time since the round opened, without log outages, during which nobody can answer.
@@ -71,6 +72,16 @@ class TaskRegistry:
         self.open_tasks[self.task_count] = task
         self.task_count += 1
         return self.task_count - 1
+
+    def list_silent_validators(self) -> list[int]:
+        """Return the validators that have answered no task of the round."""
+        return [index for index, item in enumerate(self.statistics) if item.last_answer_ms is None]
+
+    def set_offline_validators(self, validators: Iterable[int]) -> None:
+        """Replace `offline` by those of `validators` that are silent."""
+        self.unresponsive -= self.offline
+        self.offline = set(validators).intersection(self.list_silent_validators())
+        self.unresponsive |= self.offline
 
     def suspend_validator(self, validator: int, reason: str, *, is_slashable: bool) -> None:
         """Suspend `validator` for the round. The first of its gravest reasons is recorded."""
@@ -121,6 +132,7 @@ class TaskRegistry:
         task.answered_ms[validator] = statistics.last_answer_ms = self.clock_ms
         self.last_answer_ms = self.clock_ms
         self.unresponsive.discard(validator)
+        self.offline.discard(validator)
         if isinstance(entry, ReportEntry):
             statistics.token_count = max(statistics.token_count, entry.message.body.token_count)
         task.add_answer(validator, entry)
