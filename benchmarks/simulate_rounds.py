@@ -42,6 +42,7 @@ def simulate_round(options, strategy, seed):
         validator_bytes_per_s=options.link_mb_s * 10**6,
         committee_size=options.committee_size,
         quorum_size=options.quorum_size,
+        seats_per_validator=options.seats,
         reference_workers=tuple(world.build_keys("worker", options.workers)[2:5]),
     )
     training = replace(parameters.training, shard_sequence_count=options.shard_sequences)
@@ -51,6 +52,8 @@ def simulate_round(options, strategy, seed):
     )
     timing = Timing(
         hop_ms=options.hop_ms,
+        entry_ms=options.entry_ms,
+        part_ms=options.part_ms,
         bytes_per_ms=options.link_mb_s * 1000,
         reveal_ms=options.reveal_ms,
         straggler_ms=options.straggler_ms,
@@ -106,12 +109,15 @@ def main():
         "paused": 0.05,
         "committee-size": 7,
         "quorum-size": 4,
+        "seats": 8,
         "commit-window-s": 420,
         "update-mb": 2.2,
         "link-mb-s": 118,
         "evaluation-ms": 1600,
         "slowdown": 1.0,  # of the validators, which the pool's parameters do not expect
         "hop-ms": 125,  # half of a log cycle
+        "entry-ms": 0.0,  # of the coordinators' loops, for each entry
+        "part-ms": 0.0,  # of a validator, for each request for a part of a sum
         "reveal-ms": 1300,  # from the start of an upload to its entry; the last starts at -1 s
         "straggler-ms": 0,  # the mean of a further delay of each reveal
         "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash

@@ -58,7 +58,7 @@ class SimulatedPool:
         self._drain_ms: dict[str, float] = {}  # when each storage node has logged its last reveal
         self._pauses: dict[Phase, list[PublicKey]] = {}  # by the phase whose start they follow
         self._deadline_ms = 0
-        self._election_end_ms = 0.0
+        self._election_end_ms = self._applied_ms = 0.0
         self._rng = random.Random(seed)
         self._proposals: list[entries.Entry] = []
         self._unread: set[PublicKey] = set()
@@ -127,10 +127,11 @@ class SimulatedPool:
     def run_batch(self) -> RoundRecord | None:
         """Advance to the next batch, apply it, and return the record that it finalizes, if any."""
         machine, events = self.machine, self._context.events
+        events.run_until(max(events.now_ms, self._applied_ms))
         self._send_feeds()
         tick_ms = machine.time_ms + machine.get_tick_interval_ms()
         interval_ms = FINALIZING_BATCH_INTERVAL_MS if machine.is_finalizing else BATCH_INTERVAL_MS
-        events.run_until(min(tick_ms, machine.time_ms + interval_ms))
+        events.run_until(max(events.now_ms, min(tick_ms, machine.time_ms + interval_ms)))
         while not self._proposals and events.now_ms < tick_ms:
             events.run_until(min(tick_ms, events.get_next_time_ms()))
         events.run_until(now_ms := math.ceil(max(events.now_ms, self._election_end_ms)))
@@ -192,8 +193,10 @@ class SimulatedPool:
         return heartbeats
 
     def _apply_proposals(self, now_ms: int) -> RoundRecord | None:
+        is_revealing = self.machine.get_challenge() is not None
         batch = [*self._proposals, *self._list_heartbeats(now_ms)]
         batch += map(entries.StorageStopped, sorted(self.down_storage_nodes))
+        self._applied_ms = now_ms + len(self._proposals) * self._timing.entry_ms * is_revealing
         self._proposals = []
         self.log.append(
             entries.Batch(now_ms, [item for item in batch if not self.is_entry_lost(item)])

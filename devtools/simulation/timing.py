@@ -29,6 +29,8 @@ class Timing:
 
     hop_ms: float = 10  # from an applied batch to a validator, and from an answer to the writer
     bytes_per_ms: float = 1_000_000  # of a validator's link
+    entry_ms: float = 0  # of the coordinators' loops, for each entry other than a heartbeat
+    part_ms: float = 0  # of a validator, for each request for a part of a sum
     reveal_ms: int = 0  # from the start of a reveal's upload until its entry is proposed
     straggler_ms: int = 0  # the mean of a further, exponentially distributed delay of each reveal
     min_lead_ms: int = 0  # from the start of the last upload to the deadline
@@ -133,7 +135,8 @@ class TimedValidator:
 
         self._inputs[key] = item.blob.digest in self._held_digests
         if not self._inputs[key]:
-            size = (item.part or item.blob).size
+            timing, size = self._context.timing, (item.part or item.blob).size
+            size += round(timing.part_ms * timing.bytes_per_ms) if item.part else 0
             self.link.submit_job(_IDLE + task_id, size, is_needed, finish_download)
 
     def _has_inputs(self, task: tasks.Task) -> bool:
