@@ -247,9 +247,10 @@ class StorageCluster:
             lambda status: status.now_ms >= status.reveal_deadline_ms + offset_ms
         )
 
-    def build_update(self):
-        """Return a random update that the scripted validator accepts."""
-        values = self._rng.integers(-3000, 3000, self.spec.value_count, np.int16)
+    def build_update(self, values=None):
+        """Return an update that the scripted validator accepts, by default of random `values`."""
+        if values is None:
+            values = self._rng.integers(-3000, 3000, self.spec.value_count, np.int16)
         while True:
             gains = self._rng.integers(0, 1000, PARAMETERS.training.shard_sequence_count, np.int32)
             data = tensors.encode_update(self.spec, values, gains)
