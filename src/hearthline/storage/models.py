@@ -4,11 +4,14 @@ The result is deterministic and every node has the inputs, so all build it and n
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
+import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from hearthline.client.failover import compute_backoff_s
@@ -16,6 +19,7 @@ from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.arithmetic.tensors import (
+    build_mean_header,
     build_model_header,
     build_velocity_header,
 )
@@ -29,6 +33,7 @@ from hearthline.protocol.records import (
     Status,
     build_model_inputs,
 )
+from hearthline.storage.bodies import VectorParser
 from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
@@ -37,8 +42,6 @@ from hearthline.storage.timing import SUBSTITUTE_DELAY_S
 from hearthline.storage.vectors import iterate_blocks
 
 EARLY_CANDIDATE_COUNT = 2  # the largest steps, whose models are stored before the vote ends
-
-_VALUES_PER_READ = 2 * BLOCK_LENGTH
 
 _logger = logging.getLogger(__name__)
 
@@ -82,8 +85,7 @@ class ModelBuilder:
         context, retry_count = self._context, 0
         while not is_over(context.status):
             try:
-                async with context.model_lock:
-                    blobs = await self._build_from_inputs(round_number, candidate)
+                blobs = await self._build_from_inputs(round_number, candidate)
                 if delay_s := self._compute_delay_s(round_number):
                     await context.wait_for_status(
                         lambda status: is_over(status) or _needs_model(status)
@@ -92,23 +94,31 @@ class ModelBuilder:
                 if not is_over(context.status):
                     await self._publish_outputs(round_number, candidate, blobs)
                 return
-            except RefusedError as error:
+            except (RefusedError, OSError) as error:
                 _logger.warning("cannot build the model of round %d: %s", round_number, error)
                 await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
     async def _build_from_inputs(
         self, round_number: int, candidate: ModelBuildInputs
     ) -> list[BlobRef]:
-        inputs = list(filter(None, (candidate.mean, candidate.model, candidate.velocity)))
+        """Return the outputs, or none if the round is final and its model is already here."""
+        context, inputs = self._context, list(filter(None, (candidate.model, candidate.velocity)))
         for blob in inputs:
             await self._relay.cache_blob(blob)
-        try:
-            async with self._context.build_lock:
+        async with context.build_lock:
+            status = context.status
+            is_over = status.final_round_number >= round_number
+            if is_over and context.store.get_path(status.model.digest):
+                return []
+            context.is_build_awaited = not self._compute_delay_s(round_number)
+            try:
                 return await self._build_outputs(round_number, candidate)
-        except RefusedError:
-            for blob in inputs:
-                await self._context.store.verify_blob(blob.digest)
-            raise
+            except (RefusedError, OSError):
+                for blob in (*inputs, candidate.mean):
+                    await context.store.verify_blob(blob.digest)
+                raise
+            finally:
+                context.is_build_awaited = False
 
     def _compute_delay_s(self, round_number: int) -> float:
         """Return 0 for the nodes that derive the mean, and growing delays for the others."""
@@ -127,40 +137,41 @@ class ModelBuilder:
         await self._context.append_entry(ModelEntry(round_number, candidate, model, *velocities))
 
     async def _build_outputs(self, round_number: int, candidate: ModelBuildInputs) -> list[BlobRef]:
-        """Cache and return the model and, with momentum, the velocity."""
-        store, spec = self._context.store, self._context.genesis.model
-        with (
-            store.disk.create_partial_file(0) as model_file,
-            store.disk.create_partial_file(0) as velocity_file,
-        ):
-            model_file.append(build_model_header(spec)[0])
-            velocity_file.append(build_velocity_header(spec)[0])
-            outputs = self._iterate_outputs(candidate)
-            while chunks := await store.disk.run_computation(partial(next, outputs, None)):
-                for file, chunk in zip((model_file, velocity_file), chunks, strict=True):
-                    file.append(chunk)
-                    await file.drain()
-            location = Location(BlobKind.RELAYED, round_number)
-            files = [model_file, velocity_file] if candidate.momentum else [model_file]
-            return [await store.add_file(file, location) for file in files]
-
-    def _iterate_outputs(self, candidate: ModelBuildInputs) -> Iterator[tuple[bytes, bytes]]:
-        """Return the aligned chunks of the model and of the velocity. Each step blocks."""
-        store, spec = self._context.store, self._context.genesis.model
+        """Cache and return the model and, with momentum, the velocity, while the mean arrives."""
+        store, spec, mean = self._context.store, self._context.genesis.model, candidate.mean
 
         def read_blocks(blob: BlobRef, dtype: str) -> Iterator[NDArray[Any]]:
             path = store.get_whole_file(blob.digest)
-            return iterate_blocks(path, blob, dtype, spec.value_count, _VALUES_PER_READ)
+            return iterate_blocks(path, blob, dtype, spec.value_count, BLOCK_LENGTH)
 
-        def compute_chunks(adapter: NDArray[Any], mean: NDArray[Any]) -> tuple[bytes, bytes]:
+        def append_outputs(mean_block: NDArray[np.int16]) -> None:
             previous_velocity = next(velocities) if velocities else None
-            direction, velocity = apply_momentum(mean, previous_velocity, candidate.momentum)
-            model = apply_step(spec, adapter, direction, candidate.step)
-            return model.tobytes(), velocity.tobytes() if candidate.momentum else b""
+            direction, velocity = apply_momentum(mean_block, previous_velocity, candidate.momentum)
+            model_file.append(apply_step(spec, next(adapters), direction, candidate.step).tobytes())
+            if candidate.momentum:
+                velocity_file.append(velocity.tobytes())
 
+        adapters = read_blocks(candidate.model, "<f4")
         velocities = read_blocks(candidate.velocity, "<i4") if candidate.velocity else None
-        adapters, means = read_blocks(candidate.model, "<f4"), read_blocks(candidate.mean, "<i2")
-        return map(compute_chunks, adapters, means)
+        parser = VectorParser(build_mean_header(spec)[0], "<i2", spec.value_count, append_outputs)
+        with (
+            store.disk.create_partial_file(candidate.model.size) as model_file,
+            store.disk.create_partial_file(candidate.model.size) as velocity_file,
+        ):
+            model_file.append(build_model_header(spec)[0])
+            velocity_file.append(build_velocity_header(spec)[0])
+            files = [model_file, velocity_file] if candidate.momentum else [model_file]
+            hasher = blake3()
+            async with contextlib.aclosing(self._relay.read_blob(mean, 0, mean.size)) as chunks:
+                async for chunk in chunks:
+                    hasher.update(chunk)
+                    await store.disk.run_computation(partial(parser.parse_chunk, bytes(chunk)))
+                    for file in files:
+                        await file.drain()
+            if hasher.hexdigest() != mean.digest:
+                raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {mean.digest} is corrupt")
+            location = Location(BlobKind.RELAYED, round_number)
+            return [await store.add_file(file, location) for file in files]
 
 
 def _list_candidates(opening: RoundOpening, status: Status) -> list[ModelBuildInputs]:

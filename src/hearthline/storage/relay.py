@@ -55,7 +55,8 @@ class BlobRelay:
             genesis.evaluation_set,
             *genesis.model.base_files.values(),
         ]
-        self._new_blob_sizes = (build_mean_header(genesis.model)[1], genesis.initial_model.size)
+        self._mean_size = build_mean_header(genesis.model)[1]
+        self._new_blob_sizes = (self._mean_size, genesis.initial_model.size)
         self._pulls: dict[Digest, tuple[_Pull, asyncio.Task[None]]] = {}
 
     async def find_blob(self, digest: Digest, claimed_size: int) -> BlobRef | None:
@@ -115,9 +116,10 @@ class BlobRelay:
     async def _run_pull(self, pull: _Pull, blob: BlobRef) -> None:
         context, peers = self._context, self._context.peers
         try:
-            async with context.build_lock:
-                if context.store.get_path(blob.digest) is not None:
-                    return
+            if blob.size != self._mean_size:  # a build reads a mean, and may yield any other blob
+                async with context.build_lock:
+                    if context.store.get_path(blob.digest) is not None:
+                        return
             parents = peers.placement.build_relay_tree(blob.size).get(context.name, [])
             await peers.read_blob(blob, pull.append_chunks, parents)
             if pull.file.get_blob().digest != blob.digest:

@@ -148,8 +148,9 @@ class Replicator:
         context, store, idle_s = self._context, self._context.store, 0.0
         is_candidate = location.kind is BlobKind.CANDIDATE
         while is_candidate and store.get_path(digest) is None and idle_s < timing.STATUS_LAG_S:
+            context.is_build_awaited = context.build_lock.locked()
+            idle_s += 0 if context.is_build_awaited else timing.TRANSFER_POLL_S
             await asyncio.sleep(timing.TRANSFER_POLL_S)
-            idle_s += 0 if context.model_lock.locked() else timing.TRANSFER_POLL_S
         if is_retained := await store.retain_blob(digest, location):
             await store.sync_blob(digest)
         return is_retained

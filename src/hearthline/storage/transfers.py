@@ -39,7 +39,7 @@ class TransferKind(Enum):
 
     COPY = 0.0  # between nodes, or a sum
     READ = 1.0
-    PREFETCH = 4.0  # a worker's mean; until finality, it yields to other transfers and to builds
+    PREFETCH = 4.0  # a worker's mean; until finality, it yields to whatever the round awaits
 
 
 class _Slot(NamedTuple):
@@ -166,7 +166,7 @@ class TransferQueue:
         if kind is TransferKind.COPY:
             return True
         now_s = time.monotonic()
-        is_busy = now_s < self._link_free_s or self._context.build_lock.locked()
+        is_busy = now_s < self._link_free_s or self._context.is_build_awaited
         if kind is TransferKind.PREFETCH and self._context.status.mean and is_busy:
             return False
         if len(self._responses) >= MAX_ACTIVE_RESPONSES:

@@ -1,0 +1,49 @@
+"""A lossless transfer format that needs about 10 bits for each value of a mean.
+
+A block of `BLOCK_LENGTH` values consists of the number of its outliers, which do not fit 10 bits;
+their indexes and values; bits 0-7 of all values; and bits 8-9, with one bit pair per quarter.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
+from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.errors import ErrorCode, RefusedError
+
+_QUARTER_SHIFTS = np.array([[0], [2], [4], [6]], np.int16)
+
+
+def pack_block(values: NDArray[np.int16]) -> bytes:
+    """Encode at most `BLOCK_LENGTH` `values`, padded with zeros to a multiple of 4."""
+    values = np.append(values, np.zeros(-len(values) % 4, np.int16))
+    indexes = np.flatnonzero((values < -512) | (values > 511))
+    high_bits = np.bitwise_or.reduce((values.reshape(4, -1) >> 8 & 3) << _QUARTER_SHIFTS)
+    outliers = (np.array(len(indexes), "<u4"), indexes.astype("<u2"), values[indexes].astype("<i2"))
+    arrays = (*outliers, values.astype(np.uint8), high_bits.astype(np.uint8))
+    return b"".join(array.tobytes() for array in arrays)
+
+
+def unpack_blocks(value_count: int, data: Buffer) -> NDArray[np.int16]:
+    """Return the `value_count` values of the concatenated blocks in the untrusted `data`."""
+    values, offset = np.empty(value_count + -value_count % 4, np.int16), 0
+
+    def read_array(dtype: str, count: int) -> NDArray[np.integer]:
+        nonlocal offset
+        array = np.frombuffer(data, dtype, count, offset)
+        offset += array.nbytes
+        return array
+
+    try:
+        for start in range(0, value_count, BLOCK_LENGTH):
+            block, outlier_count = values[start : start + BLOCK_LENGTH], read_array("<u4", 1).item()
+            indexes, outliers = read_array("<u2", outlier_count), read_array("<i2", outlier_count)
+            low_bits, high_bits = read_array("u1", len(block)), read_array("u1", len(block) // 4)
+            np.left_shift(high_bits.astype(np.int16), 14 - _QUARTER_SHIFTS, block.reshape(4, -1))
+            block >>= 14  # extends the sign
+            block <<= 8
+            block |= low_bits
+            block[indexes] = outliers
+    except (ValueError, IndexError) as error:
+        raise RefusedError(ErrorCode.MALFORMED, f"the packed mean is invalid: {error}") from error
+    return values[:value_count]
