@@ -27,7 +27,7 @@ from hearthline.client.sessions import create_session
 from hearthline.model.memory import keep_freed_memory
 from tests.support.storage_cluster import run_cluster, wait_until
 
-MEAN_RMS = 100  # of the values of the stand-in model's means
+MEAN_RMS = 130  # of the values of the stand-in model's means
 
 
 async def run_keys(pool, round_number, keys, result_path):

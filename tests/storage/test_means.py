@@ -1,15 +1,31 @@
 """Clients that compute a round's model from its prefetched mean."""
 
 import asyncio
-from unittest.mock import AsyncMock
+import contextlib
+from functools import partial
+from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from hearthline.client import models
 from hearthline.client.models import ModelFollower
+from hearthline.client.storage import StorageClient
+from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.pool.config import build_local_config
 from hearthline.protocol.arithmetic import tensors
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import means, node
-from tests.support.storage_cluster import run_cluster, wait_until
+from hearthline.storage.context import NodeContext
+from hearthline.storage.models import ModelBuilder
+from hearthline.storage.relay import BlobRelay
+from hearthline.storage.store import BlobStore
+from tests.support.storage_cluster import PARAMETERS, create_pool_directory, run_cluster, wait_until
+
+MEAN_DATA = tensors.encode_mean(np.ones(CHUNK_SIZE, np.int16))
 
 
 async def start_round(cluster, followers, **overrides):
@@ -114,3 +130,108 @@ async def test_workers_get_the_mean_at_the_spare_link_rate_until_finality(tmp_pa
         await finish_round(cluster, tasks, [])
         for response in await asyncio.gather(*requests):
             assert await response.read() == data
+
+
+async def fetch_mean_size(cluster, query=""):
+    url = f"{cluster.client.urls['storage-0']}/v1/means/{cluster.round_number}?wait_ms=30000"
+    async with cluster.session.get(url + query) as response:
+        return len(await response.read())
+
+
+@pytest.mark.parametrize(("rms", "expected_share"), [(130, 0.63), (3000, 1)])
+async def test_mean_is_packed_on_request_if_that_is_smaller(
+    single_node_cluster, rms, expected_share
+):
+    cluster = single_node_cluster
+    values = np.random.default_rng(0).normal(0, rms, cluster.spec.value_count).astype(np.int16)
+    cluster.build_update = partial(cluster.build_update, values)
+    follower = ModelFollower(await cluster.create_home(), cluster.spec)
+    await cluster.reveal_before_seal(1)
+    opening = await cluster.coordinator.get_opening(cluster.round_number)
+    await follower.fetch_adapter(opening.model)
+    mean, tasks = await sum_updates(cluster)
+    assert await fetch_mean_size(cluster) == mean.size
+    packed_size = await fetch_mean_size(cluster, "&may_pack=1")
+    assert packed_size / mean.size == pytest.approx(expected_share, abs=0.01)
+    await follower.wait_for_mean(opening)
+    await finish_round(cluster, tasks, [follower])
+    assert follower.download_count == 1
+
+
+@pytest.mark.parametrize("is_guess_right", [True, False])
+async def test_large_model_is_computed_during_the_vote(
+    single_node_cluster, monkeypatch, is_guess_right
+):
+    cluster = single_node_cluster
+    monkeypatch.setattr(models, "MIN_SPECULATION_VALUE_COUNT", cluster.spec.value_count)
+    monkeypatch.setattr(
+        models, "_compute_model", compute_model := Mock(wraps=models._compute_model)
+    )
+    follower = ModelFollower(await cluster.create_home(), cluster.spec)
+    opening = await start_round(cluster, [follower], step_candidates=(600,))
+    if not is_guess_right:
+        opening = replace(opening, procedure=replace(opening.procedure, step_candidates=(7,)))
+    _, tasks = await sum_updates(cluster)
+    await follower.wait_for_mean(opening)
+    assert compute_model.call_count == 1
+    await finish_round(cluster, tasks, [follower])
+    assert (compute_model.call_count, follower.download_count) == (1 if is_guess_right else 2, 1)
+
+
+@contextlib.asynccontextmanager
+async def run_relaying_node(directory, mean_data):
+    """Yield a node's context, whose parent sends the last byte of the mean on `may_finish`."""
+    pool = create_pool_directory(directory, build_local_config(1, 1, PARAMETERS), CHUNK_SIZE)
+    store = BlobStore(directory / "node", pool.public_directory, 0)
+    context = NodeContext(
+        pool, "storage-0", store, Mock(), StorageClient(pool.config.storage_nodes)
+    )
+    mean = BlobRef(compute_digest(MEAN_DATA), len(MEAN_DATA))
+    context._status = Mock(round_number=1, final_round_number=0, mean=mean)
+    context.may_finish = asyncio.Event()
+
+    async def generate_chunks():
+        yield mean_data[:-1]
+        await context.may_finish.wait()
+        yield mean_data[-1:]
+
+    context.peers.read_blob = lambda blob, consume_chunks, names: consume_chunks(generate_chunks())
+    with contextlib.closing(store.disk):
+        yield context
+        await context.cancel_tasks()
+
+
+async def test_node_that_still_relays_the_mean_at_finality_serves_it(tmp_path):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context:
+        blob_sender = AsyncMock()
+        sender = means.MeanSender(context, BlobRelay(context), blob_sender)
+        assert (await sender.send_mean(Mock(), 1, 0, True)).status == 204
+        context._status = Mock(round_number=1, final_round_number=1, mean=None)
+        with pytest.raises(RefusedError, match="not_found"):  # a stalled relay holds no worker
+            await sender.send_mean(Mock(), 1, 0, True)
+        context.may_finish.set()
+        assert await sender.send_mean(Mock(), 1, 60, True) is blob_sender.send_chunks.return_value
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+async def test_candidate_is_built_while_its_mean_arrives_but_never_from_wrong_bytes(
+    tmp_path, is_corrupt
+):
+    async with run_relaying_node(tmp_path, MEAN_DATA[:-1] + bytes([is_corrupt])) as context:
+        candidate = Mock(
+            model=context.genesis.initial_model,
+            velocity=None,
+            mean=context.status.mean,
+            momentum=0,
+            step=1000,
+        )
+        builder = ModelBuilder(context, BlobRelay(context), Mock())
+        build = context.start_task(builder._build_from_inputs(1, candidate))
+        files = context.store.disk.partial_files
+        await wait_until(lambda: any(file.size > len(MEAN_DATA) for file in files), 30)
+        context.may_finish.set()
+        if is_corrupt:
+            with pytest.raises(RefusedError, match="corrupt"):
+                await build
+        else:
+            assert context.store.get_size((await build)[0].digest) == candidate.model.size

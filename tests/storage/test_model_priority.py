@@ -7,14 +7,17 @@ from hearthline.storage import timing
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferKind, TransferQueue
+from tests.support.storage_cluster import wait_until
 
 
 async def is_pending(task):
     return not (await asyncio.wait([task], timeout=5 * timing.TRANSFER_POLL_S))[0]
 
 
-async def test_only_prefetches_yield_to_a_build():
-    context = Mock(build_lock=asyncio.Lock(), compute_transfer_s=lambda size: 0)
+async def test_only_prefetches_yield_and_only_to_an_awaited_build():
+    context = Mock(
+        build_lock=asyncio.Lock(), is_build_awaited=True, compute_transfer_s=lambda size: 0
+    )
     queue = TransferQueue(context, Mock(reveal_size=0))
 
     async def generate_chunks():
@@ -27,7 +30,8 @@ async def test_only_prefetches_yield_to_a_build():
         prefetch = asyncio.create_task(send_chunks(TransferKind.PREFETCH))
         assert await send_chunks(TransferKind.READ) == [b"mean"]
         assert await is_pending(prefetch)
-    assert await prefetch == [b"mean"]
+        context.is_build_awaited = False
+        assert await asyncio.wait_for(prefetch, 60) == [b"mean"]
 
 
 async def test_node_awaits_its_own_build_of_a_candidate_but_no_later_one(monkeypatch):
@@ -35,12 +39,13 @@ async def test_node_awaits_its_own_build_of_a_candidate_but_no_later_one(monkeyp
     paths = {}
     store = AsyncMock(get_path=paths.get)
     store.retain_blob.side_effect = lambda digest, location: digest in paths
-    context = Mock(model_lock=asyncio.Lock(), store=store)
+    context = Mock(build_lock=asyncio.Lock(), store=store)
     request = asyncio.create_task(
         Replicator(context, Mock()).retain_blob("digest", Location(BlobKind.CANDIDATE, 1))
     )
     assert await is_pending(request)  # the node's status does not have the mean yet
-    async with context.model_lock:
+    async with context.build_lock:
+        await wait_until(lambda: context.is_build_awaited is True)
         paths["digest"] = "path"
         assert await asyncio.wait_for(request, 60)
     store.sync_blob.assert_awaited_once_with("digest")

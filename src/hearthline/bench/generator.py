@@ -13,7 +13,7 @@ import aiohttp
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.bench.delivery import record_stages
+from hearthline.bench.delivery import fetch_final_round, record_stages
 from hearthline.bench.events import NOT_TRAINED, HeaderRead
 from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
@@ -160,7 +160,11 @@ class LoadGenerator:
             if submission_plan and await commits[worker.key]:
                 await worker.send_reveal(submission_plan, int(lead_times_ms[worker.index]))
             await worker.home.wait_for_commit_close(round_number)
-            header_reads.add(await worker.fetch_round(opening, models))
+            statement, fetch = await fetch_final_round(
+                self._watcher, self._context.machine_index, worker.home, models, opening, worker.key
+            )
+            del models  # the next key reuses its pages, whose faults cost more than the model
+            header_reads.add(await worker.record_round(opening, statement, fetch))
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(record_stages(self._watcher, self._recorder, opening))

@@ -8,7 +8,6 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from hearthline.bench.delivery import fetch_final_round
 from hearthline.bench.events import (
     ACKNOWLEDGED,
     UNANSWERED,
@@ -16,6 +15,7 @@ from hearthline.bench.events import (
     CommitAttempt,
     HeaderRead,
     RevealAttempt,
+    RoundFetch,
 )
 from hearthline.bench.history import Recorder, shorten_digest
 from hearthline.bench.plan import MachineContext
@@ -26,14 +26,13 @@ from hearthline.bench.timing import MAX_LATENESS_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
 from hearthline.client.home import HomeClient
-from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.sessions import read_response
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.protocol.crypto import PublicKey, Seed, Signed, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.protocol.records import Phase, RoundOpening, compute_header_digest
+from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement, compute_header_digest
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 
@@ -147,11 +146,10 @@ class HostedWorker:
             )
         )
 
-    async def fetch_round(self, opening: RoundOpening, models: ModelFollower | None) -> HeaderRead:
-        """At finality, fetch the result, the next opening and, with `models`, the model."""
-        statement, fetch = await fetch_final_round(
-            self._watcher, self._context.machine_index, self.home, models, opening, self.key
-        )
+    async def record_round(
+        self, opening: RoundOpening, statement: WorkerStatement, fetch: RoundFetch
+    ) -> HeaderRead:
+        """Wait for the next opening, and record the key's `statement` and `fetch`."""
         header = statement.header
         assert header is not None
         opening_ms = await self._fetch_next_opening(opening)

@@ -103,9 +103,9 @@ class HomeClient(HomeTransport):
         return receipt
 
     async def wait_for_mean(self, round_number: int) -> bytes:
-        """Return the round's mean, not verified. Refused if there is none, or no node answers."""
+        """Return the round's unverified mean, packed or not. Refused if no node has one."""
         while True:
-            path, wait_ms = f"/v1/means/{round_number}", self._choose_wait_ms()
+            path, wait_ms = f"/v1/means/{round_number}?may_pack=1", self._choose_wait_ms()
             if data := await self.send_request(path, bytes, wait_ms=wait_ms, has_fallback=True):
                 return data
 

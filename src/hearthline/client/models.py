@@ -1,10 +1,13 @@
 """Obtains each round's model, preferably by computing it from the round's mean.
 
-The mean has half the bytes of the model, and exists before the step is chosen. It is unverified
+The mean has a third of the model's bytes, and exists before the step is chosen. It is unverified
 input: only the digest of the final model decides whether the result is used.
 """
 
+import asyncio
 import logging
+from collections.abc import Callable
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +16,9 @@ from numpy.typing import NDArray
 
 from hearthline.client.home import HomeClient
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.packing import unpack_blocks
 from hearthline.protocol.arithmetic.tensors import (
+    build_mean_header,
     build_model_header,
     decode_mean,
     decode_model,
@@ -23,6 +28,10 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundOpening
+
+# A model takes 7 ms per million values. From this size on, that of the largest step, which is the
+# likeliest, is computed during the vote.
+MIN_SPECULATION_VALUE_COUNT = 2**22
 
 _BLOCK_LENGTH = 2**16  # values; temporaries then stay in the CPU cache
 
@@ -55,7 +64,7 @@ class ModelFollower:
         self.download_count = 0  # of models that could not be computed
         self._home = home
         self._spec = spec
-        self._inputs: _ModelInputs | None = None
+        self._compute_model: Callable[[int], HeldModel] | None = None  # takes the step
 
     async def fetch_velocity(self, opening: RoundOpening) -> HeldModel | None:
         """Return the model and the velocity of `opening`, or None if either is unavailable."""
@@ -74,10 +83,14 @@ class ModelFollower:
 
     async def wait_for_mean(self, opening: RoundOpening) -> None:
         """Fetch the inputs of the model that follows `opening`, if the round has a mean."""
+        spec, procedure = self._spec, opening.procedure
         try:
             if base := await self.fetch_velocity(opening):
-                mean = decode_mean(self._spec, await self._home.wait_for_mean(opening.round_number))
-                self._inputs = _ModelInputs(base, mean, opening.procedure.momentum)
+                mean = _decode_mean(spec, await self._home.wait_for_mean(opening.round_number))
+                inputs = _ModelInputs(base, mean, procedure.momentum)
+                self._compute_model = lru_cache(1)(partial(_compute_model, spec, inputs))
+                if spec.value_count >= MIN_SPECULATION_VALUE_COUNT:
+                    await asyncio.to_thread(self._compute_model, max(procedure.step_candidates))
         except RefusedError as error:
             _logger.debug("round %d: no mean: %s", opening.round_number, error)
 
@@ -87,9 +100,8 @@ class ModelFollower:
         `step` is that of the header of the last mean's round. If it and the mean do not yield
         `model`, the model is downloaded.
         """
-        held_model, inputs, self._inputs = self.held_model, self._inputs, None
-        if step and inputs is not None:
-            held_model = _compute_model(self._spec, inputs, step)  # 4 ms per million values
+        compute_model, self._compute_model = self._compute_model, None
+        held_model = compute_model(step) if step and compute_model else self.held_model
         if held_model is None or held_model.digest != model.digest:
             _logger.debug("downloading model %s", model.digest)
             self.download_count += 1
@@ -97,6 +109,11 @@ class ModelFollower:
             held_model = HeldModel(model.digest, decode_model(self._spec, data.toreadonly()))
         self.held_model = held_model
         return held_model.adapter
+
+
+def _decode_mean(spec: ModelSpec, data: bytes) -> NDArray[np.int16]:
+    is_packed = len(data) < build_mean_header(spec)[1]
+    return unpack_blocks(spec.value_count, data) if is_packed else decode_mean(spec, data)
 
 
 def _compute_model(spec: ModelSpec, inputs: _ModelInputs, step: int) -> HeldModel:

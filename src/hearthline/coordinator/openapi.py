@@ -117,7 +117,13 @@ _STORAGE_OPERATIONS = (
         "wait_for_mean",
         "Download the open round's mean. The status is 204 if it has none after `wait_ms`.",
         bytes,
-        {"round_number": Count, "wait_ms": Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]},
+        {
+            "round_number": Count,
+            "wait_ms": Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)],
+            "may_pack": Annotated[
+                bool, Meta(description="Allows the shorter format of `arithmetic/packing.py`.")
+            ],
+        },
     ),
     _Operation(
         "GET",

@@ -74,7 +74,8 @@ class PublicationRelay:
         self._latest: tuple[Publication, Raw] | None = None  # decoded, and as the pool signed it
         self._changed = Notifier()
         self._keys: dict[int, set[PublicKey]] = defaultdict(set)  # by round
-        self._results: dict[int, asyncio.Task[dict[PublicKey, Raw]]] = {}  # by round
+        # The requests that wait for the finality of the latest round, by round and key.
+        self._results: dict[int, dict[PublicKey, asyncio.Task[dict[PublicKey, Raw]]]] = {}
         self._lookup_slots = asyncio.Semaphore(_MAX_CONCURRENT_LOOKUPS)
 
     def add_routes(self, application: web.Application) -> None:
@@ -104,6 +105,8 @@ class PublicationRelay:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         query = read_parameters(request, PublicationQuery)
+        if query.key and self._latest and (status := self._latest[0].status).mean:
+            self._request_results(status.round_number, {query.key})
         (publication, signed), result = await self.wait_for_publication(query), None
         is_expired = query.round_number is not None and not query.is_satisfied(publication.status)
         header = publication.header
@@ -121,19 +124,21 @@ class PublicationRelay:
             version = status.version
             self._changed.notify_all()
             if status.phase is not Phase.COMMIT:
-                self._request_results(status.round_number)
+                number = status.round_number
+                self._request_results(number, self._keys[number])
+                self._keys = defaultdict(set, {n: self._keys[n] for n in self._keys if n > number})
 
-    def _request_results(self, round_number: int) -> None:
+    def _request_results(self, round_number: int, keys: set[PublicKey]) -> None:
         """Ask for the results of a round whose commits are closed. The answer comes at finality."""
-        keys = list(self._keys[round_number])
-        self._keys = defaultdict(set, {n: self._keys[n] for n in self._keys if n > round_number})
-        if keys and round_number not in self._results:
-            self._results = {
-                round_number: asyncio.create_task(self._fetch_results(round_number, keys))
-            }
+        tasks = self._results.get(round_number, {})
+        new_keys = [key for key in keys if key not in tasks]
+        if new_keys and len(set(tasks.values())) <= _MAX_CONCURRENT_LOOKUPS:
+            task = asyncio.create_task(self._fetch_results(round_number, new_keys))
+            self._results = {round_number: tasks | dict.fromkeys(new_keys, task)}
 
     async def _get_result(self, round_number: int, key: PublicKey) -> Raw | None:
-        if (task := self._results.get(round_number)) and key in await asyncio.shield(task):
+        task = self._results.get(round_number, {}).get(key)
+        if task and key in await asyncio.shield(task):
             return task.result()[key]
         async with self._lookup_slots:
             return (await self._fetch_results(round_number, [key])).get(key)
@@ -149,5 +154,6 @@ class PublicationRelay:
         return dict(zip(keys, results, strict=True))
 
     async def _cancel_tasks(self, application: web.Application) -> None:
-        for task in filter(None, (self._follower, *self._results.values())):
+        requests = {task for tasks in self._results.values() for task in tasks.values()}
+        for task in filter(None, (self._follower, *requests)):
             task.cancel()

@@ -54,9 +54,9 @@ class NodeContext:
         self.opening: RoundOpening | None = None  # of the latest round that the node saw open
         self.velocity: BlobRef | None = None  # with which the latest round opened
         self.build_lock = asyncio.Lock()  # held while the node builds a model
+        self.is_build_awaited = False  # the node is to log or to hold the model that it builds
         self.sent_reveals: dict[Hashable, RevealEntry] = {}  # without an outcome; by round and key
         self.unrevealed_commits: dict[PublicKey, Commit] = {}  # logged through this node
-        self.model_lock = asyncio.Lock()  # held while it builds one, or waits for the inputs
         self._keys: StorageKeys | None = None
         self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
         self._status: Status | None = None

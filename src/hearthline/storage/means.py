@@ -7,16 +7,20 @@ from functools import partial
 
 from aiohttp import web
 
-from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.arithmetic.packing import pack_block
+from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Status
 from hearthline.service.connections import get_open_file_limit
 from hearthline.service.relay import wait_until_connected
+from hearthline.storage.bodies import VectorParser
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
+from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferKind
 from hearthline.timing import NODE_TIMEOUT_S
 
@@ -33,9 +37,10 @@ class MeanSender:
         limit = min(MAX_MEAN_REQUESTS, get_open_file_limit() // 4)
         self._request_limit = ConcurrencyLimit(limit, "requests for the mean")
         self._means: dict[int, BlobRef] = {}  # of the latest round, even after it is final
+        self._packings: dict[Digest, asyncio.Task[BlobRef]] = {}  # of the latest mean
 
     async def send_mean(
-        self, request: web.Request, round_number: int, timeout_s: float
+        self, request: web.Request, round_number: int, timeout_s: float, may_pack: bool
     ) -> web.StreamResponse:
         """Answer `request` with the round's mean, or with 204 if it cannot start in `timeout_s`."""
         context, is_over = self._context, partial(_is_round_over, round_number)
@@ -46,9 +51,9 @@ class MeanSender:
                 self._means = {status.round_number: status.mean}
             return self._means.get(round_number) if status.mean or is_over(status) else None
 
-        async def read_chunks(mean: BlobRef) -> AsyncGenerator[Buffer, None]:
+        async def read_chunks(blob: BlobRef) -> AsyncGenerator[Buffer, None]:
             scope.reschedule(None)  # the response has started
-            async with contextlib.aclosing(self._relay.read_blob(mean, 0, mean.size)) as chunks:
+            async with contextlib.aclosing(self._relay.read_blob(blob, 0, blob.size)) as chunks:
                 async for chunk in chunks:
                     yield chunk
 
@@ -56,23 +61,50 @@ class MeanSender:
             await context.wait_for_status(
                 lambda status: find_mean(status) or is_over(status), timeout_s
             )
-            mean = find_mean(context.status)
-            if is_over(context.status) and not (mean and context.store.get_path(mean.digest)):
-                raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is over")
-            if mean is None:
-                await wait_until_connected(context.coordinator)
-            else:
+            if mean := find_mean(status := context.status):
                 with contextlib.suppress(TimeoutError):  # a worker leaves a node that is silent
                     async with asyncio.timeout_at(end_s) as scope:
-                        await self._relay.cache_blob(mean)
+                        blob = await self._choose_format(mean) if may_pack else mean
+                        await self._relay.cache_blob(blob)
                         return await self._sender.send_chunks(
                             request,
                             web.StreamResponse(),
-                            read_chunks(mean),
-                            mean.size,
+                            read_chunks(blob),
+                            blob.size,
                             TransferKind.PREFETCH,
                         )
+            # Only after one more wait for the relay: the model has three times the bytes.
+            if is_over(status) and not (mean and context.store.get_path(mean.digest)):
+                raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is over")
+            if mean is None:
+                await wait_until_connected(context.coordinator)
             return web.Response(status=web.HTTPNoContent.status_code)
+
+    async def _choose_format(self, mean: BlobRef) -> BlobRef:
+        """Return the packed copy of `mean` if it is smaller and could be stored, else `mean`."""
+        if mean.digest not in self._packings:
+            self._packings = {mean.digest: self._context.start_task(self._pack_mean(mean))}
+        with contextlib.suppress(RefusedError):
+            packed = await asyncio.shield(self._packings[mean.digest])
+            if 0 < self._context.store.get_size(packed.digest) < mean.size:
+                return packed
+        return mean
+
+    async def _pack_mean(self, mean: BlobRef) -> BlobRef:
+        store, spec = self._context.store, self._context.genesis.model
+        location = Location(BlobKind.RELAYED, self._context.status.round_number)
+        with store.disk.create_partial_file(0) as file:
+            parser = VectorParser(
+                build_mean_header(spec)[0],
+                "<i2",
+                spec.value_count,
+                lambda block: file.append(pack_block(block)),
+            )
+            async with contextlib.aclosing(self._relay.read_blob(mean, 0, mean.size)) as chunks:
+                async for chunk in chunks:
+                    parser.parse_chunk(bytes(chunk))
+                    await file.drain()
+            return await store.add_file(file, location)
 
 
 def _is_round_over(round_number: int, status: Status) -> bool:

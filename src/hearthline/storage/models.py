@@ -24,7 +24,7 @@ from hearthline.protocol.arithmetic.tensors import (
     build_velocity_header,
 )
 from hearthline.protocol.entries import ModelEntry
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import (
     ModelBuildInputs,

@@ -86,6 +86,7 @@ class _UploadQuery(msgspec.Struct, frozen=True):
 
 class _MeanQuery(LongPollQuery):
     round_number: Count
+    may_pack: bool = False
 
 
 class _RevealQuery(msgspec.Struct, frozen=True):
@@ -232,7 +233,9 @@ class StorageServer:
 
     async def _get_mean(self, request: web.Request) -> web.StreamResponse:
         query = service.read_parameters(request, _MeanQuery)
-        return await self._means.send_mean(request, query.round_number, query.wait_ms / 1000)
+        return await self._means.send_mean(
+            request, query.round_number, query.wait_ms / 1000, query.may_pack
+        )
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         query = service.read_parameters(request, _BlobQuery)
