@@ -33,7 +33,7 @@ from hearthline.protocol.crypto import PublicKey, Seed, Signed, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement, compute_header_digest
-from hearthline.timing import REQUEST_TIMEOUT_S
+from hearthline.timing import LOG_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 
 class HostedWorker:
@@ -125,11 +125,13 @@ class HostedWorker:
         scheduled_s = watcher.convert_to_local_s(scheduled_pool_ms)
         await asyncio.sleep(scheduled_s - time.monotonic())
         lag_ms = _measure_elapsed_ms(scheduled_s)
+        upload = self.home.create_upload(reveal, data)
         if timely_byte_count is None:
-            upload = self.home.run_upload(self.home.create_upload(reveal, data))
+            request = self.home.run_upload(upload)
         else:
-            upload = self._upload_across_deadline(reveal, data, timely_byte_count)
-        outcome, _ = await self._send_request(opening.round_number, upload)
+            request = self._upload_across_deadline(reveal, data, timely_byte_count)
+        outcome, _ = await self._send_request(opening.round_number, request)
+        is_slow = time.monotonic() - scheduled_s > LOG_TIMEOUT_S
         self._recorder.record_event(
             RevealAttempt(
                 opening.round_number,
@@ -143,6 +145,8 @@ class HostedWorker:
                 latency_ms=_measure_elapsed_ms(scheduled_s),
                 size=len(data),
                 is_late=is_over or submission_plan.is_reveal_late,
+                stages_ms=upload.stages_ms if is_slow else {},
+                trace=upload.trace if is_slow else [],
             )
         )
 
