@@ -10,8 +10,8 @@ from typing import NamedTuple, TypeVar
 
 import aiohttp
 
-from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
-from hearthline.client.retries import SYSTEM_RANDOM
+from hearthline.client.failover import REQUEST_ERRORS, describe_error
+from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
 from hearthline.client.stream import StreamGroup
 from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, SIGNATURE_HEADER

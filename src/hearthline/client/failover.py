@@ -17,7 +17,7 @@ from typing import Any, Generic, TypeVar
 import aiohttp
 import msgspec
 
-from hearthline.client.retries import compute_backoff_s as compute_backoff_s
+from hearthline.client.retries import compute_backoff_s
 from hearthline.client.timing import DEFAULT_PARAMETERS
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.timing import ABANDON_TIMEOUT_S, REPORT_INTERVAL_S

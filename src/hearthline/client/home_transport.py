@@ -11,13 +11,8 @@ import aiohttp
 import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import (
-    REQUEST_ERRORS,
-    cancel_task,
-    compute_backoff_s,
-    describe_error,
-)
-from hearthline.client.retries import SYSTEM_RANDOM
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task, describe_error
+from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.sessions import read_response
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import REQUEST_ERRORS, cancel_task, compute_backoff_s
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task
+from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
 from hearthline.client.timing import (
     MAX_BACKLOG_MS,

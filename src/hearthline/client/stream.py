@@ -16,8 +16,8 @@ from contextlib import suppress
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
-from hearthline.client.retries import SYSTEM_RANDOM
+from hearthline.client.failover import REQUEST_ERRORS, describe_error
+from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.timing import (
     KEEPALIVE_INTERVAL_S,
     STREAM_IDLE_INTERVAL_S,

@@ -5,7 +5,7 @@ import logging
 import random
 
 from hearthline.client.concurrency import run_concurrently
-from hearthline.client.failover import compute_backoff_s
+from hearthline.client.retries import compute_backoff_s
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from hearthline.client.failover import compute_backoff_s
+from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import compute_mean
 from hearthline.protocol.arithmetic.tensors import build_mean_header, find_sum_dtype
@@ -24,8 +24,8 @@ from hearthline.protocol.records import Phase, Status
 from hearthline.service.logs import log_timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
-from hearthline.storage.timing import SUBSTITUTE_DELAY_S
 from hearthline.storage.vectors import iterate_blocks
+from hearthline.timing import LOG_TIMEOUT_S
 
 _BLOCKS_PER_STEP = 8  # of the thread that adds the sums
 
@@ -99,7 +99,7 @@ class MeanJoiner:
                 _logger.warning("cannot join the sums of round %d: %s", round_number, error)
                 for item in inputs.sums:
                     await context.store.verify_blob(item.blob.digest)
-            await context.wait_for_change(status.version, SUBSTITUTE_DELAY_S)
+            await context.wait_for_change(status.version, LOG_TIMEOUT_S)
 
     async def _pull_sums(self, round_number: int, inputs: MeanInputs) -> None:
         context, pulls = self._context, self._pulls

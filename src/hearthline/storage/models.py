@@ -14,7 +14,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from hearthline.client.failover import compute_backoff_s
+from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage import JOIN_NODE_COUNT
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
@@ -38,8 +38,8 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
-from hearthline.storage.timing import SUBSTITUTE_DELAY_S
 from hearthline.storage.vectors import iterate_blocks
+from hearthline.timing import LOG_TIMEOUT_S
 
 EARLY_CANDIDATE_COUNT = 2  # the largest steps, whose models are stored before the vote ends
 
@@ -125,7 +125,7 @@ class ModelBuilder:
         context = self._context
         names = context.peers.rank_join_nodes(context.genesis.model, round_number)
         rank = [*names, context.name].index(context.name)
-        return max(0, rank + 1 - JOIN_NODE_COUNT) * SUBSTITUTE_DELAY_S
+        return max(0, rank + 1 - JOIN_NODE_COUNT) * LOG_TIMEOUT_S
 
     async def _publish_outputs(
         self, round_number: int, candidate: ModelBuildInputs, blobs: list[BlobRef]

@@ -12,7 +12,8 @@ import aiohttp
 import msgspec
 
 from hearthline.client.concurrency import run_concurrently
-from hearthline.client.failover import REQUEST_ERRORS, compute_backoff_s, describe_error
+from hearthline.client.failover import REQUEST_ERRORS, describe_error
+from hearthline.client.retries import compute_backoff_s
 from hearthline.client.warmup import MAX_CONNECTED_NODE_COUNT
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError

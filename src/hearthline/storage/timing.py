@@ -6,7 +6,6 @@ RATE_WINDOW_S = 0.25  # rates are averaged over a few round trips between contin
 STATUS_LAG_S = 0.4  # by which a client may learn of a status before this node does
 COPY_BACKLOG_S = 1.2  # of link time in concurrent reveals; with more, all finish late together
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
-SUBSTITUTE_DELAY_S = 1.0  # four log cycles, after which another node logs a missing mean or model
 
 # Background work
 SCRUB_INTERVAL_S = 30.0  # between passes over all blobs, and at most between tries of the archive

@@ -2,21 +2,17 @@
 
 import asyncio
 import contextlib
-import itertools
-import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
-from hearthline.client.failover import compute_backoff_s
+from hearthline.client.retries import retry_refusals
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.entries import SumPart
-from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.validator.buffers import BufferStore
 
 MAX_CONCURRENT_DOWNLOADS = 32  # only bounds memory: a burst needs about 4 on warm connections
-
-_logger = logging.getLogger(__name__)
 
 
 class Downloads:
@@ -29,13 +25,13 @@ class Downloads:
 
     async def fetch_blob(self, blob: BlobRef, *, is_relayed: bool = False) -> Buffer:
         """Download `blob` without keeping it."""
-        return await _repeat_fetch(
-            blob, lambda: self._storage.fetch_blob(blob, is_relayed=is_relayed)
-        )
+        fetch = partial(self._storage.fetch_blob, blob, is_relayed=is_relayed)
+        return await retry_refusals(fetch, f"fetch blob {blob.digest}")
 
     async def fetch_part(self, blob: BlobRef, part: SumPart) -> Buffer:
         """Download `part` of the sum `blob`."""
-        return await _repeat_fetch(blob, lambda: self._storage.fetch_part(blob, part))
+        fetch = partial(self._storage.fetch_part, blob, part)
+        return await retry_refusals(fetch, f"fetch blob {blob.digest}")
 
     async def fetch_update(
         self,
@@ -56,14 +52,3 @@ class Downloads:
             else:
                 data = await self._storage.fetch_preview(blob) or await compute_preview()
             return await self._buffers.add_buffer(blob.digest, data)
-
-
-async def _repeat_fetch(blob: BlobRef, fetch: Callable[[], Awaitable[Buffer]]) -> Buffer:
-    """Repeat `fetch` while no node has `blob`, since repair or a new upload may restore it."""
-    retry_counts = itertools.count()
-    while True:
-        try:
-            return await fetch()
-        except RefusedError as error:
-            _logger.warning("cannot fetch blob %s yet: %s", blob.digest, error)
-            await asyncio.sleep(compute_backoff_s(next(retry_counts)))

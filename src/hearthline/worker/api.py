@@ -17,9 +17,9 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from hearthline.client.assets import AssetCache
-from hearthline.client.failover import compute_backoff_s
 from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
+from hearthline.client.retries import compute_backoff_s
 from hearthline.model.adapter import Adapter, build_lora_config
 from hearthline.model.network import Network, load_base_model
 from hearthline.model.training import count_public_sequences
