@@ -1,7 +1,8 @@
 """Honest keys' vested pay beside Sybil keys, through the real state machine.
 
-Amounts are in units of what one honest full shard vests without the attack. The attack's cost is
-its trained shards less its vested pay; false updates and tickets cost nothing.
+Amounts are in units of what one honest full shard vests without Sybils. Trained shards share a full
+pool's budget whoever trains them, so each attack is also compared with a run in which the Sybils
+submit only those. The attack's cost is its trained shards less its vested pay.
 """
 
 import argparse
@@ -26,7 +27,7 @@ ATTACKS = {
 
 
 def run_attack(arguments, sybil_count, passes_first=False, work=FALSE_WORK, has_new_keys=False):
-    """Return the honest keys' pay for the attacked rounds, and the Sybils' pay and shard count."""
+    """Return the study, and the Sybils' pay and shard count. A `work` of None submits nothing."""
     parameters = Parameters(
         commit_window_ms=2000,
         reveal_window_ms=12_000,
@@ -46,13 +47,20 @@ def run_attack(arguments, sybil_count, passes_first=False, work=FALSE_WORK, has_
     works[NEW_KEY] = HONEST_WORK
     for index in range(arguments.rounds):
         sybils = world.build_keys(f"sybil-{index}", sybil_count) if has_new_keys else sybils
-        attack = {key: work for key in sybils if study.vested_amounts[key] or not passes_first}
+        attackers = [key for key in sybils if study.vested_amounts[key] or not passes_first]
+        attack = dict.fromkeys(attackers, work) if work else {}
         if passes_first and not index:
             attack, trained_count = dict.fromkeys(sybils, HONEST_WORK), sybil_count
         study.pool.machine.pool.ticket_bits = 0
         study.run_round(works | attack)
     study.run_remaining_audits(max_round_count=10_000)
     return study, study.vested_amounts.total() - study.sum_vested(works), trained_count
+
+
+def format_ratios(amounts, expected):
+    """Return the relative pay of the worst audited key, the partial key and the new key."""
+    groups = (HONEST_KEYS, [PARTIAL_KEY], [NEW_KEY])
+    return " ".join(f"{min(amounts[key] / expected[key] for key in keys):.3f}" for keys in groups)
 
 
 def main():
@@ -67,19 +75,22 @@ def main():
     control, _, _ = run_attack(arguments, 0)
     expected = control.vested_amounts
     unit = expected[HONEST_KEYS[0]] / arguments.rounds
-    print("attack, Sybils: pay of the worst audited, partial and new key; destroyed; cost; rounds")
+    print(
+        "attack, Sybils: pay against no Sybils; against their trained shards alone;",
+        "lost to trained shards; lost to false updates; Sybils' pay; cost; rounds",
+    )
     for count in arguments.sybils:
+        trained_control, _, _ = run_attack(arguments, count, passes_first=True, work=None)
         for name, attack in ATTACKS.items():
             study, sybil_pay, trained_count = run_attack(arguments, count, *attack)
-            ratios = [
-                min(study.vested_amounts[key] / expected[key] for key in keys)
-                for keys in (HONEST_KEYS, [PARTIAL_KEY], [NEW_KEY])
-            ]
-            destroyed = (expected.total() - study.sum_vested(expected)) / unit
+            same_work = trained_control if trained_count else control
+            totals = [item.sum_vested(expected) / unit for item in (control, same_work, study)]
             print(
-                f"{name}, {count}:",
-                *(f"{ratio:.3f}" for ratio in ratios),
-                f"; {destroyed:.1f}; {trained_count - sybil_pay / unit:.1f}; {len(study.records)}",
+                f"{name}, {count}: {format_ratios(study.vested_amounts, expected)};",
+                f"{format_ratios(study.vested_amounts, same_work.vested_amounts)};",
+                f"{totals[0] - totals[1]:.1f}; {totals[1] - totals[2]:.1f};",
+                f"{sybil_pay / unit:.1f}; {trained_count - sybil_pay / unit:.1f};",
+                len(study.records),
                 flush=True,
             )
 
