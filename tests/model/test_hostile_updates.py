@@ -1,5 +1,6 @@
 """What an update cannot change: exact values, row checks, and the divergences of others."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -8,20 +9,28 @@ from msgspec.structs import replace
 
 from devtools.study.rounds import StudyRound
 from devtools.study.settings import StudySettings
+from hearthline.model.adapter import dequantize_update
 from hearthline.model.effects import DivergenceEstimator
 from hearthline.model.network import Network
 from hearthline.model.presets import PRESETS, get_preset_directory
-from hearthline.model.scorer import ScoringRequest, UpdateScorer, compute_gain_gradient
+from hearthline.model.scorer import (
+    ScoringRequest,
+    UpdateScorer,
+    compute_batch_gradient,
+    compute_gain_gradient,
+)
+from hearthline.model.training import Trainer, measure_distance
+from hearthline.model.updates import measure_row_gains
 from hearthline.protocol.arithmetic.previews import decode_preview, encode_preview
 from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.committees.messages import decode_rows, encode_rows
-from hearthline.protocol.committees.votes import PENALTY_DISTANCE
+from hearthline.protocol.committees.votes import MATCH_DISTANCE, PENALTY_DISTANCE
 from hearthline.protocol.scoring.declarations import MIN_INT8_VALUE_COUNT
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, Measurement
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_UNIT, Measurement
 from hearthline.protocol.scoring.rules import build_rules
 from hearthline.protocol.shards import Shard
-from tests.support.scoring import calibrate_round, get_tiny_round
-from tests.support.unstable_updates import PerturbedNetwork
+from tests.support.scoring import HONEST_COHORTS, calibrate_round, get_tiny_round
+from tests.support.unstable_updates import PerturbedNetwork, cancel_layer_output
 
 SHARD = Shard("0" * 64, "0" * 64, 8)
 ROW_GAINS = np.int32([-(2**31), 2**31 - 1] * 4)
@@ -65,6 +74,51 @@ def test_overflowing_update_changes_no_other_divergence_of_its_pass():
     assert estimator.measure_divergences([overflowing, finite] * 2 + [finite]) == pytest.approx(
         [math.inf, expected] * 2 + [expected], rel=1e-4
     )
+
+
+def build_unstable_model(tiny, layer_indexes):
+    """Return an adapter that the step vote would publish, and its unstable leading token."""
+    network, tokens, max_norm = tiny.network, tiny.batch, tiny.state.reference.max_update_norm
+    trainer = StudyRound(tiny.pool, tiny.state, StudySettings()).trainer
+    trained = trainer.train_shard(tokens).values
+    for token in sorted(set(tokens[:, 0]), reverse=True):
+        values = trained
+        for index in layer_indexes:
+            values = cancel_layer_output(network, tiny.adapter, values, token, max_norm / 2, index)
+        adapter = tiny.adapter + dequantize_update(tiny.spec, values)
+        if network.compute_loss(adapter, tokens) < network.compute_loss(tiny.adapter, tokens):
+            return adapter, token
+    pytest.fail("no crafted update lowers the loss")
+
+
+@pytest.mark.parametrize("layer_indexes", [(0,), (0, 1)])
+def test_honest_work_on_an_unstable_published_model_is_reproducible_and_paid(layer_indexes):
+    tiny = get_tiny_round()
+    pool, state, spec, tokens = tiny.pool, tiny.state, tiny.spec, tiny.batch
+    adapter, token = build_unstable_model(tiny, layer_indexes)
+    gradients = [tiny.network.compute_gradient(item, tokens) for item in (adapter, state.adapter)]
+    assert np.linalg.norm(gradients[0]) > 100 * np.linalg.norm(gradients[1])
+
+    round_ = StudyRound(pool, dataclasses.replace(state, adapter=adapter), StudySettings())
+    rules, device = round_.rules, PerturbedNetwork(1, spec, tiny.base_directory)
+    assert all(item.reward for item in round_.run_cohorts(HONEST_COHORTS)[1].updates)
+    terms = (
+        compute_batch_gradient(item, adapter, tokens, rules) for item in (device, pool.network)
+    )
+    assert measure_distance(*terms) < MATCH_DISTANCE * rules.gradient_tolerance
+
+    update, read_rows = round_.trainer.train_shard(tokens), pool.training_set.get_sequences
+    replay = Trainer(device, round_.opening, adapter, read_rows).train_shard(tokens)
+    assert max(map(measure_distance, replay[:2], update[:2])) < pool.parameters.audit_tolerance
+    slice_tokens, gains, divergences = tokens[tokens[:, 0] == token][:1], [], []
+    for network in (device, pool.network):
+        gains.append(measure_row_gains(network, adapter, update.values, tokens).astype(np.int64))
+        estimator = DivergenceEstimator(network, adapter, slice_tokens)
+        divergences.append(estimator.measure_divergence(update.values) * LOSS_SCALE)
+    assert (
+        np.ptp(gains, axis=0).max() * ROW_GAIN_UNIT < PENALTY_DISTANCE * rules.row_tolerance.error
+    )
+    assert np.ptp(divergences) < MATCH_DISTANCE * rules.tolerance.divergence
 
 
 def test_one_differently_rounded_int8_code_causes_no_penalty():

@@ -14,6 +14,7 @@ from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.protocol.arithmetic.merge import apply_step
 from hearthline.protocol.entries import SetPaused
 from hearthline.protocol.records import derive_challenge_seed
+from hearthline.protocol.scoring.credit import MIN_WEIGHT
 from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
 from hearthline.protocol.scoring.rules import plan_evidence
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -131,9 +132,11 @@ def test_unstable_divergence_gets_one_review_and_harms_no_other_update(rounds):
     assert rounds[0].get_result("honest").reward
 
 
-def test_only_an_unstable_published_model_can_cost_a_validator_its_pay(rounds):
+def test_unstable_published_model_costs_no_honest_worker_or_validator_its_pay(rounds):
     assert rounds[1].record.header.step
-    for round_ in rounds[:2]:
+    assert rounds[2].get_result("honest").weight > MIN_WEIGHT
+    assert not rounds[2].record.header.jury_count and not rounds[2].record.body.evidence.reviews
+    for round_ in rounds:
         assert not any(result.suspension_reason for result in round_.record.body.validators)
 
 

@@ -27,7 +27,8 @@ class DivergenceEstimator:
         self._passes = []
         factors = network.split_adapter(self._adapter)
         for rows in network.split_passes(slice_tokens):
-            probabilities = network.compute_logits(factors, rows).softmax(-1, torch.float64)
+            with network.bound_normalization():
+                probabilities = network.compute_logits(factors, rows).softmax(-1, torch.float64)
             self._passes.append((rows, probabilities, torch.special.entr(probabilities).sum(-1)))
         self.batch_size = min(
             MAX_UPDATES_PER_PASS,

@@ -1,6 +1,7 @@
 """The model boundary: every pass through the base model starts here and is counted here."""
 
 import contextlib
+import functools
 import json
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -13,7 +14,9 @@ from torch import Tensor
 from transformers import AutoModelForCausalLM
 from transformers.utils.logging import disable_progress_bar
 
+from hearthline.model import normalization
 from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
+from hearthline.model.kernels import use_reproducible_kernels
 from hearthline.model.layers import FrozenLinear, LoraLinear, TokenLosses
 from hearthline.model.library_errors import explain_library_errors
 from hearthline.model.targets import find_target_layers
@@ -28,6 +31,7 @@ _CPU_PASS_VALUE_COUNT = 2**24  # bounds the activations that a pass keeps in mem
 _ACCELERATOR_PASS_TOKEN_COUNT = 2048
 _MAX_MERGED_SIZE_RATIO = 10  # of a weight to its factors; merging a larger one gains under 10%
 _MAX_SMALL_PARAMETER_COUNT = 2**25
+_PROBE_SHAPE = (4, 8)  # of the tokens that set the variance floors
 _WEIGHTS_PER_THREAD = 2**16  # with less of a layer per thread, synchronization dominates
 
 
@@ -190,6 +194,23 @@ class Network:
         """Return how many stacked adapters should share a pass, after one on `tokens` alone."""
         can_share = self.is_small and self.has_kept_order(tokens)
         return max(1, self._pass_token_count // tokens.size) if can_share else 1
+
+    def bound_normalization(self) -> contextlib.AbstractContextManager[None]:
+        """Return a context for passes through a published model that others must reproduce."""
+        return normalization.apply_variance_floors(self._variance_floors)
+
+    @functools.cached_property
+    def _variance_floors(self) -> normalization.VarianceFloors:
+        return normalization.measure_variance_floors(self.model, self._probe_base_model)
+
+    @use_reproducible_kernels()
+    def _probe_base_model(self) -> None:
+        """Run evenly spaced token IDs through the base model. Like loading, it is not counted."""
+        last_id, token_count = len(self.model.get_input_embeddings().weight) - 1, self.token_count
+        tokens = np.linspace(0, last_id, np.prod(_PROBE_SHAPE), dtype=np.int32)
+        adapter = self.load_vector(np.zeros(self.spec.value_count, np.float32)).requires_grad_()
+        self.compute_logits(self.split_adapter(adapter), tokens.reshape(_PROBE_SHAPE))
+        self.token_count = token_count
 
     @contextlib.contextmanager
     def add_direction(self, direction: Mapping[str, Tensor], steps: Tensor) -> Iterator[None]:

@@ -68,7 +68,7 @@ class Preconditioner:
             sketches[a_name].add_rows(inputs[0])
             outputs.register_hook(sketches[b_name].add_rows)  # type: ignore[no-untyped-call]
 
-        with use_reproducible_kernels(), ExitStack() as hooks:
+        with use_reproducible_kernels(), network.bound_normalization(), ExitStack() as hooks:
             for layer, a_name, b_name in network.layers:
                 sketches[a_name] = CovarianceSketch(layer.in_features, network.device)
                 sketches[b_name] = CovarianceSketch(layer.out_features, network.device)

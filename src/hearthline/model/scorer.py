@@ -39,7 +39,8 @@ _WITNESS_PART_COUNT = 16  # with more signs, the terms would cancel to within th
 def compute_gain_gradient(network: Network, adapter: Adapter, tokens: Tokens) -> Adapter:
     """Return the gradient of the loss per stored token, which is the mean of the rows'."""
     share = count_targets(tokens) / tokens[:, 1:].size
-    return network.compute_gradient(adapter, tokens) * np.float32(share)
+    with network.bound_normalization():
+        return network.compute_gradient(adapter, tokens) * np.float32(share)
 
 
 def compute_row_gradients(

@@ -1,5 +1,6 @@
 """The training procedure: what workers run on a shard, and auditors repeat."""
 
+import contextlib
 import copy
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -58,7 +59,9 @@ def run_steps(
     factors = network.split_trainable_adapter(values, gradient)
     sequence_count = 0
     while len(batch := tokens[sequence_count:][:batch_size]):
-        network.accumulate_gradient(factors, batch)
+        # Later steps start from weights that depend on the secret shard.
+        with contextlib.nullcontext() if sequence_count else network.bound_normalization():
+            network.accumulate_gradient(factors, batch)
         squares.addcmul_(gradient, gradient)
         preconditioner.transform_gradient(gradient)
         difference.sub_(gradient, alpha=learning_rate)  # summed apart, small steps stay precise

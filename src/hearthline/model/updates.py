@@ -32,7 +32,7 @@ def measure_row_gains(
 
     def differentiate_losses(rows: Tokens) -> Tensor:
         steps = torch.zeros(len(rows), device=network.device, requires_grad=True)
-        with network.add_direction(direction, steps):
+        with network.bound_normalization(), network.add_direction(direction, steps):
             losses = compute_token_losses(network.compute_logits(factors, rows), rows)
         if len(rows) > 1 and not network.has_kept_order(rows):
             return torch.cat([differentiate_losses(row[None]) for row in rows])
