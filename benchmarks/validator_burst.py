@@ -74,6 +74,9 @@ class ScriptedValidatorRound(ValidatorRound):
         event = await self.events.get()
         return tasks.Feed([event], is_finished=event is None)
 
+    def get_pool_time_ms(self):
+        return round(1000 * time.monotonic())
+
     async def get_status(self):
         return SimpleNamespace(commit_count=self.inputs.options.workers)
 
@@ -123,8 +126,6 @@ async def run_wave(round_, task_id, reveals, deadline_s):
 async def measure_round(round_, seed):
     inputs, context, process = round_.inputs, round_.context, psutil.Process()
     reveals, written_size = inputs.draw_reveals(seed, BURST_S), process.io_counters().write_bytes
-    runner = asyncio.create_task(round_.run_until_final())
-    runner.add_done_callback(asyncio.Task.result)
     round_.events.put_nowait(tasks.CommitsAssigned(inputs.list_commits(reveals)))
     round_.events.put_nowait(tasks.ScoringStarted(inputs.gradient, (0, 0)))
     await round_.is_prepared.wait()
@@ -145,7 +146,6 @@ async def measure_round(round_, seed):
         flush=True,
     )
     round_.events.put_nowait(None)
-    await runner
 
 
 async def measure_rounds(options, spec, address, directory, ca_file):
@@ -155,7 +155,8 @@ async def measure_rounds(options, spec, address, directory, ca_file):
     async with create_session(ca_file) as session:
         storage = StorageClient(inputs.nodes, session=session, timeout_s=None)
         for seed in options.seeds:
-            await measure_round(ScriptedValidatorRound(inputs, directory, storage, threads), seed)
+            round_ = ScriptedValidatorRound(inputs, directory, storage, threads)
+            await asyncio.gather(round_.run_until_final(), measure_round(round_, seed))
     threads.close()
 
 
