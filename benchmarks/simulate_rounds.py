@@ -39,7 +39,7 @@ def simulate_round(options, strategy, seed):
         min_ticket_bits=0,
         commit_window_ms=options.commit_window_s * 1000,
         evaluation_time_ms=options.evaluation_ms,
-        validator_bytes_per_s=options.link_mb_s * 10**6,
+        validator_bytes_per_s=(options.declared_mb_s or options.link_mb_s) * 10**6,
         committee_size=options.committee_size,
         quorum_size=options.quorum_size,
         seats_per_validator=options.seats,
@@ -72,6 +72,10 @@ def simulate_round(options, strategy, seed):
         if options.late_pauses:
             pool.schedule_pauses(sorted(pool.offline))
             pool.offline.clear()
+        elif options.pause_s is not None:
+            delay_ms = parameters.reveal_window_ms + 1000 * options.pause_s
+            pool.pause_validators(sorted(pool.offline), delay_ms, delay_ms)
+            pool.offline.clear()
         if options.election_ms and index == options.rounds:
             pool.schedule_crash(CRASH_LEAD_MS, options.election_ms)
         record = pool.run_until_final()
@@ -102,6 +106,8 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
     parser.add_argument("--one-wave", action="store_true", help="score nothing before the seal")
     parser.add_argument("--late-pauses", action="store_true", help="pause as `bench` does")
+    parser.add_argument("--pause-s", type=float, help="pause this long after the deadline")
+    parser.add_argument("--declared-mb-s", type=int, help="if not --link-mb-s")
     defaults = {
         "workers": 20_000,
         "validators": 400,

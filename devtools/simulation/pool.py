@@ -111,10 +111,16 @@ class SimulatedPool:
     def schedule_pauses(self, keys: list[PublicKey]) -> None:
         """Pause a fifth of `keys` at each of the moments that `hearthline bench` uses."""
         window_ms = self.machine.get_status().reveal_deadline_ms - self.machine.time_ms
-        self._pause_validators(keys[0::5], 0, 0)
-        self._pause_validators(keys[1::5], 0, window_ms)
-        self._pause_validators(keys[2::5], window_ms * 39 // 40, window_ms)
+        self.pause_validators(keys[0::5], 0, 0)
+        self.pause_validators(keys[1::5], 0, window_ms)
+        self.pause_validators(keys[2::5], window_ms * 39 // 40, window_ms)
         self._pauses = {Phase.SCORE: keys[3::5], Phase.MERGE: keys[4::5]}
+
+    def pause_validators(self, keys: list[PublicKey], min_ms: float, max_ms: float) -> None:
+        """Pause each of `keys` after a random delay from `min_ms` to `max_ms`."""
+        for key in keys:
+            pause = functools.partial(setattr, self.validators[key], "is_paused", True)
+            self._context.events.schedule_call(self._rng.uniform(min_ms, max_ms), pause)
 
     def run_until_final(self, timeout_ms: int = 600_000) -> RoundRecord | None:
         """Return the open round's record, or None if `timeout_ms` passes first."""
@@ -140,7 +146,7 @@ class SimulatedPool:
         self._storage.follow_machine(machine)
         if self._pauses:
             keys, hop_ms = self._pauses.pop(machine.get_status().phase, []), self._timing.hop_ms
-            self._pause_validators(keys, hop_ms, hop_ms + MAX_PAUSE_DELAY_MS)
+            self.pause_validators(keys, hop_ms, hop_ms + MAX_PAUSE_DELAY_MS)
         return record
 
     def get_evaluation_count(self, key: PublicKey) -> float:
@@ -171,11 +177,6 @@ class SimulatedPool:
         )
         self._storage = SimulatedStorage(self._context)
         self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
-
-    def _pause_validators(self, keys: list[PublicKey], min_ms: float, max_ms: float) -> None:
-        for key in keys:
-            pause = functools.partial(setattr, self.validators[key], "is_paused", True)
-            self._context.events.schedule_call(self._rng.uniform(min_ms, max_ms), pause)
 
     def _list_heartbeats(self, now_ms: int) -> list[entries.HeartbeatEntry]:
         previous_ms, interval_ms = self.machine.time_ms, self._timing.heartbeat_interval_ms

@@ -11,6 +11,7 @@ from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.entries import (
     AddAssignees,
     CloseWave,
+    EstimateWeights,
     ReissueTask,
     SchedulerEntry,
 )
@@ -20,6 +21,7 @@ from hearthline.protocol.committees.votes import Vote
 from hearthline.protocol.machine import FAST_TICK_MS, StateMachine
 from hearthline.protocol.records import Status
 from hearthline.scheduler import hedging
+from hearthline.scheduler.estimates import is_estimate_due
 from hearthline.scheduler.losses import LossDetector
 from hearthline.timing import CHECK_INTERVAL_S, LOG_TIMEOUT_S
 
@@ -71,6 +73,8 @@ class _RoundScheduler:
         entries += self._losses.plan_recovery(machine)
         if attempt and _is_wave_due(attempt, status):
             entries.append(CloseWave(self._number, attempt.waves.closed_count))
+        if attempt and is_estimate_due(attempt):
+            entries.append(EstimateWeights(self._number))
         expired_ms = clock_ms - round(1000 * LOG_TIMEOUT_S)
         entries = [item for item in entries if self._planned_ms.get(item, expired_ms) <= expired_ms]
         self._planned_ms.update(dict.fromkeys(entries, clock_ms))
