@@ -15,6 +15,7 @@ from hearthline.bench.plan import REFERENCE_COUNT, MachineContext
 from hearthline.bench.scenario import Scenario
 from hearthline.bench.timing import COMMIT_MARGIN_MS
 from hearthline.bench.watcher import PoolWatcher
+from hearthline.bench.workload import TRAINING_TIME_FACTOR
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.protocol.committees.costs import count_replay_tokens
@@ -33,13 +34,12 @@ from hearthline.timing import CHECK_INTERVAL_S, REPORT_INTERVAL_S, REQUEST_TIMEO
 
 Barrier = Literal["ready", "finished"]
 
-_TRAINING_TIME_FACTOR = 1.4
 _REPLAY_TIME_SHARE = 0.6  # of a key's training and update file
 
 
 def compute_commit_window_ms(scenario: Scenario, parameters: Parameters, training_ms: int) -> int:
     """Return a commit window for load generators that train for `training_ms` without audits."""
-    factor = _TRAINING_TIME_FACTOR
+    factor = TRAINING_TIME_FACTOR
     if not scenario.in_round_audits:  # validators then replay on the same cores in this window
         replays_per_key = scenario.validators * parameters.replays_per_validator / scenario.workers
         factor += _REPLAY_TIME_SHARE * min(parameters.first_audit_size, replays_per_key)

@@ -19,17 +19,16 @@ from hearthline.bench.history import Recorder
 from hearthline.bench.hosted_worker import HostedWorker
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.schedule import compute_reveal_schedule
-from hearthline.bench.tampering import DEFAULT_TAMPERING_MIX, TAMPERINGS, SubmissionPlan
+from hearthline.bench.tampering import TAMPERINGS, SubmissionPlan
 from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.bench.workers.behavior import (
-    DEFAULT_ATTACKER_MIX,
     HONEST,
     BehaviorContext,
     PastRound,
     Submission,
-    assign_behaviors,
     load_behavior,
 )
+from hearthline.bench.workload import estimate_update_count, list_behaviors
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.assets import AssetCache
 from hearthline.client.models import ModelFollower
@@ -50,7 +49,6 @@ from hearthline.protocol.training.schedule import compute_procedure
 
 _PAST_ROUND_COUNT = 2
 _PAST_UPDATE_COUNT = 8
-_SHARED_WORK_UPDATE_COUNT = 5  # allowance for work that attackers do once for all their keys
 
 
 async def run_generator(context: MachineContext, generator_index: int) -> None:
@@ -106,9 +104,7 @@ class LoadGenerator:
         self._assets = AssetCache(watcher.storage, context.pool.genesis, context.cache_directory)
         self._past_rounds: list[PastRound] = []
         self._previous_adapter: NDArray[np.float32] | None = None
-        mix = plan.scenario.attacker_mix or {**DEFAULT_ATTACKER_MIX, **DEFAULT_TAMPERING_MIX}
-        behaviors = [HONEST] * plan.honest_worker_count
-        behaviors += assign_behaviors(mix, plan.scenario.attacker_count)
+        behaviors = list_behaviors(plan.scenario)
         create_worker = partial(HostedWorker, context, watcher, self._recorder)
         self._workers = [create_worker(sessions[i], i, behaviors[i]) for i in sessions]
         self._models = ModelFollower(self._workers[0].home, self._spec)
@@ -132,7 +128,7 @@ class LoadGenerator:
         shared_s = time.monotonic() - start_s
         build_update_file(network, adapter, trainer.train_shard(tokens).values, tokens)
         update_s = time.monotonic() - start_s - shared_s
-        update_count = len(self._workers) + _SHARED_WORK_UPDATE_COUNT * self._has_attackers()
+        update_count = estimate_update_count([worker.behavior for worker in self._workers])
         return round(1000 * (shared_s + update_s * update_count))
 
     async def run_round(self, round_number: int) -> None:
