@@ -235,3 +235,19 @@ async def test_candidate_is_built_while_its_mean_arrives_but_never_from_wrong_by
                 await build
         else:
             assert context.store.get_size((await build)[0].digest) == candidate.model.size
+
+
+async def test_candidates_of_one_mean_write_their_velocity_once_unless_it_is_lost(tmp_path):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context:
+        context.may_finish.set()
+        store, mean, relay = context.store, context.status.mean, BlobRelay(context)
+        await relay.cache_blob(mean)
+        store.add_file = AsyncMock(wraps=store.add_file)
+        builder, model = ModelBuilder(context, relay, Mock()), context.genesis.initial_model
+        for step, expected_file_count in [(600, 2), (1200, 3), (1800, 5)]:
+            candidate = Mock(model=model, velocity=None, mean=mean, momentum=900, step=step)
+            _, velocity = await builder._build_from_inputs(1, candidate)
+            assert store.add_file.await_count == expected_file_count
+            assert await store.verify_blob(velocity.digest)
+            if step == 1200:
+                await store.remove_blob(velocity.digest, store.get_location(velocity.digest))

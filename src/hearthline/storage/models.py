@@ -23,6 +23,7 @@ from hearthline.protocol.arithmetic.tensors import (
     build_model_header,
     build_velocity_header,
 )
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -53,6 +54,7 @@ class ModelBuilder:
         self._context = context
         self._relay = relay
         self._replicator = replicator
+        self._velocities: dict[tuple[int, Digest], BlobRef] = {}  # of the latest round and mean
 
     async def follow_means(self) -> None:
         """Run until cancelled."""
@@ -148,9 +150,11 @@ class ModelBuilder:
             previous_velocity = next(velocities) if velocities else None
             direction, velocity = apply_momentum(mean_block, previous_velocity, candidate.momentum)
             model_file.append(apply_step(spec, next(adapters), direction, candidate.step).tobytes())
-            if candidate.momentum:
+            if velocity_file in files:
                 velocity_file.append(velocity.tobytes())
 
+        velocity = self._velocities.get(key := (round_number, mean.digest))  # equal for all steps
+        stored_blobs = [velocity] if velocity and store.get_path(velocity.digest) else []
         adapters = read_blocks(candidate.model, "<f4")
         velocities = read_blocks(candidate.velocity, "<i4") if candidate.velocity else None
         parser = VectorParser(build_mean_header(spec)[0], "<i2", spec.value_count, append_outputs)
@@ -160,7 +164,8 @@ class ModelBuilder:
         ):
             model_file.append(build_model_header(spec)[0])
             velocity_file.append(build_velocity_header(spec)[0])
-            files = [model_file, velocity_file] if candidate.momentum else [model_file]
+            needs_velocity = candidate.momentum and not stored_blobs
+            files = [model_file, velocity_file] if needs_velocity else [model_file]
             hasher = blake3()
             async with contextlib.aclosing(self._relay.read_blob(mean, 0, mean.size)) as chunks:
                 async for chunk in chunks:
@@ -171,7 +176,9 @@ class ModelBuilder:
             if hasher.hexdigest() != mean.digest:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {mean.digest} is corrupt")
             location = Location(BlobKind.RELAYED, round_number)
-            return [await store.add_file(file, location) for file in files]
+            blobs = [await store.add_file(file, location) for file in files] + stored_blobs
+        self._velocities = {key: blobs[1]} if candidate.momentum else {}
+        return blobs
 
 
 def _list_candidates(opening: RoundOpening, status: Status) -> list[ModelBuildInputs]:
