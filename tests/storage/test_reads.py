@@ -87,6 +87,10 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
             assert (response.status, await response.read()) == (status, body)
     with pytest.raises(HearthlineError, match="cannot write"):
         await client.download_blob(blob, cluster.pool.path / "missing" / "blob")
+    blob_path, ordinary_path = cluster.pool.path / "blob", cluster.pool.path / "ordinary"
+    await client.download_blob(blob, blob_path)
+    ordinary_path.touch()
+    assert blob_path.stat().st_mode == ordinary_path.stat().st_mode
 
 
 def run_storage_with_few_responses(pool, name):

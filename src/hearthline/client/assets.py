@@ -15,7 +15,12 @@ from numpy.typing import ArrayLike, NDArray
 
 from hearthline.client.home import HomeClient
 from hearthline.client.storage import StorageClient
-from hearthline.pool.files import compute_blob_ref, create_temporary_file, lock_file
+from hearthline.pool.files import (
+    compute_blob_ref,
+    create_temporary_file,
+    lock_file,
+    replace_durably,
+)
 from hearthline.pool.row_tree import NODE_SIZE, compute_root, list_proof_nodes
 from hearthline.pool.training_set import TrainingSet, locate_rows, map_training_tokens
 from hearthline.protocol.arithmetic.tensors import (
@@ -112,7 +117,8 @@ class AssetCache:
         download_directory.mkdir(parents=True, exist_ok=True)
         async with lock_file(download_directory / f"{blob.digest}.lock"):
             if not await asyncio.to_thread(_is_file_valid, path, blob):
-                await self._storage.download_blob(blob, path)
+                await self._storage.download_blob(blob, download_directory / blob.digest)
+                await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)
 
     async def fetch_base_directory(self, *, with_weights: bool = True) -> Path:
         """Return a Hugging Face directory with the base model and its tokenizer."""

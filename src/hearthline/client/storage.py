@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import math
+import os
+import uuid
 from collections.abc import (
     AsyncGenerator,
     AsyncIterator,
@@ -29,7 +31,7 @@ from hearthline.client.failover import (
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import StorageTransport, read_file, split_buffer
 from hearthline.client.warmup import warm_reader
-from hearthline.pool.files import compute_blob_ref, create_temporary_file, replace_durably
+from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.messages import SumClaim
@@ -179,16 +181,20 @@ class StorageClient(StorageTransport):
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
 
         async def write_chunks(chunks: AsyncIterator[bytes]) -> None:
+            temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.partial")
             try:
-                with create_temporary_file(path.parent) as temporary_path:
-                    with temporary_path.open("wb") as file:
-                        async for chunk in chunks:
-                            file.write(chunk)
-                    await asyncio.to_thread(replace_durably, temporary_path, path)
+                with temporary_path.open("wb") as file:
+                    async for chunk in chunks:
+                        file.write(chunk)
+                    file.flush()
+                    await asyncio.to_thread(os.fsync, file.fileno())
+                temporary_path.replace(path)
             except (aiohttp.ClientError, TimeoutError, ConnectionError):
                 raise
             except OSError as error:  # another node cannot help
                 raise HearthlineError(f"cannot write {path}: {error}") from error
+            finally:
+                temporary_path.unlink(missing_ok=True)
 
         await self.read_blob(blob, write_chunks, self._choose_relays(blob))
 
