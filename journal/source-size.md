@@ -1,79 +1,107 @@
 # The size of the source after protocol version 3
 
-**Problem.** Version 3 was meant to take `src/` from 42,200 lines to under 40,000 by removing
-mechanisms, and to halve the duration constants. It added 7,000 lines. **Both targets are missed.**
+**Problem.** `src/` should have under 40,000 lines, by removing mechanisms, and half of its 124
+duration constants. Release 0.2.0 had 42,223 lines; version 3 added streams, homes, range sums, reviews
+and refunds, and had to keep the HTTP API and the rules that they replace.
 
-| Package | Lines: 0.2.0 | 7e1c6d1 | After this pass | Durations: 0.2.0 | 7e1c6d1 | After this pass |
-|---|--:|--:|--:|--:|--:|--:|
-| `protocol` | 8,497 | 10,916 | 10,957 | 3 | 3 | 3 |
-| `coordinator` | 6,284 | 6,981 | 6,993 | 28 | 21 | 21 |
-| `bench` | 5,448 | 5,749 | 5,727 | 15 | 17 | 15 |
-| `model` | 4,125 | 4,621 | 4,586 | 2 | 2 | 2 |
-| `storage` | 3,284 | 4,033 | 4,049 | 25 | 19 | 19 |
-| `client` | 2,694 | 3,437 | 3,465 | 23 | 33 | 31 |
-| `operations` | 2,539 | 3,160 | 3,167 | 7 | 9 | 10 |
-| `cli` | 2,578 | 2,762 | 2,761 | 2 | 2 | 1 |
-| `validator` | 1,253 | 1,627 | 1,633 | 3 | 3 | 2 |
-| `worker` | 1,393 | 1,492 | 1,491 | 4 | 3 | 2 |
-| `pool` | 1,277 | 1,409 | 1,409 | 1 | 1 | 1 |
-| `compat` | 1,084 | 1,075 | 1,075 | 0 | 0 | 0 |
-| `service` | 758 | 785 | 791 | 8 | 5 | 5 |
-| `local` | 632 | 731 | 740 | 4 | 4 | 4 |
-| `scheduler` | 371 | 400 | 411 | 3 | 3 | 3 |
-| All | 42,223 | 49,184 | 49,261 | 128 | 125 | 119 |
+**Result.** The durations are halved. **The line target is missed by more than 10,000.** The changes
+below removed 124 lines, and the features and speed work of the same release added more.
 
-The last columns include other changes of the same hours. For each commit and package:
+| Package | Lines: 0.3.0 | 77b2279 | Durations: 0.3.0 | 77b2279 |
+|---|--:|--:|--:|--:|
+| `protocol` | 11,102 | 11,228 | 3 | 3 |
+| `coordinator` | 7,086 | 7,135 | 23 | 8 |
+| `bench` | 5,750 | 5,981 | 15 | 7 |
+| `model` | 4,586 | 4,670 | 2 | 1 |
+| `storage` | 4,152 | 4,192 | 20 | 8 |
+| `client` | 3,510 | 3,601 | 34 | 11 |
+| `operations` | 3,203 | 3,186 | 10 | 2 |
+| `cli` | 2,761 | 2,755 | 1 | 0 |
+| `validator` | 1,636 | 1,665 | 2 | 0 |
+| `worker` | 1,491 | 1,516 | 2 | 0 |
+| `pool` | 1,409 | 1,409 | 1 | 0 |
+| `compat` | 1,075 | 1,075 | 0 | 0 |
+| `service` | 791 | 797 | 5 | 3 |
+| `local` | 746 | 750 | 4 | 2 |
+| `scheduler` | 440 | 459 | 3 | 0 |
+| `timing.py` | 0 | 26 | 0 | 17 |
+| All | 49,744 | 50,451 | 125 | 62 |
 
 ```sh
 git grep -h '' COMMIT -- 'src/hearthline/PACKAGE/*.py' | wc -l
 git grep -hE '^_?[A-Z_0-9]+_(S|MS) =' COMMIT -- 'src/hearthline/PACKAGE/*.py' | grep -vc 'PER_S ='
 ```
 
-The second command omits rates, pool parameters and literals in calls. Of the lines, 32,000 are code,
-8,000 blank, 5,200 imports and 4,000 docstrings or comments.
+In both columns, the second command omits rates, pool parameters, multiples of a constant, and literals
+in calls and defaults, such as `StorageClient`'s timeout and the values of `TransferKind`.
 
-## The search
+## What was removed
 
-The wrong guess was that parts written in parallel had left dead code and duplicates.
+| Change | Durations |
+|---|--:|
+| A validator waits for an upgrade with the status long poll; the harness sleeps until the deadline. Both polled. | -2 |
+| Defragmentation has no timeout, and a progress estimate no warm-up period. | -2 |
+| Five durations restated a pool parameter and are now computed from `storage_timeout_ms`, `failover_ms` or the reveal window. The two in `client` use the default values. | -5 |
+| Constants with one reason became one. `hearthline/timing.py` has the 17 that roles share, and four `timing.py` files are gone. | -54 |
 
-| Method | Result |
-|---|---|
-| vulture at 60% confidence | Mostly routes, commands and behaviors that are called by name. Seven definitions served only tests, studies and scripts. |
-| Members that no expression uses, by mypy's inferred types | Two documented client methods, and `stop_node`, which only tests call. |
-| Optional parameters that no call passes | Three could go. |
-| Runs of six equal or equally shaped lines | 73 pairs, mostly field lists, imports and constructors. The frozen checks of version 1 repeat 12 lines. |
-| Reading the clients, worker, validator and scheduler, and much of the servers, ledger and harness | One unneeded mechanism: prechecks took lists, although streams now batch the calls. |
+So most of the gain is fewer values to choose, and only four timers are gone. The cost is coupling:
+`CHECK_INTERVAL_S`, for example, now paces heartbeats, scrubbing and the local supervisor.
 
-`model`, `pool`, `coordinator/replication` and most of `cli` were searched only with the tools.
+`client/retries.py` has the one backoff and `retry_refusals`. `client/concurrency.py` has one notifier,
+one task group that raises its first error, and one bounded map. Each replaced several hand-written
+copies, but saved few lines: a copy had five to ten, and its replacement needs an import.
 
-| Change | Lines | Durations |
+These values changed:
+
+| Duration | Before (s) | After (s) |
 |---|--:|--:|
-| Single prechecks, three parameters, and four helpers moved to `devtools/` and `tests/` | -89 | |
-| Two wrappers in the harness | -18 | |
-| Technical names, which are longer | +28 | |
-| One `timing.py` per role and for the shared packages, with reasons; equal meanings merged | +66 | -7, and one more is now counted |
+| Database flush; etcd maintenance | 1 | 3 |
+| A client's idle connection | 3,000 | 3,600 |
+| A storage node's clock margin; its poll of draining transfers | 0.015; 0.005 | 0.02; 0.01 |
+| Shortest and longest publication | 0.2; 0.8 | 0.25; 0.75 |
+| An unread chunk | 4 | 5 |
+| Connection of an uplink probe | 2 | 1.5 |
+| The operator's health check; the probe before a restore; the first progress line | 5; 3; 5 | 10 |
+| The harness's reads; its linger; its notices | 5; 5; 15 | 10 |
+| Polls of a file lock; a snapshot; local processes | 0.05; 0.25; 1 | 0.1; 0.1; 0.5 |
 
-Two merges changed a value: the harness polls its processes every 0.5 s instead of 0.2 s, and a
-reservation is repeated 50 ms after the draw instead of 20 ms.
+Failover is unchanged within the noise. `benchmarks/failover.py` ran alternately on 9ed0330 and
+235c763, three times with six trials, on three cores of a busy machine:
+
+| Fault | Medians before (s) | Medians after (s) | Maximum before (s) | Maximum after (s) |
+|---|---|---|--:|--:|
+| Kill | 0.47, 0.65, 0.61 | 0.63, 0.49, 0.57 | 0.83 | 0.85 |
+| Pause | 0.58, 0.59, 0.53 | 0.62, 0.52, 0.58 | 0.75 | 0.74 |
+
+## What failed
+
+- **Downloads through `create_temporary_file`** saved 12 lines and was reverted. That helper creates
+  missing directories and uses mode 0600, so other users could not have read an exported adapter.
+- **One search for the nearest site** instead of two was drafted. It saves about 25 lines, but a
+  validator could keep a distant site permanently.
 
 ## What stays
 
-These are judgments from reading the code. None of the removals was built or timed.
+vulture, mypy's inferred types and a search for repeated runs of six lines had found 107 removable
+lines before 0.3.0. Since then, nearly all packages except `protocol`, whose rules a replay needs,
+were read for mechanisms. The following are judgments from that reading; none was built.
 
 | Candidate | Why it stays |
 |---|---|
-| Converting a version 1 pool once, before the coordinator starts | Replicas stop at different positions, and the rest of the old log is in etcd, which needs a running quorum. Nothing may be migrated until that log is known to leave no round open ([upgrades](upgrades.md)). A converter would repeat the log reader and the snapshot transfer, to replace about 50 lines that name version 1. |
-| The status, header and statement polls | They are the documented HTTP API. The status, statement and publication polls already share one wait. |
+| The four transports in `client` | Their failure rules differ: coordinators are tried in turn, a home is kept until it fails, storage requests are hedged, and a stream repeats its open calls. They share the backoff. |
+| `StatusClient` beside `CoordinatorClient` | Merging saves about 25 lines and gives a file of 460. |
+| Two relays | One serves a signed publication, the other the bytes of a blob. |
+| The status, header and statement polls | They are the documented HTTP API. |
 | A storage node's status poll beside its publication poll | Both are calls on one stream. A publication also needs the header, the opening and a signature, which the mean and the step would wait for. |
-| The accept loop, eviction and admission queues | The public ports still accept anonymous floods, and homes now hold the workers' connections. |
-| Pacing of feeds | Each reveal wakes a whole committee, and a reply costs the coordinator CPU time on a stream too. |
+| The harness's checker and recomputation | They call the checks of `verify`. |
+| Libraries instead of our code | msgspec already generates the OpenAPI schemas, tomlkit edits the configuration, prometheus_client keeps the metrics and filelock the locks. The standard library allows only one fork server. |
+| Converting a version 1 pool before the coordinator starts | The rest of the old log is in etcd, which needs a running quorum ([upgrades](upgrades.md)). A converter would repeat the log reader and the snapshot transfer, to replace about 50 lines. |
+| Version 2 paths | They are in `protocol`, for replays. The roles have none. |
+| The accept loop, eviction and admission queues | The public ports accept anonymous floods, and homes hold the workers' connections. |
+| Pacing of feeds | Each reveal wakes a whole committee, and a reply costs CPU time on a stream too. |
 | Uplink probes | A worker would otherwise train an update that it cannot upload. |
-| Backup heuristics and loss detection | The prefix lock ends the wait for backups, but a committee without a quorum still needs them, and a sum has one copy. |
-| Version 2 paths | `merge_tree.py` (114 lines) fixes task IDs and assignees, and the cost estimates fix grace periods, so a replay needs both. Feed events and progress texts come from code that version 3 shares. |
-| The other durations | Equal values have different reasons, such as an election, an fsync or a progress line. One constant for both would couple them, and multiples of one constant would only hide them. |
+| Backup heuristics and loss detection | A committee without a quorum needs them. |
+| `encode_mean`, `solve_ticket`, `read_pretraining_documents` | Only tests and scripts call them, but moving them removes nothing. |
+| Seven durations outside a `timing.py` | Three belong to the state machine, two to the model of `plan`, one is a histogram's buckets and one a limit of epoll. |
 
-Version 3 added streams, homes, copysets, precomputed row checks, range sums, reviews and refunds,
-and had to keep the HTTP API and the rules that they replace. Reaching 40,000 lines means dropping
-features: even without `bench` and `compat`, 42,400 would remain. No file exceeds 450 lines.
-
-The fixes and speed work that followed brought release 0.3.0 to 49,744 lines and 125 durations.
+Reaching 40,000 lines means dropping features: even without `bench` and `compat`, over 43,000 remain.
