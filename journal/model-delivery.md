@@ -97,3 +97,60 @@ so the test used an `htb` class of 1 Gbit/s with a queue of 12 packets, and 16 r
 | The link loses every packet for 8 s | all 16 fail | all done in 14.5 s, 1.000x the bytes |
 
 A hedge at another node still starts at byte 0. Joining bytes from two nodes would hide which copy is corrupt.
+
+## Version 3: fewer bytes, and less in their way
+
+**Problem.** At [full size](peak-load-3.md), the slowest probe was 0.9-1.3 s behind finality and the last worker 3.6-5.3 s.
+With 40 MB, a client was 3 s behind the choice of the step. Counted from the logged mean, the probes needed 1.6-2.3 s, about as
+long as a slow home needs for its 100 means. They waited for those, not for finality.
+
+`benchmarks/model_delivery.py` now runs one storm machine's load on four cores. A key cost its home 6 CPU ms and its own process
+17, of which 8 compute and hash the model. Seconds from the mean, with finality at 0.45; three alternating runs of two rounds:
+
+| | Median key has the mean | Last key has the model | Storage CPU s |
+|---|---|---|---|
+| Before (3b0b01e) | 0.49-0.65 | 1.00-1.12 | 0.57-0.64 |
+| Everything below but packing | 0.47-0.62 | 1.01-1.07 | 0.58-0.64 |
+| **With packing** | 0.30-0.37 | 0.81-0.86 | 0.40-0.48 |
+| Also paced after finality (not kept) | 0.31-0.38 | 0.77-0.94 | 0.40-0.53 |
+
+**Packing.** A real mean of 89 updates had an RMS of 130 and 8.9 bits of entropy per value. Ten bits and a list of outliers are 64% of its
+bytes, for 2.6 ms at the home and 1.1 ms at each key. An entropy coder could reach 56%, with a new dependency. The logged mean is unchanged,
+and so is the answer to a client that does not ask. A mean that packing would enlarge is sent as it is.
+
+The other changes need several nodes or a large model, so that table cannot show them, and I did not measure them singly:
+
+- Every node held its workers back until it had built both candidates. Now only a node whose build the round awaits does.
+- A node builds the first candidate while the mean arrives, starts the writeback meanwhile, and writes one velocity for both.
+- A client with a large model computes that of the largest step during the vote. A wrong guess costs a second computation.
+- A home that still relayed the mean at finality refused it, and all its workers downloaded the model. It now waits for one more poll.
+- The result of a key that committed elsewhere, such as a probe's, is requested before finality.
+
+With 40 MB, 8 nodes at 1 Gbit/s and 16 keys on 32 idle cores; seconds from finality to the model, three alternating runs:
+
+| | Median key | Last key |
+|---|---|---|
+| Before | 1.07, 0.90, 0.96 | 1.16, 1.30, 1.03 |
+| All changes | 0.15, 0.13, 0.12 | 0.52, 0.60, 0.47 |
+
+**The harness.** In a local `bench` round, all 100 keys had the mean long before finality, and the last still needed 0.9 s after it.
+Each key kept its 8.8 MB until the next opening, so none reused the pages of another. A key now frees its model once it has checked
+the digest. That cannot explain the full-size run's last round, which had no next opening; I never reproduced its 5.3 s.
+The report's `delivery` now names the slowest keys, homes and machines.
+
+In one round of `tenth-storm.toml` on real machines, with the crash, the log was final at 2.67 s, the probes had the model at 2.97 and
+the last of 2,000 keys at 3.13. None downloaded it.
+
+| Not kept, or not built | Why |
+|---|---|
+| The servers' event loop for clients | 1.40-1.71 CPU s against 1.51-1.77, in one run. I had expected TLS to dominate. |
+| Arithmetic in place | Its passes and the hash alone take about 5 of the 8 ms. |
+| Store candidates on the nodes that join the sums | It saves the relay, but those few nodes would keep every model. |
+| Stream the mean to workers while it arrives | A packed one has no known length until then. By calculation, packing gains as much. |
+
+### Two attackers missed their commit
+
+Five behaviors optimize a payload once per load generator and round. Each costs 20 honest updates, where the commit window allowed 5 for all
+shared work. They were neighbors in the mix, so three generators of `tenth-storm.toml` had two of them: 65 updates of work in a window for
+about 50. In each, exactly two keys follow the second optimization, which matches the count; that run's history no longer exists to confirm it.
+Those behaviors are now far apart, with as many keys as before, and the window counts their cost. The round above missed no commit.

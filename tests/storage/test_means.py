@@ -22,7 +22,7 @@ from hearthline.storage import means, node
 from hearthline.storage.context import NodeContext
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.relay import BlobRelay
-from hearthline.storage.store import BlobStore
+from hearthline.storage.store import PERMANENT, BlobStore
 from tests.support.storage_cluster import PARAMETERS, create_pool_directory, run_cluster, wait_until
 
 MEAN_DATA = tensors.encode_mean(np.ones(CHUNK_SIZE, np.int16))
@@ -251,3 +251,13 @@ async def test_candidates_of_one_mean_write_their_velocity_once_unless_it_is_los
             assert await store.verify_blob(velocity.digest)
             if step == 1200:
                 await store.remove_blob(velocity.digest, store.get_location(velocity.digest))
+
+
+async def test_relay_serves_the_mean_that_its_node_has_joined_while_a_pull_stalls(tmp_path):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context, asyncio.timeout(30):
+        chunks = BlobRelay(context).read_blob(context.status.mean, 0, len(MEAN_DATA))
+        first_chunk = await anext(chunks)
+        with context.store.disk.create_partial_file(0) as file:
+            file.append(MEAN_DATA)
+            await context.store.add_file(file, PERMANENT)
+        assert b"".join([first_chunk, *[chunk async for chunk in chunks]]) == MEAN_DATA

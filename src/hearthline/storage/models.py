@@ -34,6 +34,7 @@ from hearthline.protocol.records import (
     Status,
     build_model_inputs,
 )
+from hearthline.service.logs import log_timing
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.context import NodeContext
 from hearthline.storage.relay import BlobRelay
@@ -87,7 +88,10 @@ class ModelBuilder:
         context, retry_count = self._context, 0
         while not is_over(context.status):
             try:
+                times_ms = {"started": context.coordinator.get_pool_time_ms()}
                 blobs = await self._build_from_inputs(round_number, candidate)
+                times_ms["built"] = context.coordinator.get_pool_time_ms()
+                log_timing(round_number, "candidate", times_ms, step=candidate.step)
                 if delay_s := self._compute_delay_s(round_number):
                     await context.wait_for_status(
                         lambda status: is_over(status) or _needs_model(status)

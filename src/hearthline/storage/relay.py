@@ -14,6 +14,7 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import Phase, Status
+from hearthline.service.logs import log_timing
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
@@ -88,10 +89,12 @@ class BlobRelay:
 
     async def read_blob(self, blob: BlobRef, offset: int, end: int) -> AsyncGenerator[Buffer, None]:
         """Yield the bytes from `offset` to `end` of `blob` as they arrive, not yet verified."""
+        store = self._context.store
         self._start_pull(blob)
         if blob.digest in self._pulls:
             pull, task = self._pulls[blob.digest]
-            while offset < end and not task.done():
+            # A node that joins the sums may finish its own copy of the mean first.
+            while offset < end and not (task.done() or store.get_path(blob.digest)):
                 if offset >= pull.readable_size:
                     await pull.has_progressed.wait()
                     continue
@@ -101,8 +104,9 @@ class BlobRelay:
                         yield chunk
             if offset == end:
                 return
-            task.result()
-        path = self._context.store.get_whole_file(blob.digest)
+            if task.done():
+                task.result()
+        path = store.get_whole_file(blob.digest)
         async with contextlib.aclosing(read_file(path, offset, end)) as chunks:
             async for chunk in chunks:
                 yield chunk
@@ -121,11 +125,14 @@ class BlobRelay:
                     if context.store.get_path(blob.digest) is not None:
                         return
             parents = peers.placement.build_relay_tree(blob.size).get(context.name, [])
+            times_ms = {"requested": context.coordinator.get_pool_time_ms()}
             await peers.read_blob(blob, pull.append_chunks, parents)
             if pull.file.get_blob().digest != blob.digest:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"a source of {blob.digest} was corrupt")
             location = Location(BlobKind.RELAYED, context.status.round_number)
             await context.store.add_file(pull.file, location)
+            times_ms["stored"] = context.coordinator.get_pool_time_ms()
+            log_timing(location.round_number, "relay", times_ms, size=blob.size, parents=parents)
         finally:
             del self._pulls[blob.digest]
             pull.file.discard()
