@@ -31,8 +31,17 @@ def test_sums_finish_within_an_absent_members_grace_period_and_do_not_shorten_it
     assert other_ms["leaves_summed"] > other_ms["scored"]
 
 
-def test_late_members_false_rows_replace_the_estimates_and_nobody_is_penalized():
-    pool = start_round(3, dict.fromkeys(WORKERS[20:], "false-row"))
+def test_late_members_false_rows_replace_the_estimates_and_nobody_is_penalized(monkeypatch):
+    pool = start_round(1, dict.fromkeys(WORKERS[::2], "false-row"))
+    committees, compute_check = pool.machine.committees, world.compute_true_row_check
+    draws, index = committees.attempt.context.draws, committees.registry.indexes[min(pool.offline)]
+    late_seeds = {draws.derive_check_seed(update_index, index) for update_index in range(200)}
+
+    def fail_under_late_seeds(rules, update):
+        is_false = update.check_seed in late_seeds and world.has_false_rows(update.blob.digest)
+        return compute_check(rules, update)._replace(error=4 * rules.max_row_error * is_false)
+
+    monkeypatch.setattr(world, "compute_true_row_check", fail_under_late_seeds)
     run_until(pool, lambda: list_entries(pool, EstimateWeights))
     merge = pool.machine.committees.merge
     run_until(pool, lambda: all(item.entry for item in merge.levels[0]))
