@@ -1,12 +1,17 @@
 """What the signed header of a final round commits to."""
 
+import itertools
+
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.protocol.committees import pay
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
+from hearthline.protocol.rounds import finality
 from tests.support.simulation import create_pool
 
 
@@ -41,12 +46,26 @@ def test_round_seed_is_public_only_in_the_final_record():
     assert pool.run_until_final().body.seed.encode() not in msgspec.json.encode(views)
 
 
-def test_preparing_finality_after_every_batch_does_not_change_the_record():
+@pytest.mark.parametrize("slice_count", [1, 3, None])
+def test_preparing_finality_between_batches_does_not_change_the_record(monkeypatch, slice_count):
+    monkeypatch.setattr(finality, "_UPDATES_PER_SLICE", 1)
     pool = create_pool(7)
     pool.start_round(world.build_keys("worker", 80))
     expected, machine = pool.run_until_final(), StateMachine(pool.genesis_json, pool.secret)
     for batch in pool.log:
-        machine.prepare_finality()
+        list(itertools.islice(machine.prepare_finality(), slice_count))
         record = machine.apply_batch(batch).record
     assert record == expected
     assert machine.get_checkpoint() == pool.machine.get_checkpoint()
+
+
+def test_final_batch_of_a_prepared_round_settles_no_worker_and_no_leaf(monkeypatch):
+    pool = create_pool(7)
+    pool.start_round(world.build_keys("worker", 80))
+    expected, machine = pool.run_until_final(), StateMachine(pool.genesis_json, pool.secret)
+    for batch in pool.log[:-1]:
+        machine.apply_batch(batch)
+    list(machine.prepare_finality())
+    monkeypatch.delattr(finality, "UpdateResult")
+    monkeypatch.delattr(pay, "_pay_rows")
+    assert machine.apply_batch(pool.log[-1]).record == expected

@@ -4,7 +4,11 @@ import asyncio
 import gc
 
 from hearthline.coordinator.replica import Replica
-from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S, MAX_BATCH_INTERVAL_S
+from hearthline.coordinator.timing import (
+    FINALIZING_BATCH_INTERVAL_S,
+    MAINTENANCE_INTERVAL_S,
+    MAX_BATCH_INTERVAL_S,
+)
 from hearthline.protocol.records import Phase
 
 # Python's 700 promotes the objects of every waiting request, which causes full collections.
@@ -33,9 +37,13 @@ async def schedule_collections(replica: Replica) -> None:
 
 
 async def prepare_finality(replica: Replica) -> None:
-    """Settle the workers while validators measure the step, until cancelled."""
+    """Settle a scored round while validators sum it and measure the step, until cancelled."""
     while True:
-        await replica.waiters.wait_for_topic("status")
-        if replica.get_status().mean is not None:
-            await asyncio.sleep(MAX_BATCH_INTERVAL_S)  # the vote's tasks are sent first
-            replica.machine.prepare_finality()
+        status = replica.get_status()
+        if status.phase is Phase.MERGE or status.mean is not None:
+            await asyncio.sleep(MAX_BATCH_INTERVAL_S)  # the new tasks are sent first
+            for _ in replica.machine.prepare_finality():
+                is_voting = replica.get_status().mean is not None  # so few answers are due
+                await asyncio.sleep(0 if is_voting else FINALIZING_BATCH_INTERVAL_S)
+        if replica.machine.status_version == status.version:
+            await replica.waiters.wait_for_topic("status")

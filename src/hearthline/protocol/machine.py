@@ -1,6 +1,7 @@
 """The pool's state machine: a pure function of the genesis record, the secret and the log."""
 
 import re
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import msgspec
@@ -49,9 +50,8 @@ _LATE_CODES: dict[type, ErrorCode] = {
 }
 
 Outcome = Slot | Receipt | Refusal | None
-_RoundEntry = (
-    entries.ReservationEntry | entries.CommitEntry | entries.RevealEntry | ReportEntry | SumEntry
-)
+_WorkerEntry = entries.ReservationEntry | entries.CommitEntry | entries.RevealEntry
+_AnswerEntry = ReportEntry | SumEntry
 
 
 class BatchResult(NamedTuple):
@@ -134,10 +134,16 @@ class StateMachine:
         pool.status_version += self._get_status_key() != previous_key
         return BatchResult(outcomes, record)
 
-    def prepare_finality(self) -> None:
-        """Do a part of the open round's finalization in advance. It changes no state."""
-        if self._round is not None and (attempt := self._round.committees.attempt):
-            self._finality_cache.settle_workers(self.pool, self._round, attempt.updates)
+    def prepare_finality(self) -> Iterator[None]:
+        """Do a part of the open round's finalization in advance, one short slice per iteration.
+
+        It changes no state, and batches may be applied between two slices.
+        """
+        if (round_ := self._round) and (attempt := round_.committees.attempt):
+            for _ in self._finality_cache.prepare_workers(self.pool, round_, attempt.updates):
+                yield  # with `yield from`, closing this iterator would close the cache's too
+            if round_ is self._round and round_.committees.mean is not None:
+                round_.committees.build_results()
 
     def check_message(self, message: Signed[Any]) -> Outcome:
         """Return the outcome of a message that would change nothing, else None.
@@ -283,8 +289,12 @@ class StateMachine:
         return max(1, self.parameters.outage_threshold_ms // 4)
 
     def _process_entry(self, entry: entries.Entry, writer_version: int) -> Outcome:
-        if isinstance(entry, _RoundEntry):
-            return self.check_message(entry.message) or self._process_round_entry(entry)
+        if isinstance(entry, _AnswerEntry):
+            if self._round is None or self._round.number != entry.message.body.round_number:
+                return self.check_message(entry.message)
+            return self._round.committees.process_entry(entry)
+        if isinstance(entry, _WorkerEntry):
+            return self.check_message(entry.message) or self._process_worker_entry(entry)
         if isinstance(entry, SchedulerEntry):
             if self._round is None or self._round.number != entry.round_number:
                 return Refusal(ErrorCode.WRONG_ROUND, f"round {entry.round_number} is not open")
@@ -323,7 +333,7 @@ class StateMachine:
                 return self.pool.process_operator_entry(entry, writer_version)
         return None
 
-    def _process_round_entry(self, entry: _RoundEntry) -> Outcome:
+    def _process_worker_entry(self, entry: _WorkerEntry) -> Outcome:
         assert self._round is not None
         match entry:
             case entries.ReservationEntry():
@@ -334,7 +344,6 @@ class StateMachine:
                 if len(entry.sketch) != SKETCH_SIZE:
                     return Refusal(ErrorCode.MALFORMED, f"sketch must have {SKETCH_SIZE} bytes")
                 return self._round.process_reveal(entry)
-        return self._round.committees.process_entry(entry)
 
     def _abandon_round(self, entry: entries.AbandonRound) -> Refusal | None:
         round_, number = self._round, entry.round_number

@@ -30,7 +30,8 @@ Rows = NDArray[np.int64]
 
 def compute_medians(reports: Iterable[Rows]) -> Rows:
     """Return the lower median of each value of `reports`."""
-    values = np.sort(np.array(list(reports)), axis=0)
+    values = np.array(list(reports))
+    values.sort(axis=0)
     medians: Rows = values[(len(values) - 1) // 2]
     return medians
 
@@ -71,6 +72,7 @@ class Agreement(OpenTask):
         self._bounds: tuple[Rows, Rows] | None = None  # the least and greatest reported values
         self._has_difference = False  # between any two reports, beyond `_review_tolerance`
         self._reviewed_state: object = None
+        self._inexact_conflicts: dict[tuple[int, ...], list[int]] = {}  # row indexes by reporters
         self._is_close = build_comparator(tolerance)
         self._messages: dict[int, Signed[Report]] = {}
         self._conflicts: list[Conflict] = []
@@ -128,8 +130,11 @@ class Agreement(OpenTask):
         """Record `rows`, and a conflict with each earlier report that they contradict."""
         self.reports[validator] = rows
         self._context.changed_leaf_indexes.add(self.leaf_index)
-        values = rows[:, : len(self._tolerance)]
-        low, high = self._bounds or (values, values)
+        values = rows[:, : len(self._tolerance)].copy()  # contiguous operands are much faster
+        if self._bounds is None:
+            self._bounds = values, values
+            return
+        low, high = self._bounds
         self._bounds = low, high = np.minimum(low, values), np.maximum(high, values)
         if np.count_nonzero(high - low > self._range_limits):
             self._find_conflicts(validator, list(self.reports)[:-1])
@@ -211,10 +216,14 @@ class Agreement(OpenTask):
         if not (self._has_reviews and self._has_difference):
             return {}
         suspended, reviews = self.registry.suspended, self._disputes.reviews
-        reports = [rows for validator, rows in self.reports.items() if validator not in suspended]
+        reporters = tuple(validator for validator in self.reports if validator not in suspended)
+        if (indexes := self._inexact_conflicts.get(reporters)) is None:
+            reports = [self.reports[validator] for validator in reporters]
+            indexes = list_inexact_conflicts(reports, self._review_tolerance)
+            self._inexact_conflicts = {reporters: indexes}
         return {
             index: reviews.get_row(self.checker, self.updates[index].update_index)
-            for index in list_inexact_conflicts(reports, self._review_tolerance)
+            for index in indexes
         }
 
     def _is_quorum(self, validators: Set[int]) -> bool:

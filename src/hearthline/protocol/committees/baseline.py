@@ -33,10 +33,10 @@ class BaselineCollector:
         if not all(leaf.results for leaf in self._leaves):
             return False
         samples = {
-            update.update_index: (measurement, update.shard.sequence_count)
+            item.update.update_index: (item.measurement, item.update.shard.sequence_count)
             for leaf in self._leaves
-            for update, measurement, has_false_row in leaf.results
-            if update.shard.worker in self._keys and not has_false_row
+            for item in leaf.results
+            if item.update.shard.worker in self._keys and not item.has_false_row
         }
         registry, rules = self._context.registry, self._context.rules
         self.baseline = compute_baseline(registry.spec, registry.opening, rules, samples.values())

@@ -1,6 +1,5 @@
 """All of the validators' work in one round, as the state machine sees it."""
 
-from collections import Counter
 from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
@@ -29,7 +28,7 @@ from hearthline.protocol.committees.entries import (
 )
 from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.messages import Report, SumClaim
-from hearthline.protocol.committees.pay import iterate_paid_answers
+from hearthline.protocol.committees.pay import PayCounter
 from hearthline.protocol.committees.precomputation import Precomputation
 from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.records import (
@@ -86,6 +85,7 @@ class Committees:
         self.reveal_stage = RevealStage.OPEN
         self._seed = round_seed
         self._audits = Audits(self.registry, round_seed)
+        self._pay_counter = PayCounter(spec, opening)
         self._inputs: tuple[Draws, RoundChallenge, Sequence[BatchId], Precomputation] | None = None
         self._reveals: list[RevealedUpdate] = []
         self._step_batch: BatchId | None = None
@@ -152,7 +152,7 @@ class Committees:
         """Send `update` to its committee."""
         assert self._inputs is not None
         if len(self._reveals) < (self._inputs[1].rules.whole_row_reveal_count or 0):
-            update = update._replace(has_whole_row=True)
+            update = replace(update, has_whole_row=True)
         self._reveals.append(update)
         self._audits.add_reveal(update)
         if self.attempt is not None:
@@ -307,11 +307,7 @@ class Committees:
     def _build_validator_results(self, evidence: Evidence) -> list[ValidatorResult]:
         spec, opening = self.registry.spec, self.registry.opening
         rules = self._inputs[1].rules if self._inputs else compute_rules(spec, opening, 0)
-        answer_counts: Counter[PublicKey] = Counter()
-        pay_units: Counter[PublicKey] = Counter()
-        for answer, units in iterate_paid_answers(spec, opening, rules, evidence):
-            answer_counts[answer.key] += 1
-            pay_units[answer.key] += units
+        answer_counts, pay_units = self._pay_counter.count_pay(rules, evidence)
         results, suspensions = [], self._collect_suspensions()
         for index, key in enumerate(opening.validators):
             statistics = self.registry.statistics[index]

@@ -1,7 +1,8 @@
 """What all tasks of a round share from the commit deadline on."""
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Collection, Sequence
+
+import msgspec
 
 from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS, count_replay_tokens
 from hearthline.protocol.committees.draws import Draws
@@ -18,7 +19,7 @@ from hearthline.protocol.shards import Shard
 UNUSED_CHECK_SEED = "0" * 64  # of an update in a `MeasureTask`
 
 
-class RevealedUpdate(NamedTuple):
+class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
     """A timely reveal, with what storage computed from its bytes."""
 
     update_index: int
@@ -71,13 +72,15 @@ class AttemptContext:
         """Return the model time of `update`'s slice and row check, without precomputation."""
         return self._slice_ms + self._row_ms if update.has_whole_row else self.measure_ms
 
-    def add_arrival(self, validator: int, update: RevealedUpdate) -> None:
-        """Add the work on a revealed update to the backlog of `validator`."""
-        is_precomputed = not update.has_whole_row and self.precomputation.record_arrival(
-            validator, update.update_index, self.backlog
-        )
-        compute_ms = self._slice_ms if is_precomputed else self.estimate_measure_ms(update)
-        self.backlog.add_work(validator, self.registry.clock_ms, self.read_ms, compute_ms)
+    def add_arrival(self, validators: Collection[int], update: RevealedUpdate) -> None:
+        """Add the work on a revealed update to the backlog of each of `validators`."""
+        backlog, clock_ms = self.backlog, self.registry.clock_ms
+        candidates = () if update.has_whole_row else validators
+        prepared = self.precomputation.record_arrival(candidates, update.update_index, backlog)
+        unprepared_ms = self.estimate_measure_ms(update)
+        for validator in validators:
+            compute_ms = self._slice_ms if validator in prepared else unprepared_ms
+            backlog.add_work(validator, clock_ms, self.read_ms, compute_ms)
 
     def estimate_report_ms(self, validator: int) -> int:
         """Return when `validator` has worked off its backlog, including an incomplete pass."""

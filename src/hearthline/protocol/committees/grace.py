@@ -17,6 +17,8 @@ class Backlog:
         self._download_end_ms = [0] * validator_count
         self.total_compute_ms = [0] * validator_count
         self._total_work_ms = 0
+        # By validator, sorted: the precomputations that a reveal overtook.
+        self.skipped_positions: list[list[int]] = [[] for _ in range(validator_count)]
 
     @property
     def mean_work_ms(self) -> int:

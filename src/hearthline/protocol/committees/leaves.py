@@ -1,7 +1,9 @@
 """A leaf: the updates that one committee scores in one wave, with their row checks."""
 
 import math
-from typing import NamedTuple
+from collections.abc import Collection
+
+import msgspec
 
 from hearthline.protocol.committees.agreement import Agreement, Rows, compute_medians
 from hearthline.protocol.committees.context import (
@@ -12,6 +14,7 @@ from hearthline.protocol.committees.context import (
 from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.input_digests import compute_updates_digest
+from hearthline.protocol.committees.records import LeafEvidence
 from hearthline.protocol.committees.tasks import RowTask, ScoreTask, UpdateRevealed
 from hearthline.protocol.committees.votes import build_comparator
 from hearthline.protocol.crypto import Digest
@@ -22,7 +25,7 @@ ROW_CHECK_WIDTH = len(RowCheck._fields)
 ROW_ERROR_COLUMN = MEASUREMENT_WIDTH + RowCheck._fields.index("error")
 
 
-class MeasuredUpdate(NamedTuple):
+class MeasuredUpdate(msgspec.Struct, frozen=True, gc=False):
     """What a leaf agreed on for one update."""
 
     update: RevealedUpdate
@@ -116,6 +119,7 @@ class Leaf(Agreement):
         )
         self.confirmations: list[Confirmation] = []
         self.results: list[MeasuredUpdate] = []
+        self.evidence: LeafEvidence | None = None  # set with `results`
         self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
         self._task = ScoreTask(self.task_id, ())  # complete once the wave has closed
         self._updates_digest: Digest | None = None
@@ -136,8 +140,7 @@ class Leaf(Agreement):
         if pair := draws.find_shared_seed(update.update_index):
             self._shared_rows.setdefault(pair, []).append(len(self.updates))
         self.updates.append(update)
-        for validator in self.assigned_ms:
-            self._publish_update(validator, update)
+        self._publish_update(self.assigned_ms, update)
 
     def request_reports(self) -> None:
         """Publish the task, once the wave has closed."""
@@ -178,6 +181,7 @@ class Leaf(Agreement):
             registry.unresponsive.add(validator)
         rows = self.lock_rows()
         self.results = self._build_results(rows, self._list_failed_rows())
+        self.evidence = LeafEvidence(self._task.update_indexes, self.build_answers())
         return True
 
     def involves_any(self, validators: frozenset[int]) -> bool:
@@ -234,15 +238,15 @@ class Leaf(Agreement):
         """Publish the updates so far, and the task if the wave has closed."""
         self._events[validator] = []
         for update in self.updates:
-            self._publish_update(validator, update)
+            self._publish_update((validator,), update)
         if self.progress.start_ms is not None:
             self._publish_task(validator)
 
     def add_rows(self, validator: int, rows: Rows) -> None:
         """Also note the failed row checks, and compare those that share a seed."""
         super().add_rows(validator, rows)
-        for task in (item for item in self.confirmations if validator in item.due_ms):
-            if self.registry.opening.protocol_rules.locks_on_prefix:
+        for task in self.confirmations:
+            if validator in task.due_ms and self.registry.opening.protocol_rules.locks_on_prefix:
                 task.due_ms[validator] = min(task.due_ms[validator], task.compute_due_ms(validator))
         self._count_progress(validator)
         errors, limit = rows[:, ROW_ERROR_COLUMN].tolist(), self._context.rules.max_row_error
@@ -257,16 +261,17 @@ class Leaf(Agreement):
 
     def _build_results(self, rows: Rows, failed_rows: set[int]) -> list[MeasuredUpdate]:
         return [
-            MeasuredUpdate(update, Measurement(*row), index in failed_rows)
+            MeasuredUpdate(update, Measurement._make(row), index in failed_rows)
             for index, (update, row) in enumerate(zip(self.updates, rows.tolist(), strict=True))
         ]
 
-    def _publish_update(self, validator: int, update: RevealedUpdate) -> None:
-        context, registry = self._context, self.registry
-        event = build_update_event(context.draws, update, validator)
-        self._events[validator].append(event)
-        registry.publish_event((validator,), event)
-        context.add_arrival(validator, update)
+    def _publish_update(self, validators: Collection[int], update: RevealedUpdate) -> None:
+        draws = self._context.draws
+        for validator in validators:
+            event = build_update_event(draws, update, validator)
+            self._events[validator].append(event)
+            self.registry.publish_event((validator,), event)
+        self._context.add_arrival(validators, update)
 
     def _publish_task(self, validator: int) -> None:
         self.due_ms[validator] = self._context.estimate_report_ms(validator)

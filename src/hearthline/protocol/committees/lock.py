@@ -6,13 +6,14 @@ so further draws never make a wrong row more likely.
 """
 
 from collections.abc import Callable, Container, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
 
 
-class Lock(NamedTuple):
+class Lock(msgspec.Struct, frozen=True):
     """A committee locks at `clock_ms` without the reports of `absent`, unless its state changes."""
 
     clock_ms: float

@@ -12,6 +12,8 @@ from hearthline.protocol.crypto import Count, Digest, Signable
 MAX_REPORT_VALUE = 2**53  # in magnitude, so that no difference of two values overflows
 PART_ALIGNMENT = 2**16
 
+_NARROW_TYPE = np.dtype("<i4")
+
 
 class Report(Signable, frozen=True):
     """A validator's answer: one row per update of its task, one loss, or a replay's sketches.
@@ -52,7 +54,7 @@ class FeedRequest(Signable, frozen=True):
 def encode_rows(rows: Sequence[Sequence[int]]) -> bytes:
     """Return `rows` as the shortest valid `Report.values`."""
     values = np.array(rows, "<i8")
-    narrow_values = values.astype("<i4")
+    narrow_values = values.astype(_NARROW_TYPE)
     return (narrow_values if np.array_equal(narrow_values, values) else values).tobytes()
 
 
@@ -60,7 +62,7 @@ def decode_rows(data: bytes, shape: tuple[int, int]) -> NDArray[np.int64] | None
     """Return the rows in `data`, or None unless they have `shape` and are within the limit."""
     value_count = shape[0] * shape[1]
     if len(data) == 4 * value_count:
-        return np.ndarray(shape, "<i4", data).astype(np.int64)
+        return np.frombuffer(data, _NARROW_TYPE).reshape(shape).astype(np.int64)
     if len(data) != 8 * value_count:
         return None
     rows = np.ndarray(shape, "<i8", data).astype(np.int64)

@@ -1,7 +1,11 @@
 """Validators' pay units, which follow from the signed answers in a round's evidence."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterable, Iterator
+
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
 from hearthline.protocol.committees.leaves import Leaf
@@ -15,13 +19,14 @@ from hearthline.protocol.committees.votes import (
     build_comparator,
     compute_median,
 )
-from hearthline.protocol.crypto import Signed
+from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 
 SignedAnswer = Signed[Report] | Signed[SumClaim]
 _ReviewResults = dict[tuple[int | None, int], Row]  # by (checker, update index)
+_Totals = tuple[Counter[PublicKey], Counter[PublicKey]]  # of answers and of pay units
 
 
 def _list_rows(rules: ScoringRules, task: RepeatEvidence, report: Signed[Report]) -> list[Row]:
@@ -84,3 +89,36 @@ def iterate_paid_answers(
     for audit in evidence.audits:
         groups.append((audit.reports, count_replay_tokens(spec, audit.shard.sequence_count)))
     return ((answer, units) for answers, units in groups for answer in answers)
+
+
+class PayCounter:
+    """Counts each key's paid answers and their units. It reuses the totals of unchanged scoring."""
+
+    def __init__(self, spec: ModelSpec, opening: RoundOpening) -> None:
+        self._spec = spec
+        self._opening = opening
+        self._scoring = Evidence()
+        self._scoring_totals: _Totals = (Counter(), Counter())
+
+    def count_pay(self, rules: ScoringRules, evidence: Evidence) -> _Totals:
+        """Return the answer counts and the pay units of `evidence`."""
+        scoring = Evidence(
+            leaves=evidence.leaves,
+            confirmations=evidence.confirmations,
+            disputes=evidence.disputes,
+            reviews=evidence.reviews,
+            whole_row_indexes=evidence.whole_row_indexes,
+        )
+        if scoring != self._scoring:
+            self._scoring, self._scoring_totals = scoring, self._sum_answers(rules, scoring)
+        remainder = replace(evidence, leaves=(), confirmations=(), disputes=(), reviews=UNSET)
+        answer_counts, pay_units = self._sum_answers(rules, remainder)
+        return answer_counts + self._scoring_totals[0], pay_units + self._scoring_totals[1]
+
+    def _sum_answers(self, rules: ScoringRules, evidence: Evidence) -> _Totals:
+        answer_counts: Counter[PublicKey] = Counter()
+        pay_units: Counter[PublicKey] = Counter()
+        for answer, units in iterate_paid_answers(self._spec, self._opening, rules, evidence):
+            answer_counts[answer.key] += 1
+            pay_units[answer.key] += units
+        return answer_counts, pay_units

@@ -1,8 +1,7 @@
 """Which row gradients each member computes between the commit deadline and the reveals."""
 
 import bisect
-from collections import defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from hearthline.protocol.committees.costs import compute_row_gradients_size
 from hearthline.protocol.committees.draws import Draws
@@ -51,11 +50,9 @@ class Precomputation:
         self._draws = draws
         self._shards = shards
         self._declarations = declarations
-        self._row_token_count = rules.row_tokens_per_update
         self._limit = compute_precomputation_limit(registry.spec, registry.parameters, rules)
-        self._positions: dict[int, dict[int, int]] = {}  # by validator, then by update index
-        # Sorted, and by attempt, each of which has its own backlog.
-        self._skipped_positions: dict[tuple[Backlog, int], list[int]] = defaultdict(list)
+        self._positions: list[dict[int, int]] = [{} for _ in shards]  # by update, then by validator
+        self._commit_counts = [0] * len(registry.keys)  # that each validator has been sent
         self._published_ms = 0
         self._is_new_key = [shard.worker not in established_workers for shard in shards]
         self._unpublished_indexes: dict[int, list[int]] = {}  # by validator
@@ -66,6 +63,13 @@ class Precomputation:
         for members, indexes in zip(draws.committees, committee_updates, strict=True):
             for validator in members if indexes else ():
                 self._unpublished_indexes.setdefault(validator, []).extend(indexes)
+        row_token_count = _SLOWDOWN_FACTOR * rules.row_tokens_per_update
+        self._work_ms = [  # of the evaluation and each number of commitments
+            registry.costs.estimate_compute_ms(
+                registry.spec.batch_token_count + count * row_token_count
+            )
+            for count in range(max(map(len, self._unpublished_indexes.values()), default=0) + 1)
+        ]
 
     def publish_assignments(self) -> None:
         """Send the next few validators their commitments. Call this in every batch."""
@@ -73,7 +77,9 @@ class Precomputation:
         while self._unpublished_indexes and seed_count < _SEEDS_PER_BATCH:
             validator, indexes = self._unpublished_indexes.popitem()
             indexes = sorted(sorted(indexes), key=self._is_new_key.__getitem__)[: self._limit]
-            self._positions[validator] = {index: position for position, index in enumerate(indexes)}
+            self._commit_counts[validator] = len(indexes)
+            for position, index in enumerate(indexes):
+                self._positions[index][validator] = position
             commits = tuple(
                 AssignedCommit(
                     self._shards[index],
@@ -86,32 +92,33 @@ class Precomputation:
             self._published_ms = self._registry.clock_ms
             seed_count += len(commits)
 
-    def record_arrival(self, validator: int, update_index: int, backlog: Backlog) -> bool:
-        """Return whether even the slowest supported validator has the update's gradients by now.
+    def record_arrival(
+        self, validators: Iterable[int], update_index: int, backlog: Backlog
+    ) -> list[int]:
+        """Return the `validators` that have the update's gradients by now, even if they are slow.
 
-        If not, they are work on arrival, and no longer delay the later commitments.
+        For the others, these are work on arrival, and no longer delay the later commitments.
         """
-        position = self._positions.get(validator, {}).get(update_index)
-        if position is None:
-            return False
-        if not (is_computed := self._has_computed(validator, position + 1, backlog)):
-            bisect.insort(self._skipped_positions[backlog, validator], position)
-        return is_computed
+        positions, prepared = self._positions[update_index], []
+        for validator in validators:
+            if (position := positions.get(validator)) is None:
+                continue
+            if self._has_computed(validator, position + 1, backlog):
+                prepared.append(validator)
+            else:
+                bisect.insort(backlog.skipped_positions[validator], position)
+        return prepared
 
     def may_be_running(self, validator: int, backlog: Backlog) -> bool:
         """Return whether an arrival may still have to wait for one commitment's gradients."""
-        count = len(self._positions.get(validator, ()))
+        count = self._commit_counts[validator]
         return count > 0 and not self._has_computed(validator, count, backlog)
 
     def _has_computed(self, validator: int, commit_count: int, backlog: Backlog) -> bool:
         """The work starts after the pooled gradient and the evaluation, and yields to arrivals."""
         if backlog.start_ms is None:
             return False
-        commit_count -= bisect.bisect_left(
-            self._skipped_positions[backlog, validator], commit_count
-        )
-        registry = self._registry
-        token_count = _SLOWDOWN_FACTOR * commit_count * self._row_token_count
-        work_ms = registry.costs.estimate_compute_ms(registry.spec.batch_token_count + token_count)
-        start_ms = max(backlog.start_ms, self._published_ms)
-        return registry.clock_ms >= start_ms + work_ms + backlog.total_compute_ms[validator]
+        commit_count -= bisect.bisect_left(backlog.skipped_positions[validator], commit_count)
+        work_ms = self._work_ms[commit_count] + backlog.total_compute_ms[validator]
+        latest_start_ms = self._registry.clock_ms - work_ms
+        return backlog.start_ms <= latest_start_ms and self._published_ms <= latest_start_ms

@@ -156,9 +156,10 @@ class RangeMerge:
         bundles = [self._update_bundles[update.update_index] for update, _ in weights]
         for bundle, (update, weight) in zip(bundles, weights, strict=True):
             bundle.weights[update.update_index] = weight
-            bundle.final_indexes.update([update.update_index] * is_final)
-            self.total_weight += weight * is_final
-            self._missing_checksum += update.checksum * weight * is_final
+            if is_final:
+                bundle.final_indexes.add(update.update_index)
+                self.total_weight += weight
+                self._missing_checksum += update.checksum * weight
         for bundle in dict.fromkeys(bundles):
             if len(bundle.weights) == len(bundle.updates):
                 self._start_bundle_sum(bundle, reporters, awaited)

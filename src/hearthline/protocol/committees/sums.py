@@ -7,6 +7,8 @@ from collections.abc import Container, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
+
 from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.draws import Draws
@@ -17,7 +19,7 @@ from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
 from hearthline.protocol.committees.tasks import SumInput, SumInputAnnounced, SumTask
 
 
-class FileTerm(NamedTuple):
+class FileTerm(msgspec.Struct, frozen=True, gc=False):
     """An update or a gradient, with the checksum of its values."""
 
     source: SumInput
@@ -34,7 +36,7 @@ def build_update_term(update: RevealedUpdate, value_count: int, weight: int) -> 
     return FileTerm(source, update.checksum)
 
 
-class SumTerm(NamedTuple):
+class SumTerm(msgspec.Struct, frozen=True):
     """A finished sum, or one of its parts."""
 
     source: "Sum"

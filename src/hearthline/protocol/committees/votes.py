@@ -14,7 +14,7 @@ import numpy as np
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
-from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid, decode_rows
 from hearthline.protocol.committees.records import Answers
 from hearthline.protocol.committees.registry import OpenTask, Penalty, TaskRegistry
 from hearthline.protocol.committees.tasks import Task
@@ -39,9 +39,12 @@ def compute_median(rows: Iterable[Row]) -> Row:
 
 def build_comparator(tolerance: Sequence[int]) -> Comparator:
     """Return the comparator for rows whose columns have the absolute `tolerance`."""
-    return lambda row, expected, distance: all(
-        abs(value - expected_value) <= distance * limit
-        for value, expected_value, limit in zip(row, expected, tolerance, strict=True)
+    return lambda row, expected, distance: (
+        row == expected
+        or all(
+            abs(value - expected_value) <= distance * limit
+            for value, expected_value, limit in zip(row, expected, tolerance, strict=True)
+        )
     )
 
 
@@ -188,7 +191,7 @@ class Vote(OpenTask):
         return (
             isinstance(answer, Report)
             and answer.input_digest == self.vote_spec.input_digest
-            and decode_rows(answer.values, (1, self.vote_spec.value_count)) is not None
+            and are_rows_valid(answer.values, (1, self.vote_spec.value_count))
         )
 
     def decode_answer(self, entry: ReportEntry | SumEntry) -> Row:

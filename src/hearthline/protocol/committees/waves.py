@@ -136,11 +136,7 @@ class Waves:
 
     def build_leaf_evidence(self) -> tuple[LeafEvidence, ...]:
         """Return the counted reports of the locked leaves."""
-        return tuple(
-            LeafEvidence(leaf.update_indexes, leaf.build_answers())
-            for leaf in self.leaves
-            if leaf.results
-        )
+        return tuple(leaf.evidence for leaf in self.leaves if leaf.evidence)
 
     def build_confirmation_evidence(self) -> tuple[RepeatEvidence, ...]:
         """Return the counted reports of the locked confirmations."""

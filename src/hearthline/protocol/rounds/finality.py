@@ -1,7 +1,7 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 
 import msgspec
 from msgspec import UNSET
@@ -30,33 +30,45 @@ from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
+_UPDATES_PER_SLICE = 500  # about 4 ms
 
-class _WorkerSettlement(NamedTuple):
+
+@dataclass
+class _WorkerSettlement:
     """The parts of a round's record that depend only on its reveals and their scores."""
 
-    updates: list[UpdateResult]
-    encoded_updates: msgspec.Raw
-    awards: list[Award]
-    audited_key_mask: bytes
+    updates: list[UpdateResult] = field(default_factory=list)
+    encoded_updates: list[msgspec.Raw] = field(default_factory=list)
+    awards: list[Award] = field(default_factory=list)
+    audited_key_mask: bytes = b""
+    body_buffer: bytearray = field(default_factory=bytearray)
 
 
 class FinalityCache:
     """Work that can be done before finality. Its content never changes a result."""
 
     def __init__(self) -> None:
-        self.body_buffer = bytearray()
-        self._entry: tuple[object, _WorkerSettlement] | None = None  # with its inputs
+        self._inputs: object = None
+        self._settlement = _WorkerSettlement()
+        self._slices: Iterator[None] = iter(())
+
+    def prepare_workers(
+        self, pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
+    ) -> Iterator[None]:
+        """Return an iterator that runs the remaining slices of `settle_workers`."""
+        reveal_count = len(round_.submissions.reveals)
+        if self._inputs != (round_.number, round_.abandon_reason, reveal_count, scores):
+            scores, self._settlement = {**scores}, _WorkerSettlement()
+            self._inputs = (round_.number, round_.abandon_reason, reveal_count, scores)
+            self._slices = _settle_workers(self._settlement, pool, round_, scores)
+        return self._slices
 
     def settle_workers(
         self, pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
     ) -> _WorkerSettlement:
         """Return the workers' results for `scores`, without changing `pool`."""
-        inputs = (round_.number, round_.abandon_reason, len(round_.submissions.reveals), {**scores})
-        if self._entry is None or self._entry[0] != inputs:
-            self._entry = (inputs, _settle_workers(pool, round_, scores))
-            # The body's page faults then happen now. Its other fields are smaller than `updates`.
-            self.body_buffer = bytearray(b" ") * (2 * len(self._entry[1].encoded_updates))
-        return self._entry[1]
+        list(self.prepare_workers(pool, round_, scores))
+        return self._settlement
 
 
 def finalize_round(
@@ -69,7 +81,9 @@ def finalize_round(
     workers = cache.settle_workers(pool, round_, results.updates)
     sample_seed = derive_seed(secret, "audit-samples", round_.number)
     body = _settle_round(pool, round_, results, workers, sample_seed)
-    digest = compute_body_digest(replace(body, updates=workers.encoded_updates), cache.body_buffer)
+    digest = compute_body_digest(
+        replace(body, updates=workers.encoded_updates), workers.body_buffer
+    )
     header = _build_header(round_, body, digest, results.evaluation_loss)
     _advance_pool(pool, round_, header, body)
     statement = HeaderStatement(round_.number, pool.previous_digest)
@@ -92,8 +106,12 @@ def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
 
 
 def _settle_workers(
-    pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
-) -> _WorkerSettlement:
+    settlement: _WorkerSettlement,
+    pool: PoolState,
+    round_: Round,
+    scores: Mapping[int, ScoredUpdate],
+) -> Iterator[None]:
+    """Fill `settlement`, and yield after each slice of the work."""
     assert round_.challenge is not None
     opening, submissions = round_.opening, round_.submissions
     commits, shards, reveals = submissions.commits, submissions.shards, submissions.reveals
@@ -105,23 +123,25 @@ def _settle_workers(
     credits = [outcome.credit for outcome in outcomes]
     paid_credits = compute_paid_credits(opening, shards, credits, audited_keys)
     rewards = compute_rewards(opening, round_.challenge.rules, paid_credits, ())
-    updates, awards = [], []
     has_refunds = opening.protocol_rules.refunds_diluted_awards
     claims = rewards.undiluted_workers if has_refunds else rewards.workers
     rows = zip(commits, shards, outcomes, rewards.workers, claims, strict=True)
     for index, (commit, shard, outcome, reward, claim) in enumerate(rows):
+        if index % _UPDATES_PER_SLICE == 0:
+            yield
         if (entry := reveals.get(index)) is None:
-            updates.append(UpdateResult(commit, None, None, *outcome, reward))
-            continue
-        reveal, preview_digest = entry.message.body, entry.preview.digest if entry.preview else None
-        updates.append(
-            UpdateResult(commit, reveal, entry.arrival_ms, *outcome, reward, preview_digest)
-        )
-        if reward:
-            target = AuditTarget(round_.number, shard, entry.sketch)
-            awards.append(Award(target, reward, claim - reward))
-    mask = encode_key_mask(submissions.indexes, audited_keys)
-    return _WorkerSettlement(updates, msgspec.Raw(msgspec.json.encode(updates)), awards, mask)
+            result = UpdateResult(commit, None, None, *outcome, reward)
+        else:
+            reveal, digest = entry.message.body, entry.preview.digest if entry.preview else None
+            result = UpdateResult(commit, reveal, entry.arrival_ms, *outcome, reward, digest)
+            if reward:
+                target = AuditTarget(round_.number, shard, entry.sketch)
+                settlement.awards.append(Award(target, reward, claim - reward))
+        settlement.updates.append(result)
+        settlement.encoded_updates.append(msgspec.Raw(encoded := msgspec.json.encode(result)))
+        # The body's page faults then happen now. Its other fields are smaller than `updates`.
+        settlement.body_buffer += 2 * encoded
+    settlement.audited_key_mask = encode_key_mask(submissions.indexes, audited_keys)
 
 
 def _settle_round(
