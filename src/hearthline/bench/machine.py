@@ -93,7 +93,7 @@ class _Machine:
         self._plan = plan = context.plan
         self._share = context.share
         self._nodes = nodes
-        nodes.set_model_process_count(plan.scenario.validators + len(self._share.references))
+        nodes.set_model_process_count(len(self._share.validators) + len(self._share.references))
         self._output_directory = output_directory
         self._report_progress = report_progress
         self._recorder = Recorder(context)
