@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.committees.tasks import AssignedCommit, UpdateRevealed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
 from hearthline.validator import buffers
 from hearthline.validator.row_checks import RowChecks
@@ -70,3 +72,22 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
     assert np.array_equal(actual.gradients, expected.gradients)
     threads.close()
     store.close()
+
+
+@pytest.mark.parametrize(("commit_count", "expected_count"), [(35, 3), (350, 16)])
+async def test_few_commitments_open_few_connections(commit_count, expected_count):
+    running_counts = [0]
+
+    async def fetch_blob(blob):
+        running_counts.append(running_counts[-1] + 1)
+        await asyncio.sleep(0)
+        running_counts.append(running_counts[-1] - 1)
+        raise RefusedError(ErrorCode.NOT_FOUND, "no node has the blob")
+
+    context = SimpleNamespace(
+        storage=SimpleNamespace(fetch_blob=fetch_blob), threads=SimpleNamespace(executors=[None])
+    )
+    opening = SimpleNamespace(parameters=Parameters())
+    checks = RowChecks(context, opening, None, AsyncMock(return_value=(None, None)))
+    await checks.precompute_gradients([COMMIT] * commit_count)
+    assert (max(running_counts), len(running_counts)) == (expected_count, 2 * commit_count + 1)

@@ -54,11 +54,13 @@ class ConnectionWarmer:
     async def warm_peers(self) -> None:
         """Warm the connections for copies and for the relay in each round, until cancelled."""
         context = self._context
+        # The first warm-up has all the handshakes, so it does not wait for the first reveals.
+        await context.wait_for_status(lambda status: status.phase in (Phase.COMMIT, Phase.REVEAL))
         while True:
-            await context.wait_for_status(lambda status: status.phase is Phase.REVEAL)
             if context.is_member:
                 await run_warmups(context.peers, self._list_warmups())
             await context.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+            await context.wait_for_status(lambda status: status.phase is Phase.REVEAL)
 
     def _list_warmups(self) -> list[Warmup]:
         context, peers = self._context, self._context.peers

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,7 +23,9 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.threads import JobPriority
 
 # Commitments whose declarations and rows are being fetched, or that wait for the model.
-CONCURRENT_COMMIT_COUNT = 16
+MAX_CONCURRENT_COMMITS = 16
+# Each concurrent fetch opens its own connections, so it must have enough commitments to reuse them.
+COMMITS_PER_FETCHER = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -45,11 +47,12 @@ class RowChecks:
         self._revealed_seeds: set[Seed] = set()
         self._precomputations: dict[Seed, asyncio.Event] = {}  # once started; set when finished
 
-    async def precompute_gradients(self, commits: Iterable[AssignedCommit]) -> None:
+    async def precompute_gradients(self, commits: Collection[AssignedCommit]) -> None:
         """Store the gradients for `commits`, in their order, while the model has no other job."""
         remaining = iter(commits)
+        fetcher_count = len(self._context.threads.executors) + len(commits) // COMMITS_PER_FETCHER
         async with asyncio.TaskGroup() as group:
-            for _ in range(CONCURRENT_COMMIT_COUNT):
+            for _ in range(min(fetcher_count, MAX_CONCURRENT_COMMITS)):
                 group.create_task(self._precompute_remaining(remaining))
 
     def skip_precomputation(self, update: UpdateRevealed) -> None:
