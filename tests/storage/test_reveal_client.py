@@ -104,6 +104,28 @@ async def test_client_neither_repeats_nor_floods_an_upload_while_all_nodes_are_s
     assert time.monotonic() - start_s > 3 * storage_reveals.MIN_PROBE_INTERVAL_S  # for 4 probes
 
 
+async def test_slow_upload_does_not_share_its_link_with_a_second_just_before_the_deadline(
+    monkeypatch,
+):
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 1)
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(count, True, True),
+        lambda name, upload_names, count: count >= 2,
+        deadline_s=2.9,
+    )
+    assert names == ["a"]
+
+
+async def test_first_probe_is_postponed_if_no_other_node_could_be_reached_in_time():
+    start_s, interval_s = time.monotonic(), storage_reveals.MIN_PROBE_INTERVAL_S
+    await upload_to_two_nodes(
+        lambda name, count: UploadState(SIZE, True, True),
+        lambda name, upload_names, count: count >= 1,
+        deadline_s=interval_s,
+    )
+    assert time.monotonic() - start_s >= 2 * interval_s
+
+
 async def test_client_with_a_slow_uplink_compares_one_other_node_and_stays():
     names = await upload_to_two_nodes(
         lambda name, count: UploadState(count * (10 if name == "a" else 1), True, True),

@@ -149,6 +149,8 @@ class RevealUpload:
 
     async def _wait_for_fault(self) -> None:
         """Return when another node should be tried. Of two transfers, keep the better one."""
+        if not self._has_time_to_move():  # the first probe needs a new connection
+            await asyncio.sleep(self._get_probe_interval_s())
         while True:
             await asyncio.sleep(self._get_probe_interval_s())
             tasks = list(self._transfers)
@@ -162,9 +164,18 @@ class RevealUpload:
             if end_s == math.inf:
                 return
             # If a second node is too slow as well, the cause is the sender's own link.
-            if time.monotonic() < self._deadline_s < end_s and not self._has_compared_rates:
+            if (
+                self._deadline_s < end_s
+                and self._has_time_to_move()
+                and not self._has_compared_rates
+            ):
                 self._has_compared_rates = True
                 return
+
+    def _has_time_to_move(self) -> bool:
+        """Return whether the interval and the timeout of a probe end before the deadline."""
+        scale = compute_timeout_scale(self._deadline_s - self._send_by_s)
+        return time.monotonic() + 2 * scale * MIN_PROBE_INTERVAL_S < self._deadline_s
 
     async def _estimate_end_s(self, transfer: _Transfer) -> float:
         """Return when the node will have the last byte, or infinity if it cannot be relied on."""

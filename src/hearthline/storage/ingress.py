@@ -16,6 +16,7 @@ from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.timing import STALL_TIMEOUT_S
 
 _PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many transfers of an update
 _SLOWDOWN_BY_COPIES = 4  # a reveal shares the link with the concurrent copies of two peers
@@ -57,13 +58,15 @@ class Ingress:
         return remaining_s if 0 < remaining_s < limit_s else 0.0
 
     def needs_whole_link(self) -> bool:
-        """Return whether reveals could be late unless copies pause."""
-        if not self._bodies or not (remaining_s := self.priority_s):
+        """Return whether reveals could be late unless copies pause.
+
+        That includes one that has not begun: paused copies use the link until their socket buffers
+        are full, and a connection that starts behind a queue stays slow.
+        """
+        if not (remaining_s := self.priority_s):
             return False
-        transfer_s = self._context.compute_transfer_s(
-            sum(body.remaining_size for body in self._bodies)
-        )
-        return _SLOWDOWN_BY_COPIES * transfer_s > remaining_s
+        size = max(self._update_size, sum(body.remaining_size for body in self._bodies))
+        return _SLOWDOWN_BY_COPIES * self._context.compute_transfer_s(size) > remaining_s
 
     def check_capacity(self, size: int) -> None:
         """Refuse a reveal that an idle node would receive in time, and this one would not."""
@@ -75,8 +78,11 @@ class Ingress:
         is_saturated = min(len(sizes), measured_count) >= _SATURATING_UPLOAD_COUNT or (
             sizes and 2 * rate > context.parameters.storage_bytes_per_s
         )
+        if self.priority_s:  # copies pause, so reveals will have the whole link
+            is_saturated, rate = True, max(rate, context.parameters.storage_bytes_per_s)
         is_late = sum(sizes) + size > rate * remaining_s
-        if is_saturated and is_late and context.compute_transfer_s(size) < remaining_s:
+        move_s = max(context.compute_transfer_s(size), STALL_TIMEOUT_S)  # with a new connection
+        if is_saturated and is_late and move_s < remaining_s:
             message = f"{len(sizes)} other uploads would delay this one past the deadline"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 

@@ -175,15 +175,14 @@ class Replicator:
         route = f"/internal/v1/replicas/{blob.digest}?{query}"
         if is_cached and await peers.send_request(attempt.name, "POST", route, bool):
             return
-        path = self._context.store.get_whole_file(blob.digest)
+        path, ingress = self._context.store.get_whole_file(blob.digest), self._transfers.ingress
+        attempt.record_progress(ingress.priority_s)  # either node may pause the copy
 
         async def read_chunks() -> AsyncGenerator[Buffer, None]:
             chunks = self._transfers.pace_chunks(read_file(path, 0, blob.size), blob.size)
             async with contextlib.aclosing(chunks):
                 async for chunk in chunks:
-                    attempt.record_progress(
-                        self._transfers.ingress.priority_s
-                    )  # the peer may pause
+                    attempt.record_progress(ingress.priority_s)
                     yield chunk
 
         await peers.put_chunks(attempt, route, read_chunks(), blob.size, type(None))

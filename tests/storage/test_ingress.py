@@ -1,0 +1,56 @@
+"""When a node pauses its copies and redirects reveals, with a scripted pool time."""
+
+import contextlib
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.parameters import Parameters
+from hearthline.storage.ingress import Ingress
+
+BYTES_PER_S = 100_000_000
+SIZE = 40_000_000  # 0.4 s
+
+
+@contextlib.asynccontextmanager
+async def create_ingress(remaining_ms, upload_count):
+    """Yield an `Ingress` that has read the first byte of `upload_count` reveals."""
+    context = Mock(
+        parameters=Parameters(storage_bytes_per_s=BYTES_PER_S),
+        compute_transfer_s=lambda size: size / BYTES_PER_S,
+    )
+    context.genesis.model.value_count = SIZE // 2
+    context.status.reveal_deadline_ms = remaining_ms
+    context.coordinator.get_max_pool_time_ms.return_value = 0
+    ingress = Ingress(context, Mock())
+    request = Mock(content=Mock(readchunk=AsyncMock(return_value=(b"x", False))))
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(upload_count):
+            chunks = ingress.read_reveal(request, SIZE)
+            await anext(await stack.enter_async_context(contextlib.aclosing(chunks)))
+        yield ingress
+
+
+@pytest.mark.parametrize(("remaining_ms", "expected"), [(2000, False), (1500, True), (0, False)])
+async def test_copies_pause_before_the_last_reveals_begin(remaining_ms, expected):
+    async with create_ingress(remaining_ms, 0) as ingress:
+        assert ingress.needs_whole_link() is expected
+
+
+async def test_of_simultaneous_reveals_only_those_that_exceed_the_link_are_redirected():
+    async with create_ingress(1000, 1) as ingress:
+        ingress.record_bytes(15_000_000)  # an observed rate of 60 MB/s
+        ingress.check_capacity(SIZE)
+    async with create_ingress(1000, 2) as ingress:
+        with pytest.raises(RefusedError, match="overloaded: 2 other uploads"):
+            ingress.check_capacity(SIZE)
+
+
+async def test_reveal_is_redirected_only_with_time_for_a_new_connection():
+    async with create_ingress(550, 2) as ingress:
+        with pytest.raises(RefusedError, match="overloaded"):
+            ingress.check_capacity(SIZE)
+    async with create_ingress(450, 2) as ingress:
+        ingress.record_bytes(25_000_000)
+        ingress.check_capacity(SIZE)
