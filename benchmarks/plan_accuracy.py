@@ -16,7 +16,7 @@ from hearthline.bench.scenario import Scenario
 from hearthline.model.presets import get_default_options
 from hearthline.operations import plan_rates as rates
 from hearthline.operations.plan import compute_plan
-from hearthline.operations.plan_loads import Deployment
+from hearthline.operations.plan_loads import Deployment, estimate_storage_memory
 from hearthline.pool.config_editing import override_parameters
 
 MAX_ERROR = 0.3
@@ -30,6 +30,7 @@ def build_deployment(report, scenario, arguments):
         f"shard_sequence_count={scenario.init.get('shard_sequence_count', 64)}",
         f"validator_bytes_per_s={link_rate}",
         f"storage_bytes_per_s={link_rate}",
+        f"evaluation_time_ms={arguments.evaluation_ms}",
     ]
     return Deployment(
         worker_count=scenario.workers,
@@ -118,8 +119,7 @@ def compare_loads(report, arguments):
     yield "storage cores, mean", role.peak_core_count / rates.BUSIEST_NODE_FACTOR, measured
     cpu_s = [usage["cpu_s"] for usage in list_usages(report, "storage")]
     yield "storage, busiest / mean", rates.BUSIEST_NODE_FACTOR, max(cpu_s) / np.mean(cpu_s)
-    memory = rates.STORAGE_PROCESS_MEMORY
-    memory += scenario.workers * rates.STORAGE_MEMORY_PER_WORKER / role.machine_count
+    memory = estimate_storage_memory(deployment, role.machine_count) / role.machine_count
     yield "storage process memory", memory, get_peak_memory(report, "storage")
 
     role, names = plan.roles["coordinator"], ("coordinator", "etcd")[: scenario.coordinators]
@@ -133,6 +133,7 @@ def main():
     parser.add_argument("report", type=Path)
     parser.add_argument("--update-mb", type=float, default=2.2, help="40 for large-updates.toml")
     parser.add_argument("--link-mbit", type=int, default=2500, help="if the scenario has no limit")
+    parser.add_argument("--evaluation-ms", type=int, default=1000, help="of a mean validator")
     arguments = parser.parse_args()
     report, errors = json.loads(arguments.report.read_bytes()), []
     print(f"{'load':<28}{'plan':>10}{'run':>10}{'error':>8}")

@@ -41,6 +41,7 @@ def test_default_deployment_meets_the_limits_of_risk_and_vesting(update_mb, has_
         ("--validators=12", "admit"),
         ("--storage-nodes=50 --storage-mbit=1000", r"need --storage-mbit \d+, not 1000"),
         ("--storage-disk-tb=30", "fill --storage-disk-tb 30 after .* days; set retention_rounds"),
+        ("--storage-mbit=500", "coordinators serve .* storage processes, not"),
         ("--validator-mbit=500", "a validator's link"),
         ("--validator-cores=1 --update-mb=200", "a validator's processor"),
         ("--set=replays_per_validator=10", "s of work in a round"),
@@ -88,6 +89,12 @@ def test_backlog_matches_a_queue_under_the_burst(work_s):
     for share in [*[0.3 / 90] * 90, *(0.7 * (np.arange(30) + 0.5) / 450)]:
         backlog_s = max(0, backlog_s + share * work_s - 1)
     assert compute_backlog_s(work_s, Parameters()) == pytest.approx(backlog_s, rel=0.02)
+
+
+def test_honest_validators_download_the_updates_that_others_do_not_sum():
+    command = ("plan", "--workers=1000", "--validators=20", "--silent=0", "--hostile")
+    sizes = [invoke_json(*command, share)["bytes_per_validator"] for share in (0, 0.2)]
+    assert sizes[1] - sizes[0] == 1000 * 40_000_000 // 16 - 1000 * 40_000_000 // 20
 
 
 def test_plan_matches_a_simulated_round():

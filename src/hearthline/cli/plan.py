@@ -146,6 +146,7 @@ def _print_details(plan: "Plan", parameters: "Parameters") -> None:
             ),
             "Capacity": f"{plan.capacity:,} workers",
             "Storage nodes needed": ", ".join(f"{count:,} for {name}" for name, count in counts),
+            "Storage processes": f"{plan.processes_per_storage_node} per machine",
             "Synced disk writes": (
                 f"{decimal(plan.peak_disk_bytes_per_s_per_storage_node)}/s per machine at the peak"
             ),

@@ -49,6 +49,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     bytes_per_validator: int
     peak_bytes_per_s_per_validator: int
     required_storage_node_count: int
+    processes_per_storage_node: int
     peak_bytes_per_s_per_storage_node: int
     stored_bytes_per_storage_node: int
     stored_bytes_per_day: int
@@ -111,7 +112,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     round_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000 + finalization_s
     rounds_per_day = SECONDS_PER_DAY / round_s
     roles = {
-        "coordinator": plan_coordinators(deployment, rounds_per_day),
+        "coordinator": plan_coordinators(deployment, storage.process_count, rounds_per_day),
         "storage": storage.plan_machines(rounds_per_day),
         "validator": validator.plan_machines(),
         "worker": plan_workers(deployment),
@@ -144,6 +145,7 @@ def compute_plan(deployment: Deployment) -> Plan:
         bytes_per_validator=validator.download_size,
         peak_bytes_per_s_per_validator=roles["validator"].peak_bytes_per_s,
         required_storage_node_count=max(storage.required_counts.values()),
+        processes_per_storage_node=storage.process_count // storage.machine_count,
         peak_bytes_per_s_per_storage_node=roles["storage"].peak_bytes_per_s,
         stored_bytes_per_storage_node=storage.round_size // storage.machine_count,
         stored_bytes_per_day=round(storage.round_size * rounds_per_day),

@@ -22,7 +22,9 @@ SECONDS_PER_DAY = 86_400
 _SUM_TRANSFERS = (9, 23)
 _PREVIEW_SUM_TRANSFERS = (7, 9)
 _PREVIEW_COPY_COUNT = 2
-_FINAL_TRANSFER_COUNT = 10  # update sizes that cross a link in sequence, from the last score on
+# Update sizes that cross a link in sequence: a sum (2), its ranges (5), their join (2), the mean to
+# the relays and a voter (3), and the model to its copies and a client (6).
+_FINAL_TRANSFER_COUNT = 18
 
 
 class Deployment(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,6 +81,13 @@ def compute_backlog_s(work_s: float, parameters: Parameters) -> float:
     return max((peak_load - 1) ** 2 / (2 * peak_load) * window_s / 4, work_s - window_s)
 
 
+def estimate_storage_memory(deployment: Deployment, process_count: int) -> int:
+    """Return the memory of all storage processes, without the page cache."""
+    size = rates.STORAGE_PROCESS_MEMORY
+    size += deployment.validator_count * rates.STORAGE_MEMORY_PER_VALIDATOR
+    return process_count * size + deployment.worker_count * rates.STORAGE_MEMORY_PER_WORKER
+
+
 class ValidatorLoad:
     """The mean load of a validator in one round."""
 
@@ -90,6 +99,10 @@ class ValidatorLoad:
         )
         uploads, downloads = _PREVIEW_SUM_TRANSFERS if deployment.has_previews else _SUM_TRANSFERS
         read_size = count * compute_read_size(parameters, size)
+        if deployment.has_previews:  # the others also sum the share of hostile and silent ones
+            lost_share = deployment.hostile_share + deployment.unresponsive_share
+            summed_size = size * deployment.worker_count / deployment.validator_count
+            read_size += round(summed_size * lost_share / (1 - lost_share))
         self.upload_size, self.download_size = uploads * size, read_size + downloads * size
         row_count = count * evidence.row_check_percent // 100
         gradients_size = row_count * build_row_gradient_dtype(spec.value_count).itemsize
@@ -107,7 +120,10 @@ class ValidatorLoad:
         parameters = self._deployment.parameters
         link_rate = min(parameters.validator_bytes_per_s, parameters.storage_bytes_per_s)
         transfer_s = _FINAL_TRANSFER_COUNT * self._deployment.update_size / link_rate
-        return rates.FINALIZATION_S + max(self._link_backlog_s, self._cpu_backlog_s) + transfer_s
+        steps_s = (
+            rates.FINALIZATION_S + self._deployment.worker_count / rates.FINALIZED_WORKERS_PER_S
+        )
+        return steps_s + max(self._link_backlog_s, self._cpu_backlog_s) + transfer_s
 
     def plan_machines(self) -> RolePlan:
         """Return what a validator needs. Its model passes count as one core."""
@@ -191,14 +207,15 @@ class StorageLoad:
         counts = {name: math.ceil(load / limit) for name, (load, limit) in self._loads.items()}
         self.required_counts = {"replica_count": parameters.replica_count} | counts
         self.machine_count = deployment.storage_count or max(self.required_counts.values())
+        busy_core_count = min(self._cores / self.machine_count, deployment.storage_core_count)
+        self.process_count = self.machine_count * math.ceil(busy_core_count)
 
     def plan_machines(self, rounds_per_day: float) -> RolePlan:
         """Return what the busiest storage machine needs, with one process per busy core."""
         count = self.machine_count
         share = min(rates.BUSIEST_NODE_FACTOR / count, 1 / min(count, self._copy_count))
         daily_size = 0 if self.retained_size else self.round_size * rounds_per_day
-        memory = math.ceil(self._cores / count) * rates.STORAGE_PROCESS_MEMORY
-        memory += self._deployment.worker_count * rates.STORAGE_MEMORY_PER_WORKER // count
+        memory = estimate_storage_memory(self._deployment, self.process_count) / count
         return RolePlan(
             machine_count=count,
             peak_core_count=self._cores / count,
@@ -214,6 +231,11 @@ class StorageLoad:
         parameters, size = self._deployment.parameters, self._deployment.update_size
         if 1000 * size > parameters.storage_bytes_per_s * parameters.reveal_window_ms:
             yield "a link of --storage-mbit cannot receive one update in reveal_window_ms"
+        if self.process_count > rates.MAX_STORAGE_PROCESS_COUNT:
+            yield (
+                f"coordinators serve {rates.MAX_STORAGE_PROCESS_COUNT:,} storage processes, not "
+                f"{self.process_count:,}; use larger machines, or raise reveal_window_ms"
+            )
         for name, (load, limit) in self._loads.items():
             if count < self.required_counts[name]:
                 yield (
@@ -228,12 +250,15 @@ class StorageLoad:
             )
 
 
-def plan_coordinators(deployment: Deployment, rounds_per_day: float) -> RolePlan:
+def plan_coordinators(
+    deployment: Deployment, storage_process_count: int, rounds_per_day: float
+) -> RolePlan:
     """Return what each of the fewest coordinators that survive a crash needs."""
     count = deployment.worker_count
     reveal_rate = count * deployment.peak_share_per_s
     round_size = count * rates.COORDINATOR_DISK_BYTES_PER_UPDATE
     busy_cores = reveal_rate * rates.COORDINATOR_CPU_S_PER_REVEAL
+    busy_cores += storage_process_count * rates.COORDINATOR_CORES_PER_STORAGE_PROCESS
     return RolePlan(
         machine_count=3,
         peak_core_count=rates.COORDINATOR_IDLE_CORES + busy_cores,

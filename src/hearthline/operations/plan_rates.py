@@ -9,6 +9,10 @@ PREVIEW_CPU_S_PER_BYTE = 1.5e-9  # of the update
 # benchmarks.arrival_cost; without the model pass, which `evaluation_time_ms` describes
 VALIDATOR_CPU_S_PER_BYTE = 8e-9  # of the update
 
+# benchmarks.coordinator_load with --storage-nodes; each process is a node of the log
+COORDINATOR_CORES_PER_STORAGE_PROCESS = 0.0005  # of each of three, for heartbeats and streams
+MAX_STORAGE_PROCESS_COUNT = 2240
+
 # benchmarks.large_model
 WORKER_MEMORY_PER_PARAMETER = 8.3
 VALIDATOR_MEMORY_PER_PARAMETER = 9.6
@@ -16,15 +20,17 @@ DISK_BYTES_PER_PARAMETER = 2.15
 
 # hearthline bench with tenth-storm.toml and large-updates.toml, in two sites 80 ms apart
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
-NETWORK_CPU_FACTOR = 2.2  # the CPU time of storage nodes there, relative to loopback
-FINALIZATION_S = 4.5  # of dependent steps after the reveal deadline
+NETWORK_CPU_FACTOR = 1.9  # the CPU time of storage nodes there, relative to loopback
+FINALIZATION_S = 2.6  # of dependent steps after the reveal deadline
+FINALIZED_WORKERS_PER_S = 6000  # their reports, sums and results lengthen those steps
 MODEL_PROCESS_MEMORY = 650_000_000
 VALIDATOR_MEMORY_PER_UPDATE_BYTE = 70  # beyond its buffers
 STORAGE_PROCESS_MEMORY = 130_000_000
-STORAGE_MEMORY_PER_WORKER = 3_000_000
+STORAGE_MEMORY_PER_WORKER = 800_000
+STORAGE_MEMORY_PER_VALIDATOR = 1_200_000  # in each process, for its connections
 COORDINATOR_MEMORY = 200_000_000  # here and below, with its etcd member
 COORDINATOR_MEMORY_PER_WORKER = 40_000
-COORDINATOR_IDLE_CORES = 0.4
-COORDINATOR_CPU_S_PER_REVEAL = 0.0014
+COORDINATOR_IDLE_CORES = 0.35
+COORDINATOR_CPU_S_PER_REVEAL = 0.0007
 COORDINATOR_BYTES_PER_REVEAL = 32_000  # those of a whole round, so an upper bound
 COORDINATOR_DISK_BYTES_PER_UPDATE = 2200  # in coordinator.db, after a run with --work-directory
