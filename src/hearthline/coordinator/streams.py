@@ -49,6 +49,7 @@ class StreamServer:
         self.sessions: set[_StreamSession] = set()
         self._stream_counts = coordinator.stream_counts
         self._find_endpoint = lru_cache(maxsize=2**14)(self._match_path)
+        self._parse_query = lru_cache(maxsize=2**10)(parse_qsl)
         self._accepted_streams = prometheus_client.Counter(
             "hearthline_accepted_streams", "Accepted streams.", ["role"], registry=registry
         )
@@ -101,7 +102,7 @@ class StreamServer:
         path, _, query = call.path.partition("?")
         try:
             endpoint, values = self._find_endpoint("GET" if call.body is None else "POST", path)
-            values = dict(parse_qsl(query)) | values if query else values
+            values = dict(self._parse_query(query)) | values if query else values
             result = await endpoint.handle_call(self._coordinator, handshake, call, values)
             return Reply(call.id, msgspec.json.encode(result))
         except RefusedError as error:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Annotated, Literal
 
 import msgspec
@@ -27,7 +28,7 @@ class TensorSpec(msgspec.Struct, frozen=True):
     shape: tuple[int, ...]
 
 
-class ModelSpec(msgspec.Struct, frozen=True):
+class ModelSpec(msgspec.Struct, frozen=True, dict=True):
     """The frozen base model, the adapter's shape and the size of batches and shards."""
 
     name: str
@@ -40,7 +41,7 @@ class ModelSpec(msgspec.Struct, frozen=True):
     sequence_length: int  # tokens per stored sequence
     batch_sequence_count: int  # sequences per held-out batch, which defines one evaluation
 
-    @property
+    @cached_property
     def value_count(self) -> int:
         """The length of a flat adapter or update."""
         return sum(math.prod(tensor.shape) for tensor in self.layout)

@@ -188,6 +188,8 @@ class Windows:
     def _count_missing_nodes(self, timeout_ms: int | None = None) -> int:
         storage = self._storage
         down_nodes = storage.get_down_nodes(timeout_ms or self._parameters.storage_timeout_ms)
-        host_count = storage.count_hosts(storage.nodes)
         live_count = storage.count_hosts(storage.nodes.keys() - down_nodes)
+        if live_count >= self._parameters.replica_count:
+            return 0
+        host_count = storage.count_hosts(storage.nodes)
         return max(0, compute_write_quorum(self._parameters.replica_count, host_count) - live_count)
