@@ -33,7 +33,22 @@ other amounts are in shards' pay.
 | 100 first pass an audit | 0.938-0.949 | 9-11 | 85-90 | 28 |
 | 1,000 first pass an audit | 0.927-0.934 | 11-13 | 986-989 | 88-227 |
 
-The last two rows are almost entirely the one round of 15 in which the Sybils did real work.
+### Trained shards against false updates
+
+The last two rows mix two effects. In one round of 15, the Sybils really train, and a full pool shares its budget with them as
+with any newcomers. The benchmark now has a second control, in which they submit only those shards. The same two runs:
+
+| Audited Sybils; their false gain | Lost to their trained shards | Lost to their false updates | Worst full-shard key, against that control | The key with quarter shards |
+|---|---|---|---|---|
+| 100; honest | 9.8-10.1 | 0.0 | 1.000 | 1.000 |
+| 1,000; honest | 11.1 | 0.0 | 1.000 | 1.000 |
+| 100 or 1,000; a tenth | 9.8-11.1 | at most 0.2 | 1.000-1.013 | **0.860-0.930** |
+| 100 or 1,000; threefold | 9.8-11.1 | at most 0.0 | 0.997-1.000 | 1.046-1.140 |
+
+So full shards lose nothing to false updates. I had expected no real loss at all, but the control exposed one: audited Sybils
+moved the median that pays partial shards by its whole bound of 1.33. Scoring revision 2 takes the median of the reference workers alone, which
+nobody else can move. Using it only as a lower bound would bias partial pay upward, and keep the gain from raising it.
+In the same runs, the key with quarter shards then had 1.000-1.010, like all others.
 
 ## What it costs and misses
 
@@ -43,8 +58,9 @@ The last two rows are almost entirely the one round of 15 in which the Sybils di
   starts a new period, but only while there are fewer than four.
 - A refund does not return a lost slot. In one run with 1,000 new keys per round and free tickets, the key with quarter
   shards lost its slot, and earned 0.13.
-- `verify` checks that a refund is within the key's shortfall and the pool's forfeits. It cannot repeat the periods, which
-  depend on the secret audit queue.
+- When a period's audits end depends on the secret audit queue, so `verify` could only bound each refund by the key's shortfall and
+  the pool's forfeits. From scoring revision 2, the record names the periods that ended, and `verify` repeats the ledger's own code to the unit.
+  It still trusts that moment, and the limit of a `total_budget`. A pool that was diluted under revision 1 keeps only the bounds.
 
 ## Slots
 

@@ -60,5 +60,44 @@ coordinates with the largest gradients, and compared 240 checks on two kernels:
 | 2,000 | 0.07 | 0.06 |
 
 A conflict needs more than 1, which a stronger attack later reached, so the tolerance is now 5.5 times wider
-([review](version-3-review.md)). Beyond it, or on an unstable published model,
-honest validators can lose a round's pay, and each causes at most one dispute.
+([review](version-3-review.md)). Beyond it, honest validators can lose a round's pay, and each causes at most one dispute.
+
+## An unstable published model
+
+A worker that supplies a whole mean can cancel one token's residual stream in the next model. Everything that the next round derives
+from that model then breaks. I had expected gradients and row checks, but replays on another device broke too, and
+`is_result_stable` did not notice. An inexact worker would have forfeited its pending pay.
+
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Vote on the candidates' gradient norm | It triples the step vote's work, and misses tokens that the step batch lacks. |
+| A random step size, or noise in the published model | It needs noise of several percent of the activations, which costs loss. A mean can be tangent to the singularity. |
+| Ignore rows with steep gradients | If every row starts with the chosen token, nothing has a gain again, and the pool never recovers. |
+| No penalty in a round with conflicting gradients | Colluders could declare every round unstable, and honest updates would still be zeroed. |
+| **A floor under the input variance of normalization layers** | It removes the singularity, and changes no bit for ordinary inputs. So it needs no new rule, and stored self-tests stay valid. |
+
+The floor applies to every pass through the published model that others must reproduce: gradients, declared gains, the slice's
+base, the preconditioner and the first training step. Loss votes use the real model. The floor is 1/32 of the least variance
+of 32 probe tokens in the base model. On three corpora and through round 32, text stayed 10 to 42 times above it. With a larger, random probe,
+text had at least 0.36 of its least variance on the stand-in, `pythia-14m` and SmolLM2-135M. A share of the median would be simpler, but
+`pythia-14m` has probe tokens 470 times below all text in one layer.
+
+Tiny model, Perl's manual, with the token that starts 16% of the rows. The second device differs in 4 bits of each layer's output. The
+last column is a prototype, whose floor was 1/64 of the median variance.
+
+| | Honest model | Crafted | Crafted, with a floor |
+|---|---|---|---|
+| Gradient norm | 0.32 | 9,900 | 1.0 |
+| Relative difference between the devices' gradients | 1e-5 | 3.8 | 3e-5 |
+| Largest difference of a row gain, in tolerances | 0.003 | 98,000 | 0.03 |
+| Difference of a divergence, in tolerances | 5e-6 | 2.2 | 6e-6 |
+| An honest update's excess, in nats | 0.32 | -138 | 0.21 |
+
+Replays differed by 100 tolerances, and the test now requires less than one. A row's gradient takes 2-8% more CPU on the tiny model, and declaring 0-2%.
+
+**This bounds one amplifier, and proves nothing.** I also maximized one token's sensitivity directly, at a lower loss and with up to three times the norm limit.
+Four such models never reached the floor, and the devices differed by at most 0.18 tolerances. But their gradients were 2 to 7 times as large, which makes
+first-order gains noisy: 2 of 24 honest updates had `no_gain`, and one had weight 1. A cancellation without regard to the loss left 1.6 tolerances in a row check
+despite the floor, so the test uses models whose loss is lower, as the step vote requires. Kinks, such as ReLU's or a router's, are not covered.

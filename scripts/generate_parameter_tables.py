@@ -31,7 +31,7 @@ def format_table(struct_type: type[msgspec.Struct]) -> str:
     lines = ["| Name | Default | Meaning |", "|---|---|---|"]
     for field in msgspec.structs.fields(struct_type):
         if description := get_description(field):
-            has_default = field.default not in (msgspec.NODEFAULT, None, "")
+            has_default = field.default not in (msgspec.NODEFAULT, msgspec.UNSET, None, "")
             default = f"`{msgspec.json.encode(field.default).decode()}` " if has_default else ""
             lines.append(f"| `{field.name}` | {default}| {description} |")
     return "\n".join(lines) + "\n"

@@ -36,7 +36,7 @@ from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.records import RoundChallenge, derive_challenge_seed
 from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.credit import compute_credit
-from hearthline.protocol.scoring.duplicates import DuplicateFinder
+from hearthline.protocol.scoring.duplicates import DuplicateWeights
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
@@ -207,13 +207,15 @@ class StudyRound:
             self.baseline = compute_baseline(self._network.spec, opening, self.rules, samples)
         updates += self._run_owners([cohort for cohort in cohorts if not cohort.is_reference])
         outcomes = [update.outcome for update in updates]
-        finder = DuplicateFinder(opening, self.rules)
+        weights = DuplicateWeights()
         for index, update in enumerate(updates):
-            finder.add_update(index, compute_sketch(self.challenge.seed, update.values))
-        for index in () if self._settings.has_in_round_audits else finder.equal_indexes:
-            outcomes[index].weight = 0
+            sketch, weight = compute_sketch(self._seed, update.values), update.outcome.weight
+            if weight and (duplicate := weights.add_weight(index, sketch, weight)) is not None:
+                outcomes[duplicate].weight = 0
         shards, credits = [item.shard for item in updates], [item.credit for item in outcomes]
-        paid_credits = compute_paid_credits(opening, shards, credits, ())
+        references = [(update.shard, update.outcome) for update in updates if update.is_reference]
+        body = build_body(opening, self.challenge, references)
+        paid_credits = compute_paid_credits(body.opening, shards, credits, ())
         rewards = compute_rewards(opening, self.rules, paid_credits, []).workers
         for item, reward in zip(outcomes, rewards, strict=True):
             item.reward = reward
@@ -229,12 +231,11 @@ class StudyRound:
             step_losses=step_losses,
             evaluation_loss=self._network.compute_loss(state.adapter, self._pool.evaluation_tokens),
         )
-        references = [(update.shard, update.outcome) for update in updates if update.is_reference]
         public = PastRound(state.adapter, [values for values, _ in accepted[:_PUBLIC_UPDATE_COUNT]])
         return replace(
             advanced,
             round_number=state.round_number + 1,
-            reference=compute_next_reference(build_body(opening, self.challenge, references)),
+            reference=compute_next_reference(body),
             schedule=advance_schedule(opening, build_header(outcome)),
             history=(*state.history, public)[-_PUBLIC_ROUND_COUNT:],
         ), outcome

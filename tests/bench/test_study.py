@@ -84,6 +84,13 @@ def test_in_round_replays_pay_only_honest_work(behavior):
         assert update.passes_replay == (update.weight > 0) == (behavior == "honest")
 
 
+def test_buried_poison_of_any_size_fails_its_replay():
+    cohorts = (Cohort(name, 2) for name in ("minimal-poison", "buried-poison"))
+    for cohort in cohorts:
+        updates = score_cohort(cohort, has_in_round_audits=True)
+        assert [(item.passes_replay, item.reward) for item in updates] == [(False, 0)] * 2
+
+
 def test_majority_of_cheap_keys_changes_neither_model_nor_reference():
     pool, states = run_honest_study()
     cohorts = [Cohort("noise-unproven", 45), Cohort("replay-unproven", 45), *HONEST_COHORTS]

@@ -146,7 +146,7 @@ def upgrade_version_2(pool, url):
         invoke_json("pool", "resume", pool.path)
     changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
     names = {change["name"].rpartition(".")[2] for change in changes}
-    assert names == {"max_rounds", "evaluation_budget", "audit_tolerance"}
+    assert names == {"max_rounds", "evaluation_budget", "audit_tolerance", "revision"}
     assert invoke_json("pool", "apply", pool.path) == []
     upgraded_status = invoke_json("status", url)["status"]
     assert (status["protocol_version"], upgraded_status["protocol_version"]) == (2, 3)

@@ -4,9 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.scoring.baseline import compute_baseline, compute_recorded_baseline
 from hearthline.protocol.scoring.credit import MIN_WEIGHT
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, MALFORMED_NORM, ZeroReason
+from hearthline.protocol.scoring.measurements import (
+    LOSS_SCALE,
+    MALFORMED_NORM,
+    ScoringConfig,
+    ZeroReason,
+)
 from hearthline.protocol.scoring.rules import compute_rules
 from tests.protocol.test_scoring import (
     OPENING,
@@ -30,6 +36,37 @@ def test_poison_below_the_divergence_limit_keeps_its_credit_but_not_its_weight()
     assert score_update(poisoned) == honest and honest.weight > 100 * MIN_WEIGHT
     assert score_update(poisoned, baseline=baseline) == honest._replace(weight=MIN_WEIGHT)
     assert score_update(poisoned, baseline=baseline, is_audited=True) == honest
+
+
+@pytest.mark.parametrize(("revision", "is_weighted"), [(1, True), (2, False)])
+def test_poison_that_only_spreads_the_row_gains_loses_its_weight(revision, is_weighted):
+    parameters = replace(OPENING.parameters, scoring=ScoringConfig(revision=revision))
+    honest = TYPICAL._replace(divergence=RULES.max_divergence // 2)
+    baseline = compute_baseline(
+        SPEC, replace(OPENING, parameters=parameters), RULES, [(honest, 64)]
+    )
+    diverged = honest._replace(divergence=RULES.max_divergence)
+    assert score_update(diverged, baseline=baseline) == (expected := score_update(honest))
+    credit = score_update(diverged._replace(spread=3 * honest.spread), baseline=baseline)
+    assert credit == (expected if is_weighted else expected._replace(weight=MIN_WEIGHT))
+
+
+def test_verification_refuses_a_selection_of_the_reference_updates():
+    pool = create_pool(20, reference_workers=tuple(world.build_keys("worker", 60)))
+    record = run_round(pool, 200)
+    evidence, pool_id = record.body.evidence, pool.machine.pool_id
+    assert find_evidence_problems(pool_id, world.SPEC, record) == []
+    keys = record.body.opening.parameters.reference_workers
+    indexes = [index for leaf in evidence.leaves for index in leaf.update_indexes]
+    first, *_, last = (index for index in indexes if record.body.updates[index].commit.key in keys)
+    assert first in evidence.baseline_indexes and last not in evidence.baseline_indexes
+    for index in (first, last):
+        forged = replace(
+            evidence, baseline_indexes=tuple(sorted({*evidence.baseline_indexes} ^ {index}))
+        )
+        body = replace(record.body, evidence=forged)
+        (problem,) = find_evidence_problems(pool_id, world.SPEC, replace(record, body=body))
+        assert "baseline_indexes" in problem
 
 
 def test_honest_update_with_twice_the_reference_divergence_keeps_its_weight():

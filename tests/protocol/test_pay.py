@@ -18,12 +18,14 @@ from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
+from hearthline.protocol.scoring.measurements import SCORING_REVISION, ScoringConfig
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.simulation import apply_entry, create_pool
 
 WORKERS, SYBILS = world.build_keys("worker", 4), world.build_keys("sybil", 40)
 NEWCOMER = world.build_keys("newcomer", 1)[0]
 HONEST_WORKS, FALSE_WORKS = dict.fromkeys(WORKERS, HONEST_WORK), dict.fromkeys(SYBILS, FALSE_WORK)
+REVISED = ScoringConfig(revision=SCORING_REVISION)
 
 
 def create_study(validator_count=7, **overrides):
@@ -80,6 +82,52 @@ def test_sybils_that_first_pass_an_audit_lose_more_than_they_destroy():
     destroyed_amount = control.vested_amounts.total() - study.sum_vested(control.vested_amounts)
     assert all(study.vested_amounts[key] > 0.95 * 8 * shard_pay for key in WORKERS)
     assert 0 < study.sum_vested(SYBILS) < len(SYBILS) * shard_pay - destroyed_amount
+
+
+@pytest.mark.parametrize("gain_ratio", [0.1, 1, 3])
+def test_false_updates_of_audited_sybils_do_not_change_honest_pay(gain_ratio):
+    partial = {NEWCOMER: Work(gain_ratio=0.4, shard_share=0.25)}
+    trained = [partial | dict.fromkeys(SYBILS, HONEST_WORK), *[partial] * 3]
+    attack = partial | dict.fromkeys(SYBILS, Work("copy", gain_ratio))
+    control, study = (
+        run_attack([*trained, *[works] * 3], scoring=REVISED, reference_workers=(WORKERS[0],))
+        for works in (partial, attack)
+    )
+    for key in (*WORKERS, NEWCOMER):
+        assert study.vested_amounts[key] == pytest.approx(control.vested_amounts[key], rel=0.05)
+    assert list_problems(study) == []
+
+
+def test_pending_rewards_of_a_key_that_always_cheats_are_all_forfeited():
+    others = dict.fromkeys(SYBILS[1:], HONEST_WORK)  # too many for in-round audits
+    study = run_attack([others | {SYBILS[0]: FALSE_WORK}] * 6, scoring=REVISED)
+    rewards = [get_rewards(record).get(SYBILS[0], 0) for record in study.records]
+    transfers = (item for record in study.records for item in record.body.transfers)
+    forfeited = sum(item.forfeited - item.refunded for item in transfers if item.key == SYBILS[0])
+    assert forfeited == sum(rewards) > 0 == study.vested_amounts[SYBILS[0]]
+    assert list_problems(study) == []
+
+
+@pytest.mark.parametrize("total_budget", [0, 10**10])
+def test_verify_rejects_a_refund_that_moves_one_unit_to_another_key(total_budget):
+    options = {"full_reward_worker_count": 2, "total_budget": total_budget}
+    study = run_attack([FALSE_WORKS] * 3, scoring=REVISED, **options)
+    assert list_problems(study) == []
+    transfers = next(item for item in study.records if item.header.refunded_amount).body.transfers
+    for index, change in ((-1, 1), (-2, -1)):
+        transfers[index] = replace(transfers[index], refunded=transfers[index].refunded + change)
+    assert " ".join(list_problems(study)).count("from its share of the forfeits") == 2
+
+
+def test_verify_accepts_refunds_of_periods_that_began_before_the_revision():
+    study = create_study()
+    for _ in range(3):
+        study.run_round(HONEST_WORKS | FALSE_WORKS)
+    parameters = replace(study.pool.machine.parameters, scoring=REVISED)
+    study.pool.propose_entry(entries.SetParameters(parameters))
+    study.run_remaining_audits()
+    assert any(item.header.refunded_amount and item.body.refund_inputs for item in study.records)
+    assert list_problems(study) == []
 
 
 def test_verify_rejects_a_refund_beyond_the_shortfall_and_the_forfeits():

@@ -129,7 +129,8 @@ def test_false_update_in_a_diluted_round_expects_no_refund():
         ledger.start_audits(queue)
         transfers = ledger.settle_round(number, seed, [], audits, [])
         vested_amount += sum(item.vested for item in transfers)
-        refunded_amount += sum(item.refunded for item in ledger.issue_refunds(number, seed, 10**9))
+        inputs = ledger.build_refund_inputs(10**9)
+        refunded_amount += sum(item.refunded for item in ledger.issue_refunds(number, seed, inputs))
     assert refunded_amount > 900 * len(keys)
     assert vested_amount < 1010 * len(keys)
 

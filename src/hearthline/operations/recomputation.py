@@ -1,6 +1,7 @@
 """Recomputes a round's model and velocity from its record and the stored blobs."""
 
 import asyncio
+from collections import defaultdict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -82,7 +83,7 @@ async def recompute_outputs(
 
 
 async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundBody) -> None:
-    """Raise unless each pair of updates in `Evidence.duplicates` has equal values."""
+    """Raise unless the pairs in `Evidence.duplicates` have equal values, and none is missing."""
 
     async def hash_values(index: int) -> Digest:
         reveal = body.updates[index].reveal
@@ -95,6 +96,13 @@ async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundB
     for index, equal_index in body.evidence.duplicates or ():
         if await hash_values(index) != await hash_values(equal_index):
             raise HearthlineError(f"update {index} is not a duplicate of update {equal_index}")
+    groups = defaultdict(list)  # equal values have equal exact measurements
+    for index, update in enumerate(body.updates):
+        if update.weight and update.measurement and body.opening.parameters.scoring.is_revised:
+            groups[update.measurement.norm, update.measurement.gain].append(index)
+    for indexes in (group for group in groups.values() if len(group) > 1):
+        if len({await hash_values(index) for index in indexes}) < len(indexes):
+            raise HearthlineError(f"two of the weighted updates {indexes} have equal values")
 
 
 async def _sum_updates(

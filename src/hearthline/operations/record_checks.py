@@ -147,17 +147,21 @@ def _check_updates(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Ite
     }
     baseline = compute_recorded_baseline(spec, body)
     equal_indexes = dict(body.evidence.duplicates or ())
-    if equal_indexes and not has_duplicate_check(body.opening, body.challenge.rules):
+    is_revised = body.opening.parameters.scoring.is_revised
+    if equal_indexes and not (
+        is_revised or has_duplicate_check(body.opening, body.challenge.rules)
+    ):
         yield "the evidence lists duplicates, although the round's rules do not check for them"
     revealed_indexes = {index for index, update in enumerate(body.updates) if update.reveal}
     for pair in equal_indexes.items():
         if len(revealed_indexes.intersection(pair)) < 2:
             yield f"the duplicates {pair} are not two revealed updates"
+            return
     for index, update in enumerate(body.updates):
         is_audit_passed = audit_outcomes.get(update.commit.key)
         for problem in (
             *_check_submission(pool_id, record, update),
-            *_check_credit(record, baseline, update, is_audit_passed, index in equal_indexes),
+            *_check_credit(record, baseline, index, is_audit_passed, equal_indexes.get(index)),
         ):
             yield f"update {index}: {problem}"
 
@@ -182,10 +186,12 @@ def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult
 def _check_credit(
     record: RoundRecord,
     baseline: Baseline | None,
-    update: UpdateResult,
+    index: int,
     is_audit_passed: bool | None,
-    is_duplicate: bool,
+    equal_index: int | None,
 ) -> Iterator[str]:
+    updates, is_revised = record.body.updates, record.body.opening.parameters.scoring.is_revised
+    update = updates[index]
     expected = Credit(ZeroReason.NOT_REVEALED)
     if record.header.abandon_reason is not None:
         expected = Credit(ZeroReason.ROUND_ABANDONED)
@@ -200,8 +206,12 @@ def _check_credit(
             has_failed_audit=is_audit_passed is False,
             is_audited=is_audit_passed is True,
             baseline=baseline,
-            is_duplicate=is_duplicate,
+            is_duplicate=equal_index is not None and not is_revised,
         )
+    if equal_index is not None and is_revised:
+        if (updates[equal_index].weight, -equal_index) < (expected.weight, -index):
+            yield f"the equal update {equal_index} has neither more weight nor an earlier commit"
+        expected = expected._replace(weight=0)
     for name, value in expected._asdict().items():
         yield from compare_values(name, getattr(update, name), value)
 

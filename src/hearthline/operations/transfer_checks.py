@@ -5,7 +5,9 @@ from collections.abc import Iterator
 
 from msgspec import UNSET
 
+from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.records import RoundBody, RoundRecord
 from hearthline.protocol.rounds.established import (
@@ -85,6 +87,7 @@ class PendingAmounts:
         self._tolerances: dict[int, float] = {}  # of the rounds whose audits must use their own
         self._shortfalls: Counter[PublicKey] = Counter()  # that no refund has covered
         self._refundable_amount = 0
+        self._refunds: RefundLedger | None = RefundLedger()  # None once a period's end is unknown
         self._established = EstablishedWorkers()
 
     def add_round(self, record: RoundRecord) -> list[str]:
@@ -126,9 +129,20 @@ class PendingAmounts:
 
     def _check_refunds(self, body: RoundBody) -> Iterator[str]:
         rewards = recompute_rewards(body).undiluted_workers
-        for update, undiluted_reward in zip(body.updates, rewards, strict=True):
-            if undiluted_reward > update.reward:
-                self._shortfalls[update.commit.key] += undiluted_reward - update.reward
+        awards = [
+            Award(
+                AuditTarget(0, Shard(item.commit.key, "", 0), b""),
+                item.reward,
+                max(0, reward - item.reward),
+            )
+            for item, reward in zip(body.updates, rewards, strict=True)
+            if item.reward and body.opening.procedure.mode != "open"
+        ]
+        self._shortfalls.update(
+            {item.target.shard.worker: item.shortfall for item in awards if item.shortfall}
+        )
+        if self._refunds is not None and body.opening.protocol_rules.refunds_diluted_awards:
+            yield from self._recompute_refunds(self._refunds, body, awards)
         for transfer in body.transfers:
             key, shortfall = transfer.key, self._shortfalls.pop(transfer.key, 0)
             if transfer.refunded > shortfall:
@@ -138,3 +152,26 @@ class PendingAmounts:
             self._refundable_amount += transfer.forfeited - transfer.refunded
             if shortfall and transfer.reason is not TransferReason.AUDIT_FAILED:
                 self._shortfalls[key] = shortfall - transfer.refunded
+
+    def _recompute_refunds(
+        self, ledger: RefundLedger, body: RoundBody, awards: list[Award]
+    ) -> Iterator[str]:
+        number, parameters = body.opening.round_number, body.opening.parameters
+        ledger.add_claims(number, awards, [0] * len(awards))
+        for transfer in body.transfers:
+            if transfer.reason is TransferReason.AUDIT_FAILED:
+                ledger.forfeit_claims(transfer.key, transfer.forfeited)
+        if not parameters.scoring.is_revised:  # the record has no `refund_inputs`
+            self._refunds = None if ledger.periods else ledger
+            return
+        inputs = body.refund_inputs or RefundInputs()
+        if not parameters.total_budget:
+            inputs = RefundInputs(inputs.period_indexes, ledger.reserved_amount)
+        differences: Counter[PublicKey] = Counter()
+        for transfer in body.transfers:
+            differences[transfer.key] += transfer.refunded
+        for refund in ledger.issue_refunds(number, inputs):
+            differences[refund.target.shard.worker] -= refund.amount
+        for key, difference in differences.items():
+            if difference:
+                yield f"the refund of {key} differs by {difference} from its share of the forfeits"

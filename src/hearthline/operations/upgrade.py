@@ -34,6 +34,7 @@ from hearthline.protocol.entries import SetParameters, SetProtocolVersion, Upgra
 from hearthline.protocol.genesis import Configuration, count_training_sequences
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
+from hearthline.protocol.scoring.measurements import SCORING_REVISION
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
@@ -64,6 +65,8 @@ async def upgrade_pool(
     """
     coordinator = connection.coordinator
     status = await coordinator.get_status()
+    if not (await coordinator.get_parameters()).scoring.revision:
+        assignments = [f"scoring.revision={SCORING_REVISION}", *assignments]
     if status.protocol_version == PROTOCOL_VERSION:
         changes = await apply_assignments(connection, pool, assignments)
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])

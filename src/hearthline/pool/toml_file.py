@@ -91,7 +91,7 @@ def _add_fields(table: Table | tomlkit.TOMLDocument, struct: msgspec.Struct) -> 
         elif isinstance(value, tuple) and value and isinstance(value[0], msgspec.Struct):
             subtables[field.name] = tomlkit.aot()
             subtables[field.name].extend(map(build_table, value))
-        elif value is not None:
+        elif value not in (None, msgspec.UNSET):
             if description := get_description(field):
                 table.add(tomlkit.comment(description))
             item = tomlkit.item(value)

@@ -22,6 +22,7 @@ from hearthline.protocol.crypto import (
     is_signature_valid,
 )
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode, decode_genesis
+from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Commit, HeaderStatement, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -258,6 +259,7 @@ class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     evidence: Evidence
     # One bit per update, the highest first: its key had passed the audit of a full shard.
     audited_key_mask: bytes | msgspec.UnsetType = msgspec.UNSET
+    refund_inputs: RefundInputs | msgspec.UnsetType = msgspec.UNSET  # from scoring revision 2
 
 
 class RoundDiagnostics(msgspec.Struct, frozen=True):

@@ -20,7 +20,7 @@ from hearthline.protocol.committees.tasks import ScoringStarted
 from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, VERSION_2_MAX_WAVE_COUNT, Waves
 from hearthline.protocol.records import BatchId
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.duplicates import DuplicateFinder
+from hearthline.protocol.scoring.duplicates import DuplicateFinder, DuplicateWeights
 from hearthline.protocol.scoring.measurements import Measurement, ZeroReason
 
 
@@ -64,6 +64,7 @@ class Attempt:
         self._audits = audits
         self._collector = BaselineCollector(context, self.waves)
         self._duplicate_finder = DuplicateFinder(context.registry.opening, context.rules)
+        self._weights = DuplicateWeights()
         self._duplicates: list[tuple[int, int]] = []  # known when their weights were fixed
         self._stage = RevealStage.OPEN
         self._step_search: StepSearch | None = None
@@ -205,7 +206,7 @@ class Attempt:
             steps=tuple(vote.build_answers() for vote in votes),
             evaluation=self.evaluation.build_answers() if self.evaluation.result else None,
             baseline_indexes=self._collector.update_indexes or UNSET,
-            duplicates=tuple(self._duplicates) or UNSET,
+            duplicates=tuple(self._duplicates or self._weights.list_pairs()) or UNSET,
         )
 
     def _advance_gradient(self) -> None:
@@ -244,9 +245,20 @@ class Attempt:
 
     def _start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
         if results and isinstance(self.merge, RangeMerge):
-            weights = [(item.update, self._compute_credit(item, None).weight) for item in results]
+            weights = [self._build_term(item, self._compute_credit(item, None)) for item in results]
             reporters = sorted(leaf.reports.keys() - self.context.registry.suspended)
             self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
+
+    def _build_term(self, result: MeasuredUpdate, credit: Credit) -> tuple[RevealedUpdate, int]:
+        """Return the update, and the part of its weight that no equal update has in a sum."""
+        fingerprint = (result.update.checksum, result.update.sketch)
+        return result.update, self._weights.compute_added_weight(fingerprint, credit.weight)
+
+    def _limit_equal_updates(self, update: RevealedUpdate, weight: int) -> None:
+        fingerprint = (update.checksum, update.sketch)
+        index = self._weights.add_weight(update.update_index, fingerprint, weight)
+        if index is not None:
+            self.updates[index] = self.updates[index]._replace(weight=0)
 
     def _compute_credit(self, result: MeasuredUpdate, audit: AuditResult | None) -> Credit:
         return compute_credit(
@@ -271,7 +283,9 @@ class Attempt:
             self.updates[index] = ScoredUpdate(
                 result.measurement, result.has_false_row, scorers, *credit
             )
-            weights.append((result.update, credit.weight))
+            weights.append(self._build_term(result, credit))
+            if credit.weight and self.context.registry.parameters.scoring.is_revised:
+                self._limit_equal_updates(result.update, credit.weight)
         if isinstance(self.merge, RangeMerge):
             self.merge.set_weights(weights, leaf.counted, (), is_final=True)
         elif accepted := [item for item in weights if item[1]]:

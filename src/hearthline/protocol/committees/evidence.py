@@ -86,6 +86,7 @@ class _EvidenceChecker:
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
         self._confirmed_rows: dict[tuple[int | None, int], Rows | None] = {}  # None: overridden
         self._scored_indexes: set[int] = set()
+        self._leaves: list[tuple[int, tuple[int, ...]]] = []  # (signed task ID, update indexes)
         self._whole_row_indexes = set(self._evidence.whole_row_indexes or ())
         self._replays: dict[tuple[int, Shard], tuple[int, list[int]]] = {}
 
@@ -104,6 +105,7 @@ class _EvidenceChecker:
         yield from self._run_checks("replay", self._check_replays, zip(evidence.audits))
         for check in (
             self._check_coverage,
+            self._check_baseline,
             self._check_audit_results,
             self._check_step_losses,
             self._check_evaluation_loss,
@@ -292,6 +294,7 @@ class _EvidenceChecker:
             (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
         )
         _require(reports, "no validator signed")
+        self._leaves.append((leaf.answers.reports[0].body.task_id, indexes))
         values, scorers = np.array(list(reports.values())), tuple(reports)
         measurements = values[..., :MEASUREMENT_WIDTH]
         medians, overrides = (
@@ -370,6 +373,21 @@ class _EvidenceChecker:
         if self._scored_indexes:
             has_gradients = len(self._evidence.gradients) == len(self._body.score_batches)
             _require(self._evidence.gradient and has_gradients, "a gradient is missing")
+
+    def _check_baseline(self) -> None:
+        """Require all reference updates of a first wave: the first leaves, one per committee."""
+        recorded, updates = list(self._evidence.baseline_indexes or ()), self._body.updates
+        keys, committees = set(self._parameters.reference_workers), set()
+        expected: list[int] = []
+        for _, indexes in sorted(self._leaves) if self._opening.protocol_rules.has_baseline else ():
+            if (committee := self._draws.committee_indexes[indexes[0]]) in committees:
+                break
+            committees.add(committee)
+            references = (index for index in indexes if updates[index].commit.key in keys)
+            expected += [index for index in references if not updates[index].has_false_row]
+            if len(expected) >= len(recorded):
+                break
+        _require(sorted(expected) == recorded, "baseline_indexes are not those of the first wave")
 
     def _check_audit_results(self) -> None:
         parameters = self._parameters

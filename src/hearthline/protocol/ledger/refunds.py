@@ -69,6 +69,13 @@ class DilutedPeriod(msgspec.Struct):
         return refunds
 
 
+class RefundInputs(msgspec.Struct, frozen=True):
+    """What a round's refunds depend on, besides the public awards and forfeits."""
+
+    period_indexes: tuple[int, ...] = ()  # of the periods whose audits have ended
+    max_amount: int = 0
+
+
 class RefundLedger(msgspec.Struct):
     """The diluted periods whose awards or refunds can still be forfeited, oldest first."""
 
@@ -103,14 +110,12 @@ class RefundLedger(msgspec.Struct):
                 period.forfeited_amount += min(amount, claim.amount)
                 amount = max(0, amount - claim.amount)
 
-    def issue_refunds(
-        self, round_number: int, awaits_audit: Callable[[PublicKey, int], bool], max_amount: int
-    ) -> list[Award]:
+    def issue_refunds(self, round_number: int, inputs: RefundInputs) -> list[Award]:
         """Refund the audited periods. Such a period stays, since refunds can be forfeited too."""
         refunds: list[Award] = []
-        remaining_periods = []
-        for period in self.periods:
-            if period.is_audited(awaits_audit):
+        remaining_periods, max_amount = [], inputs.max_amount
+        for index, period in enumerate(self.periods):
+            if index in inputs.period_indexes:
                 awards = period.divide_forfeits(round_number, max_amount)
                 max_amount -= sum(award.amount for award in awards)
                 refunds += awards

@@ -18,7 +18,7 @@ from hearthline.protocol.committees.records import (
     AuditTarget,
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
-from hearthline.protocol.ledger.refunds import Award, RefundLedger
+from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.sampling import draw_integers
@@ -199,11 +199,17 @@ class VestingLedger(msgspec.Struct):
                     del self.accounts[key]
         return transfers
 
+    def build_refund_inputs(self, max_amount: int) -> RefundInputs:
+        """Return the inputs of the refunds that are due, up to `max_amount`."""
+        periods = enumerate(self.refunds.periods)
+        indexes = (index for index, period in periods if period.is_audited(self._awaits_audit))
+        return RefundInputs(tuple(indexes), max_amount)
+
     def issue_refunds(
-        self, round_number: int, sample_seed: Seed, max_amount: int
+        self, round_number: int, sample_seed: Seed, inputs: RefundInputs
     ) -> list[Transfer]:
-        """Make the due refunds pending, up to `max_amount`, and return one transfer per key."""
-        refunds = self.refunds.issue_refunds(round_number, self._awaits_audit, max_amount)
+        """Make the refunds of `inputs` pending, and return one transfer per key."""
+        refunds = self.refunds.issue_refunds(round_number, inputs)
         amounts: Counter[PublicKey] = Counter()
         for refund, draws in _attach_draws(refunds, sample_seed, "refunds"):
             self._add_award(round_number, refund, draws, SAMPLE_COUNT)  # it is for several updates

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hearthline.protocol.committees.committees import CommitteeResults, ScoredUpdate
 from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
 from hearthline.protocol.crypto import Digest, Seed, derive_seed, derive_signing_key, sign_message
-from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
@@ -157,6 +157,7 @@ def _settle_round(
     pay_units = [validator.pay_units for validator in results.validators]
     rewards = compute_rewards(opening, round_.challenge.rules, (), pay_units)
     pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards.validators)
+    transfers, refund_inputs = _settle_awards(pool, round_, results, awards, sample_seed)
     return RoundBody(
         opening=opening,
         seed=round_.seed,
@@ -170,7 +171,8 @@ def _settle_round(
         ],
         juries=results.disputes,
         audits=results.audits,
-        transfers=_settle_awards(pool, round_, results, awards, sample_seed),
+        transfers=transfers,
+        refund_inputs=refund_inputs if opening.parameters.scoring.is_revised else UNSET,
         evidence=results.evidence,
         audited_key_mask=(
             workers.audited_key_mask
@@ -193,9 +195,9 @@ def _settle_awards(
     results: CommitteeResults,
     awards: list[Award],
     sample_seed: Seed,
-) -> list[Transfer]:
+) -> tuple[list[Transfer], RefundInputs]:
     number, opening, vesting = round_.number, round_.opening, pool.vesting
-    transfers = []
+    transfers, inputs = [], RefundInputs()
     if opening.procedure.mode == "open":
         reason = TransferReason.OPEN_TRAINING
         transfers = [
@@ -209,11 +211,12 @@ def _settle_awards(
     pool.progress.add_transfers(transfers)
     if opening.protocol_rules.refunds_diluted_awards and round_.abandon_reason is None:
         limit = pool.progress.limit_to_budget(opening.parameters, vesting.refunds.reserved_amount)
-        refunds = vesting.issue_refunds(number, sample_seed, limit)
+        inputs = vesting.build_refund_inputs(limit)
+        refunds = vesting.issue_refunds(number, sample_seed, inputs)
         pool.progress.add_transfers(refunds)
         pool.progress.reserved_amount = vesting.refunds.reserved_amount
         transfers += refunds
-    return transfers
+    return transfers, inputs
 
 
 def _build_header(

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundBody, RoundOpening
+from hearthline.protocol.scoring.credit import compute_gain_to_spread
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline, ScoringRules
 from hearthline.protocol.scoring.reference import Sample, summarize_samples
 from hearthline.protocol.scoring.rules import choose_excess_limit, compute_excess_error
@@ -31,11 +32,14 @@ def compute_baseline(
         return None
     typical = summarize_samples(opening.reference, samples)
     max_divergence = typical.divergence * _MAX_DIVERGENCE_PERCENT // 100 + _DIVERGENCE_MARGIN
+    ratio = 0
+    if opening.parameters.scoring.is_revised and opening.procedure.mode == "replayed":
+        ratio = compute_gain_to_spread(typical)
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
     if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
-        return Baseline(max_divergence)
+        return Baseline(max_divergence, gain_to_spread=ratio)
     limit = choose_excess_limit(typical, *counts)
-    return Baseline(max_divergence, limit, typical.excess // 2)
+    return Baseline(max_divergence, limit, typical.excess // 2, ratio)
 
 
 def compute_recorded_baseline(spec: ModelSpec, body: RoundBody) -> Baseline | None:

@@ -10,6 +10,7 @@ from hearthline.protocol.scoring.measurements import (
     NORM_LIMIT_PERCENT,
     Baseline,
     Measurement,
+    Reference,
     ScoringRules,
     ZeroReason,
 )
@@ -96,6 +97,15 @@ def compute_min_excess(
     return limit * typical_count // max(typical_count, sequence_count)  # longer training forgets
 
 
+def compute_gain_to_spread(values: Measurement | Reference) -> int:
+    """Return the mean gain on a shard's own rows, in thousandths of its standard deviation.
+
+    Training helps all those rows. Poison helps some and harms others, also where the slice is
+    unaffected.
+    """
+    return max(0, 1000 * (values.gain + values.excess) // max(1, values.spread))
+
+
 def _is_within_baseline(
     rules: ScoringRules, baseline: Baseline, measurement: Measurement, sequence_count: int
 ) -> bool:
@@ -103,7 +113,11 @@ def _is_within_baseline(
         rules = replace(rules, min_excess=baseline.min_weighted_excess)
         if measurement.excess < (compute_min_excess(rules, measurement, sequence_count) or 0):
             return False
-    return measurement.divergence <= baseline.max_weighted_divergence
+    limit, ratio = baseline.max_weighted_divergence, compute_gain_to_spread(measurement)
+    ratio += (ratio + 2000) // isqrt(sequence_count)  # about two standard errors
+    if ratio < baseline.gain_to_spread:
+        limit = limit * ratio // baseline.gain_to_spread
+    return measurement.divergence <= limit
 
 
 def compute_credit(

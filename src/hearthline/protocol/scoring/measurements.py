@@ -5,7 +5,7 @@ in which a token that is no loss target counts as 0.
 """
 
 from enum import StrEnum
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Final, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -18,6 +18,8 @@ MALFORMED_NORM = -1
 MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 NORM_LIMIT_PERCENT = 125  # of the reference norm; a larger limit only admits noise and poison
+
+SCORING_REVISION: Final = 2
 
 ScoringMode = Literal["exact", "bounded"]
 
@@ -48,6 +50,7 @@ class Baseline(NamedTuple):
     max_weighted_divergence: int
     min_excess: int | None = None  # replaces that of the rules
     min_weighted_excess: int | None = None
+    gain_to_spread: int = 0  # in thousandths; a lower ratio lowers `max_weighted_divergence`
 
 
 class ZeroReason(StrEnum):
@@ -83,6 +86,15 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     max_divergence_percent: Annotated[
         int, describe_setting("Largest paid divergence, relative to the reference.", 100, 10_000)
     ] = 400
+    revision: Annotated[
+        Literal[1, 2] | msgspec.UnsetType,
+        Meta(description="Revision of the rules for weights and pay; `init` sets 2, absent is 1."),
+    ] = msgspec.UNSET
+
+    @property
+    def is_revised(self) -> bool:
+        """Whether the rules of revision 2 apply."""
+        return self.revision == SCORING_REVISION
 
 
 class Reference(msgspec.Struct, frozen=True, kw_only=True):

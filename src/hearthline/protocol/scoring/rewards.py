@@ -1,7 +1,7 @@
 """A round's payout, which follows the accepted work. All arithmetic is in integers."""
 
 from collections.abc import Container, Mapping, Sequence
-from statistics import median_low
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 from hearthline.protocol.crypto import PublicKey
@@ -53,7 +53,7 @@ def compute_paid_credits(
     }
     if not full_credits:
         return credits
-    median = _compute_median(full_credits, audited_keys, opening.parameters.reference_workers)
+    median = _compute_median(full_credits, audited_keys, opening.parameters)
     scaled_median = PARTIAL_SHARD_PERCENT * median
     return [
         max(1, min(scaled_median * count // (100 * size), credit * size // count))
@@ -64,16 +64,16 @@ def compute_paid_credits(
 
 
 def _compute_median(
-    credits: Mapping[PublicKey, int],
-    audited_keys: Container[PublicKey],
-    reference_workers: Sequence[PublicKey],
+    credits: Mapping[PublicKey, int], audited_keys: Container[PublicKey], parameters: Parameters
 ) -> int:
-    """Return the median over `audited_keys`, or else over `reference_workers`, or else over all.
+    """Return the median over the reference workers, or else over `audited_keys`, or else over all.
 
-    An audited key costs only one shard, so the reference workers limit what a majority can do.
+    An audited key costs only one shard. Before revision 2, references only bounded their median.
     """
     audited = [credit for key, credit in credits.items() if key in audited_keys]
-    references = [credits[key] for key in reference_workers if key in credits]
+    references = [credits[key] for key in parameters.reference_workers if key in credits]
+    if references and parameters.scoring.is_revised:
+        return (median_low(references) + median_high(references)) // 2
     if len(audited) < MIN_MEDIAN_KEY_COUNT:
         return median_low(references or credits.values())
     median, reference = median_low(audited), median_low(references or audited)
