@@ -63,6 +63,10 @@ shard. Previews are therefore used only while that margin is at most 13%: up to 
 Longer shards still cost seven whole reads. Reading the whole update only after a failed row check would lift that
 limit, but lets workers cause downloads; it was not built.
 
+`init` and `plan` therefore cap default shards at that length, so that default shards always have previews. The stand-in's workers then train for
+about 13% of the window instead of 30%. With `--set shard_sequence_count=587`, `plan` prices whole reads: 14.9 GB per validator instead of 6.6.
+It refuses 1 Gbit/s validators, whose round would end after 65 s instead of 21. The launch's 10 Gbit/s lose 2 s, and need 142 storage machines instead of 140.
+
 ## Waves
 
 | | One wave | Waves |
