@@ -33,3 +33,7 @@ with either 1 or 16. Occasional cheats earned 0.59-0.98 and 0.62-0.98 per traine
 **What no order can mend.** When all keys start at once, each needs six replays, and the last waits 168 rounds (`plan`: at least 151;
 0.2.0 gave 82, with validators that never rest). With 15% colluders that are replaced in every round, 3.6 first audits passed per round instead of 6.
 With 40 MB updates, `init` shortens shards to keep previews; five replays then fit, and the calculated waits are 8, 20 and 61 rounds.
+
+**Idle time cannot shorten it (calculated).** With [shards of 30% of the window](commit-window-use.md#sizing-the-default-shard), a replay
+takes about 136 s. A third would leave 24 s of the allowed 432 s for scoring. Giving further replays to whoever is idle would favor colluders, which
+answer without work. Only shorter shards or more validators help.

@@ -39,3 +39,28 @@ on three cores (93f4bf7):
 
 Replays nearly doubled the time to the last commit, against an allowance of 1.4. No key was late in this run, or in one with
 60 keys and 12 validators. A replay cost at least 0.56 of a key's work, so the allowance now grows by 0.6 for each replay per key.
+
+## Sizing the default shard
+
+`init` gave the steps 35% of the window, and ignored the preconditioner's public sequences. One run [missed 8 of 24
+commits](version-3-measurements.md). CPU time per sequence, relative to the gradient that `init` times, in one run each:
+
+| Model | Gradient, s | Setup | Steps | File |
+|---|---|---|---|---|
+| Stand-in | 0.091 | 1.46 | 1.05 | 0.99 |
+| `pythia-14m` | 0.152 | 1.28 | 1.10 | 1.13 |
+| SmolLM2-135M | 2.25 | 1.33 | 1.06 | 1.08 |
+
+The setup and the steps now get 30% together. A worker has 92% of the window; with its reserve, it needs a calculated 71% for the
+stand-in instead of 85%, and 62% for SmolLM2 instead of 93%. The price is a fifth fewer rows, and 40 instead of 64 for SmolLM2. The live run
+was not repeated.
+
+## Arriving late
+
+A worker that joined late ran the setup and 8 sequences whatever the time, and committed late. It now skips such a round.
+
+| Source of the estimate | Outcome |
+|---|---|
+| The previous round | A worker that has just joined has none. |
+| The known answer | Absent under open training, and one slow start would make it skip every round. |
+| **One gradient pass, only after arriving later than the draw** | Chosen. It keeps no state, and costs a punctual worker nothing. |

@@ -23,3 +23,18 @@ valid shard proof. In round 3 of the 207 s run it earned 18% of the workers' rew
 does lower the loss, and the scorer cannot tell it from honest work. Those variants are now the
 behavior `replay-disguised`, which the demo does not run. The weakness remains, and the demo's
 documentation says so.
+
+## A regression in version 3
+
+The benchmark's commit window gained [an allowance for replays](commit-window-use.md#late-commits-in-the-benchmark). The demo
+replays in the reveal window, so its workers were idle for most of that time. Such runs no longer get the allowance. Two cores, one run each:
+
+| Code | Other load on these cores | Commit window | Wall time | CPU time |
+|---|---|---|---|---|
+| 93f4bf7 | some | 32 s | 317 s | 340 s |
+| 9ed0330 | some | 89 s | 503 s | 393 s |
+| Without the allowance | some | 40 s | 333 s | 376 s |
+| The same, with later changes | none | 36 s | 289 s | |
+
+Beside other load, some replays missed their round, and the backdoor got a pending reward. I took that for a second regression, but
+validators used the same CPU time as in 0.2.0, and on idle cores all replays finished.

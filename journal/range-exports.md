@@ -12,3 +12,6 @@ and paid. So could rounds 1-10, followed by the documented `settle --paid-throug
 
 An identical range stays repeatable, since it gives the same bytes and root. The record does not cover exports
 from another machine or account, over plain HTTP, or by earlier releases. Only `settle` is safe against those.
+
+The guide's first command was `settle --paid-through-round 0`, so an operator who had paid ranges with an earlier release and copied
+it paid twice. It now asks for the round, and says to pay no further ranges.

@@ -27,7 +27,10 @@ Each check ran once, on 32 cores with a load average of 60 to 200.
   with the code showed it. The changelog also asked for the raise of `evaluation_budget` that the command already makes.
 - [One round with slow steps made the next commit late](commit-window-use.md#a-ratio-below-1-predicts-nothing).
 
-## Not changed
+A worker that joined late in a commit window [committed late](commit-window-use.md#arriving-late).
 
-A worker that joins late in a commit window trains although its setup cannot finish in time, and logs `commit_late`.
-It knows the setup's duration only after a round.
+## Two cores
+
+In a fresh clone of 9ed0330 under `taskset`, while the machine's other cores had other work, `scripts/test` passed: 1,908 tests in 47 minutes,
+with 70 CPU minutes. The three fault scenarios use a fifth of those, and no other file over 7%. The longest test was the
+[demo's](demo-size.md#a-regression-in-version-3), with 436 s.
