@@ -49,3 +49,37 @@ blobs, about 30 GB per machine. If the kernel wrote all unsynced bytes during th
 
 A pool of 40 workers with 0.08 MB updates and no network delay was far outside, mostly overestimated. The plan has no term for the
 network's delay or for idle storage nodes.
+
+On release 0.3.0's final runs, ten figures held for 40 MB and seven for the storm. A faster build then met only six on one round of `tenth-storm.toml`.
+
+| Figure | Storm | Faster tenth | Change | That tenth afterwards |
+|---|---|---|---|---|
+| Deadline to model | -44% | +54% | A term per worker. With previews, only working validators sum, and 18 transfers follow instead of 10. | +3% |
+| Validator memory | -50% | +5% | The growth is fixed, below. | +5% |
+| Storage memory | -50% | +72% | Less per worker, and a term per validator; I guess that it is their connections. | +5% |
+| Coordinator cores | +61% | +32% | Half the cost per reveal, and a term per storage process | +6% |
+| Storage cores | | +39% | `NETWORK_CPU_FACTOR` 1.9 instead of 2.2 | +20% |
+| Validator cores | | +55% | None in `plan`. The comparison gave it the slowest machine's evaluation time, and now gives a mean one's. | +27% |
+
+The last column is a fit, not a test.
+
+**Validators' memory.** `benchmarks.validator_burst --rank 56 --seeds 0 1 2` reproduced the growth: 1.71, 2.87 and 2.87 GB. The step is exactly one round's reservation,
+which the heap kept and did not reuse. In its own mapping, the three rounds take 1.72, 1.74 and 1.76 GB.
+
+## Thousands of storage processes
+
+Each process is a node of the log. The launch's machines are bound by their disks and keep ten cores busy, so `plan` now prints ten processes
+per machine: 1,400 nodes instead of 2,240.
+
+| Nodes in `coordinator_load`, with 200 workers, all on 4 cores | Loops of three coordinators | Sealed, s |
+|---|---|---|
+| 560, two runs | 30-37% | 0.09, 0.18 |
+| 1,120 | 42-56% | 0.24 |
+| 2,240 | No round in 400 s: homes timed out, and coordinators briefly lost their quorum | |
+
+The last run overloaded its cores, so it proves neither failure nor success. A node costs the coordinators about 1.5 ms per second, mostly for two heartbeats and up to four keepalives (not profiled apart).
+`plan` therefore asks for five coordinators above 666 nodes, and refuses more than 1,500. One stream per host would lift that limit; it was not built.
+
+The rest holds at 140 hosts of 16 nodes. All 747 copysets span three hosts and both sites, and take 20 ms to derive. The status names only down nodes, the list of nodes has 249 kB,
+and one pass of the four scans of their health takes 1.2 ms. A validator warms 747 connections and keeps further ones, so it now raises its limit of 1,024 open files.
+Left alone: a starting node notifies every other one, and the relay tree has 11 levels and ignores hosts.

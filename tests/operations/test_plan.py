@@ -27,6 +27,7 @@ def plan_simulated_pool(pool, worker_count):
 def test_default_deployment_meets_the_limits_of_risk_and_vesting(update_mb, has_previews):
     plan = invoke_json("plan", "--update-mb", update_mb)
     assert plan["has_previews"] == has_previews
+    assert plan["roles"]["coordinator"]["machine_count"] == (5 if has_previews else 3)
     assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
     assert plan["newcomer_vesting_rounds"] <= 30
     assert 2 * plan["evaluations_per_validator"] <= plan["busy_s_per_validator"] <= 0.8 * 540
@@ -56,7 +57,7 @@ def test_impossible_deployment_is_refused(options, message):
 @pytest.mark.parametrize(
     ("name", "value"),
     [
-        ("--storage-mbit", 1000),
+        ("--storage-mbit", 1500),
         ("--storage-cores", 2),
         ("--storage-disk-mb-s", 200),
         ("--storage-disk-tb", 1),

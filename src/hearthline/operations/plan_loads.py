@@ -258,10 +258,11 @@ def plan_coordinators(
     reveal_rate = count * deployment.peak_share_per_s
     round_size = count * rates.COORDINATOR_DISK_BYTES_PER_UPDATE
     busy_cores = reveal_rate * rates.COORDINATOR_CPU_S_PER_REVEAL
-    busy_cores += storage_process_count * rates.COORDINATOR_CORES_PER_STORAGE_PROCESS
+    stream_cores = storage_process_count * rates.COORDINATOR_CORES_PER_STORAGE_PROCESS
+    machine_count = 3 if stream_cores <= 1 else 5  # half of each loop of two survivors
     return RolePlan(
-        machine_count=3,
-        peak_core_count=rates.COORDINATOR_IDLE_CORES + busy_cores,
+        machine_count=machine_count,
+        peak_core_count=rates.COORDINATOR_IDLE_CORES + busy_cores + stream_cores / machine_count,
         memory_bytes=rates.COORDINATOR_MEMORY + count * rates.COORDINATOR_MEMORY_PER_WORKER,
         disk_bytes=round_size,
         disk_bytes_per_day=round(round_size * rounds_per_day),

@@ -10,8 +10,8 @@ PREVIEW_CPU_S_PER_BYTE = 1.5e-9  # of the update
 VALIDATOR_CPU_S_PER_BYTE = 8e-9  # of the update
 
 # benchmarks.coordinator_load with --storage-nodes; each process is a node of the log
-COORDINATOR_CORES_PER_STORAGE_PROCESS = 0.0005  # of each of three, for heartbeats and streams
-MAX_STORAGE_PROCESS_COUNT = 2240
+COORDINATOR_CORES_PER_STORAGE_PROCESS = 0.0015  # of all together, for heartbeats and streams
+MAX_STORAGE_PROCESS_COUNT = 1500  # they take over half of each loop of four coordinators
 
 # benchmarks.large_model
 WORKER_MEMORY_PER_PARAMETER = 8.3
