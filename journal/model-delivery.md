@@ -135,11 +135,18 @@ With 40 MB, 8 nodes at 1 Gbit/s and 16 keys on 32 idle cores; seconds from final
 
 **The harness.** In a local `bench` round, all 100 keys had the mean long before finality, and the last still needed 0.9 s after it.
 Each key kept its 8.8 MB until the next opening, so none reused the pages of another. A key now frees its model once it has checked
-the digest. That cannot explain the full-size run's last round, which had no next opening; I never reproduced its 5.3 s.
+the digest. That cannot explain the full-size run's last round, which had no next opening; I did not reproduce its 5.3 s locally.
 The report's `delivery` now names the slowest keys, homes and machines.
 
 In one round of `tenth-storm.toml` on real machines, with the crash, the log was final at 2.67 s, the probes had the model at 2.97 and
 the last of 2,000 keys at 3.13. None downloaded it.
+
+In one full-size round (d2ed051), the mean was logged at 4.84 s and the round final at 5.75. The median home had the mean at 5.14, and the first
+result arrived at 6.18. The probes had the model by 6.38, and 99% of the keys by 6.98, but the last at 11.83. I had suspected slow homes, the relay and
+downloads of the model, all wrongly. Only 10 keys needed over 8 s. They were on five machines, at homes that served their other keys promptly, and
+each was still reading its mean. That suggests packet loss when 100 homes send to one machine, and TCP's doubling retransmission timeout; no
+counter confirms it. A silent body timed out only after 6.5 s, and now does after 1.5 s, plus 0.1 s per MB received. At 1 s, most keys of the slowest
+machine might have started again. That change has a test, but no measurement.
 
 | Not kept, or not built | Why |
 |---|---|

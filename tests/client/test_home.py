@@ -158,3 +158,24 @@ async def test_repeated_long_poll_does_not_wait_again(stack, monkeypatch):
     nodes = [StorageNode(str(index), f"http://127.0.0.1:{port}") for index in range(8)]
     assert await (await create_home(stack, nodes)).wait_for_mean(1) == b"mean"
     assert waits_ms[-1] == 0
+
+
+async def test_stalled_body_is_requested_again_without_the_wait_of_its_long_poll(
+    stack, monkeypatch
+):
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.2)
+    delays_s = [600]
+
+    async def stall_first_body(request):
+        await (response := web.StreamResponse()).prepare(request)
+        await response.write(b"me")
+        await asyncio.sleep(delays_s.pop() if delays_s else 0)
+        await response.write(b"an")
+        return response
+
+    application = service.create_application("test")
+    application.router.add_get("/v1/means/1", stall_first_body)
+    port = await stack.enter_async_context(service.serve_application(application, "127.0.0.1:0"))
+    nodes = [StorageNode(str(index), f"http://127.0.0.1:{port}") for index in range(8)]
+    request = (await create_home(stack, nodes)).send_request("/v1/means/1", bytes, wait_ms=600_000)
+    assert await asyncio.wait_for(request, 30) == b"mean"

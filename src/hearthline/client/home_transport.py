@@ -25,7 +25,7 @@ from hearthline.timing import NODE_TIMEOUT_S, REPORT_INTERVAL_S
 ResultT = TypeVar("ResultT")
 
 _MAX_DOUBLING_COUNT = 4
-_BODY_TIMEOUT_FACTOR = 3  # a node sends a mean only while no voter or peer waits
+_STALL_S_PER_BYTE = 1e-7  # extends the timeout of a body, whose received bytes a retry discards
 _RACED_NODES_PER_SITE = 2  # one of them may be down
 
 _logger = logging.getLogger(__name__)
@@ -148,12 +148,31 @@ class HomeTransport:
             "GET" if body is None else "POST",
             node.url.rstrip("/") + path,
             data=body,
-            timeout=aiohttp.ClientTimeout(sock_read=wait_s + _BODY_TIMEOUT_FACTOR * timeout_s),
+            timeout=aiohttp.ClientTimeout(),
             read_bufsize=CHUNK_SIZE,
         )
         async with asyncio.timeout(wait_s + timeout_s) as scope, request as response:
+            if not response.ok:
+                return await read_response(response)
             scope.reschedule(None)
-            return await read_response(response)
+            return await _read_body(response.content, timeout_s)
+
+
+async def _read_body(reader: aiohttp.StreamReader, timeout_s: float) -> bytes:
+    """Raise `TimeoutError` if no byte arrives for `timeout_s`.
+
+    TCP doubles its retransmission timeout after each loss, so a new connection is then faster.
+    """
+    chunks = []
+    while not reader.at_eof():
+        size = reader.total_bytes
+        try:
+            async with asyncio.timeout(timeout_s + size * _STALL_S_PER_BYTE):
+                chunks.append((await reader.readchunk())[0])
+        except TimeoutError:
+            if reader.total_bytes == size:  # otherwise only this process was blocked
+                raise
+    return b"".join(chunks)
 
 
 def _is_fault_of_node(error: RefusedError) -> bool:
