@@ -14,7 +14,15 @@ One round of `tenth-storm` with the crash, on real machines (c8ffb95), had a p99
 24 ms on the body, 6 on the file, 0 in the queue, 147 on copies and **1,434 in the log**. I had suspected saturated storage
 loops; the busiest was at 37% over 5 s. Of 192 new connections, 76 were progress probes, 44 for means, 38 for reveals,
 20 for reads and 6 for copies. An upload that is too late to move now sends its first probe after two intervals
-instead of one. That gain was not measured.
+instead of one. That gain was not measured by itself.
+
+One full-size round with the crash (d2ed051) had a p99 of 2.1 s, again mostly in the log, and 2,277 new connections, half of them
+probes. **One node was involved in all three refusals, and held the seal until 3.6 s.** Among the traced reveals, every other node had
+its copies by 0.8 s; this one needed until 3.4. Its machine was 96% busy while the pool's processes used 1.3 of 4 cores, so
+the tunnels or the hypervisor took the rest. Its loop got a quarter of a core, and it had been slow for 17 s.
+
+Not built: redirecting by the age of a node's oldest uncopied reveal, instead of by its configured rate. That might have moved most of
+this node's last reveals. But a paused peer ages copies too, and in a small pool the redirect would often lead to that peer.
 
 ## What the senders' links allow
 
