@@ -40,6 +40,7 @@ Only the last open sum gets the shorter timeout. Splitting the last four would a
 
 A validator now also adds each input as it arrives. For 35 updates, 1.3 s of arithmetic followed the last download, and now 0.03 s do.
 Blocks that fit the cache cut the whole from 1.27-1.35 s to 0.92-0.94, and encoding from int32 takes 0.05 s instead of 0.08.
+In alternating runs of `validator_burst` on three seeds, the sum was uploaded at 15.7, 10.6 and 16.9 s, against 17.2, 10.7 and 18.7.
 
 | Not built | Why |
 |---|---|

@@ -6,8 +6,8 @@ STORAGE_CPU_S_PER_WRITTEN_BYTE = 2.6e-9  # receiving, checking, syncing and forw
 STORAGE_CPU_S_PER_READ_BYTE = 0.86e-9
 PREVIEW_CPU_S_PER_BYTE = 1.5e-9  # of the update
 
-# benchmarks.arrival_cost; without the model pass, which `evaluation_time_ms` describes
-VALIDATOR_CPU_S_PER_BYTE = 8e-9  # of the update
+# benchmarks.validator_burst; without the model pass, which `evaluation_time_ms` describes
+VALIDATOR_CPU_S_PER_BYTE = 6.8e-9  # of the update
 
 # benchmarks.coordinator_load with --storage-nodes; each process is a node of the log
 COORDINATOR_CORES_PER_STORAGE_PROCESS = 0.0015  # of all together, for heartbeats and streams
@@ -27,10 +27,10 @@ MODEL_PROCESS_MEMORY = 650_000_000
 VALIDATOR_MEMORY_PER_UPDATE_BYTE = 70  # beyond its buffers
 STORAGE_PROCESS_MEMORY = 130_000_000
 STORAGE_MEMORY_PER_WORKER = 800_000
-STORAGE_MEMORY_PER_VALIDATOR = 1_200_000  # in each process, for its connections
+STORAGE_MEMORY_PER_VALIDATOR = 600_000  # in each process, for its connections
 COORDINATOR_MEMORY = 200_000_000  # here and below, with its etcd member
 COORDINATOR_MEMORY_PER_WORKER = 40_000
 COORDINATOR_IDLE_CORES = 0.35
-COORDINATOR_CPU_S_PER_REVEAL = 0.0007
+COORDINATOR_CPU_S_PER_REVEAL = 0.00035
 COORDINATOR_BYTES_PER_REVEAL = 32_000  # those of a whole round, so an upper bound
 COORDINATOR_DISK_BYTES_PER_UPDATE = 2200  # in coordinator.db, after a run with --work-directory
