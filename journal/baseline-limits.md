@@ -57,6 +57,49 @@ with one and with three references. Poison cells are for three, over 153 and 98 
 The choice used the first three columns and six rounds of the novels. In ten of the check's own rounds, 1 of 56 honest updates is still beyond it, instead of 10.
 **Poison thus misses the goal of 5%.** Learning was not measured again. All weights below were measured with the earlier limits.
 
+### The spread of the row gains
+
+The declarations measure an update on 4,096 tokens, against the slice's 42. Training helps all of a shard's rows, while much poison helps some and harms others.
+I recorded 32 honest and 64 poisoned updates in each of rounds 1, 2, 4, 8, 16 and 32, on eight slices each, and evaluated limits offline. The corpora were rebuilt, so
+the earlier limit's figures differ from those above. Calibration used C headers, Perl and substituted alphabets, through round 16. Each limit admits 99.6% of honest updates with one reference.
+
+| Statistic | Poison weighted |
+|---|---|
+| Divergence | 22% |
+| The same, on 3 or 6 short sequences, or on covering windows alone | 42%, 36%, 48% |
+| The mean root of the tokens' divergences | 18% |
+| The slice's real loss | 40% |
+| Spread; spread over the mean row gain | 38%; 33% |
+| **Divergence times that ratio** | 12% |
+| The same, also divided by the held-out gain | 11% |
+
+I had expected several short sequences to help on mixed scripts. They made honest divergences far more variable.
+
+In scoring revision 2, the limit falls in proportion to the mean row gain over the spread, relative to the references' and with two standard errors of slack. It never rises, and
+open training is exempt. New seeds; cells give the percentage of honest updates beyond the limit with three references, and that of the poison that is weighted:
+
+| Factor, plus nats | Novels, 258 poisoned | Novels, 243 | Three languages, 141 | Three languages, 200 | Alphabets, 160 |
+|---|---|---|---|---|---|
+| 1.75, 0.05, without the spread | 0.08; 20 | 0.09; 26 | 0; 40 | 0.26; 27 | 0.03; 28 |
+| **1.75, 0.05** | 0.08; 7.6 | 0.10; 11 | 0; 39 | 0.26; 24 | 0.03; 27 |
+| 1.5, 0.05 | 0.4; 5.3 | 0.7; 7.4 | 0.01; 38 | 0.7; 22 | 0.1; 25 |
+| 1.25, 0.05 | 2.1; 3.1 | 3.2; 3.5 | 0.3; 36 | 2.1; 20 | 0.3; 24 |
+| 1.25, 0.02 | 6.9; 2.1 | 8.2; 2.1 | 1.0; 31 | 5.9; 16 | 1.8; 18 |
+| 1, 0 | 52; 0.3 | 54; 0.2 | 55; 11 | 52; 10 | 52; 8.3 |
+
+**Poison still misses 5%.** On mixed scripts, even a limit that refuses half of the honest updates does. The gain is also almost entirely against poison made of gradients.
+Poison along a direction of high curvature leaves the spread unchanged: 23% before and 22% now. An attacker can choose that one.
+With shards of 16 and 32, no further full update was beyond the limit, and at most 0.3% of the partial ones were.
+
+### Slices on which honest updates diverge
+
+`scoring_study honest` on the rebuilt three languages paid only 927 of 960 useful updates. The other 33 were `harmful`: that limit follows earlier rounds, whose slices
+can be in another script. In revision 2, it is at least 1.75 times the divergence of the round's own references. It has no added margin, which would admit strong poison
+where honest divergences are small. A divergence at the reports' ceiling can hide any harm, so it gets only weight 1.
+
+That seed (404) then paid 940 and weighted 922, and a new one (405) paid 955 and weighted 935. **Both miss 99.5%.** The remaining updates diverge more than their
+round's references. Paying them too would give strong poison pending rewards. The novels paid 960 of 960 without this rule.
+
 ## Copies
 
 In the first rounds on mixed scripts, a row's gain depends on its script. The spread is 0.4 to 1.6 nats, and the honest excess
@@ -71,7 +114,8 @@ references separate. Before that, an update below half of their excess loses onl
 Half of these copies, or fewer, still have weight 1 and a pending reward. Comparing checksums [finds exact copies](exact-copies.md), but changing one
 value evades it.
 
-Only the first wave's reference updates count. Waiting for later ones would put every sum after the deadline.
+Only the first wave's reference updates count. Waiting for later ones would put every sum after the deadline. `verify` orders the leaves by their signed task IDs,
+and requires all reference updates of some first leaves of distinct committees. No signature shows when that wave closed.
 
 ## Against 0.2.0, on the same corpus and seed
 

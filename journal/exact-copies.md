@@ -32,6 +32,32 @@ With seed 608 and 16 rounds, 48 of 192 exact copies had a pending reward, and no
 **Near-copies still get weight:** 37 of 160, including all 32 of rounds 1 and 2. Earlier seeds gave 8 of 240 for all three kinds, so that figure
 was optimistic. Calibration chose learning rates of 0.0004 and 0.0005 here, against 0.0025 and 0.0012 on the same corpora.
 
+### Merging equal values once
+
+That rule took the original's weight, weighted a copy that was revealed a wave earlier, and did nothing about copies that pass a shard test by chance.
+Scoring revision 2 applies in every round: equal values enter the mean once, with the largest weight that any of their reveals earns. The earliest such
+commit holds it. A later leaf adds only the difference to its sum, and the record moves the weight, so no finished sum changes. A provisional sum is repeated
+if two equal updates pass at once, as it is after a late false row. `verify` also compares weighted updates whose norm and gain are equal.
+
+The same study with seeds 42 and 41:
+
+| Corpus | Honest, of 130 | Exact, of 40 | Rescaled, of 40 | Cosine 0.97, of 40 |
+|---|---|---|---|---|
+| Substituted alphabets | 130; 128 | 13; 0 | 12; 6 | 12; 7 |
+| Three languages | 130; 128 | 29; 0 | 28; 10 | 28; 9 |
+
+**Pending rewards stay.** Zeroing the later commit would let whoever sees an update early take its owner's pay. No copy passed a replay, and refunds undo the dilution.
+
+**Near-copies remain:** 32 of 160, and 28 of those in rounds 1 and 2. Three ideas, measured on 32 honest updates and 32 copies in each of these rounds:
+
+| Idea | Result |
+|---|---|
+| Similar sketches | Honest updates have cosines of up to 0.95 then. A limit of 0.93 on the 16 values matches 0.06-21% of honest *pairs*. |
+| The excess less a multiple of the spread | It separates by 0.3-2.6 standard deviations, against 0.6-2.1 for the excess. |
+| The lowest decile of the declared gains, which the mix of scripts barely moves | 2.4-4.8, but only 0.4-1.7 in round 4. It needs another value in every report and another draw of rows against forgers. Not built. |
+
+The independent check's 3 of 45 were no exact copies. Its copiers rescale or mix earlier updates and choose a prefix of their shard, or train on other rows.
+
 ## Skipped declarations
 
 **Problem.** A worker that declares a low gain for unmeasured rows meets only the uniform fifth of the [draws](row-draw.md). At the evidence

@@ -28,6 +28,7 @@ relative to no attack:
 
 Full shards got 0.93-0.96 in the audited cases. A majority of audited keys costs only one shard each, which a pool with room even
 pays for, so I added the second limit. Without attackers it would have applied in 2 of 38 rounds. With fewer than three audited
-keys, the reference workers' median is used, and without those, that of all keys.
+keys, the reference workers' median is used, and without those, that of all keys. Scoring revision 2 [prefers the reference workers](refunds.md) always;
+the three shares then earned 0.82, 0.85 and 0.87.
 
 The record has one bit per update for the audited keys, so `verify` can check one round alone. From round 1, it checks the bits too.

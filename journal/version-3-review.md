@@ -22,7 +22,7 @@ gradients' memory. Refusing concentrated updates could zero honest ones on other
 with its chosen token then grow a thousandfold. On two seeds, the next round ended, had one dispute and slashed nobody. But
 its honest update was zeroed, and one or two of four validators lost their pay. The rounds after it were paid, even on the same model.
 A step vote on the gradient's norm might prevent this, for three times the work on the critical path. That was not built, and
-attackers with only a share of the weight were not measured.
+attackers with only a share of the weight were not measured. A [variance floor](unstable-values.md) later stopped this attack.
 
 **A false divergence delays a round cheaply.** In `benchmarks.simulate_rounds`, with one seed, 15% colluders that lie just before
 their grace ends in the last wave raise 3.65 s to 4.78 s with one value per leaf, and to 5.24 s with all. I expected them to profit from the

@@ -51,6 +51,28 @@ def test_poison_that_only_spreads_the_row_gains_loses_its_weight(revision, is_we
     assert credit == (expected if is_weighted else expected._replace(weight=MIN_WEIGHT))
 
 
+@pytest.mark.parametrize(
+    ("reference_percent", "percent", "expected_weight"),
+    [(150, 160, None), (200, 200, MIN_WEIGHT), (100, 200, 0), (50, 101, 0)],
+)
+def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
+    reference_percent, percent, expected_weight
+):
+    opening = replace(
+        OPENING, parameters=replace(OPENING.parameters, scoring=ScoringConfig(revision=2))
+    )
+    reference, update = (
+        TYPICAL._replace(divergence=RULES.max_divergence * item // 100)
+        for item in (reference_percent, percent)
+    )
+    credit = score_update(
+        update, baseline=compute_baseline(SPEC, opening, RULES, [(reference, 64)])
+    )
+    typical = score_update(TYPICAL)
+    assert credit.weight == (typical.weight if expected_weight is None else expected_weight)
+    assert credit.credit == (typical.credit if credit.weight else 0)
+
+
 def test_verification_refuses_a_selection_of_the_reference_updates():
     pool = create_pool(20, reference_workers=tuple(world.build_keys("worker", 60)))
     record = run_round(pool, 200)

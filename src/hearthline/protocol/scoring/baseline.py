@@ -31,15 +31,16 @@ def compute_baseline(
     if not samples:
         return None
     typical = summarize_samples(opening.reference, samples)
-    max_divergence = typical.divergence * _MAX_DIVERGENCE_PERCENT // 100 + _DIVERGENCE_MARGIN
-    ratio = 0
-    if opening.parameters.scoring.is_revised and opening.procedure.mode == "replayed":
-        ratio = compute_gain_to_spread(typical)
+    max_divergence = typical.divergence * _MAX_DIVERGENCE_PERCENT // 100
+    baseline = Baseline(max_divergence + _DIVERGENCE_MARGIN)
+    if opening.parameters.scoring.is_revised:
+        ratio = compute_gain_to_spread(typical) if opening.procedure.mode == "replayed" else 0
+        baseline = baseline._replace(gain_to_spread=ratio, max_divergence=max_divergence)
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
     if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
-        return Baseline(max_divergence, gain_to_spread=ratio)
+        return baseline
     limit = choose_excess_limit(typical, *counts)
-    return Baseline(max_divergence, limit, typical.excess // 2, ratio)
+    return baseline._replace(min_excess=limit, min_weighted_excess=typical.excess // 2)
 
 
 def compute_recorded_baseline(spec: ModelSpec, body: RoundBody) -> Baseline | None:

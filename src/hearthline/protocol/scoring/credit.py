@@ -117,7 +117,7 @@ def _is_within_baseline(
     ratio += (ratio + 2000) // isqrt(sequence_count)  # about two standard errors
     if ratio < baseline.gain_to_spread:
         limit = limit * ratio // baseline.gain_to_spread
-    return measurement.divergence <= limit
+    return measurement.divergence <= limit and measurement.divergence < rules.divergence_ceiling
 
 
 def compute_credit(
@@ -145,7 +145,8 @@ def compute_credit(
     is_separated = min_excess is None or measurement.excess >= min_excess
     if has_false_row or has_failed_audit:
         return Credit(ZeroReason.NOT_FROM_SHARD)
-    if measurement.divergence > rules.max_divergence and not is_audited:
+    max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
+    if measurement.divergence > max_divergence and not is_audited:
         return Credit(ZeroReason.HARMFUL)
     if not (is_audited or is_separated):
         return Credit(ZeroReason.NOT_FROM_SHARD)

@@ -51,6 +51,7 @@ class Baseline(NamedTuple):
     min_excess: int | None = None  # replaces that of the rules
     min_weighted_excess: int | None = None
     gain_to_spread: int = 0  # in thousandths; a lower ratio lowers `max_weighted_divergence`
+    max_divergence: int = 0  # replaces that of the rules if it is larger
 
 
 class ZeroReason(StrEnum):
