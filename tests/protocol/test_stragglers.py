@@ -5,8 +5,10 @@ import math
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
+from hearthline.protocol.committees.entries import AddAssignees
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.records import Phase
+from hearthline.scheduler import Scheduler
 from tests.support.committees import finish_round, predict_draws, run_until
 from tests.support.simulation import build_parameters, create_pool, open_machine
 
@@ -78,3 +80,20 @@ def test_last_sums_of_a_large_pool_have_several_assignees():
     merge = pool.machine.committees.merge
     finish_round(pool)
     assert {task.draw_count for task in merge.levels[0]} == {3}
+
+
+def test_sums_of_the_last_seconds_get_further_assignees_before_any_is_late():
+    pool = create_pool(20, reveal_window_ms=60_000)
+    pool.start_round(WORKERS)
+    merge = pool.machine.committees.merge
+    finish_round(pool)
+    assert [task.draw_count for task in merge.levels[1]] == [2] * 3 + [3] * 3 + [4] * 3
+
+
+def test_few_leaf_sums_get_a_second_assignee_before_the_first_is_late():
+    pool = create_pool(40, jury_size=5)
+    pool.start_round(WORKERS[:2])
+    merge = pool.machine.committees.merge
+    run_until(pool, lambda: merge.levels[0])
+    task = merge.levels[0][0]
+    assert AddAssignees(1, task.task_id, 2) in Scheduler().plan_entries(pool.machine)

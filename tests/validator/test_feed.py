@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.protocol.arithmetic.tensors import encode_sum
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
@@ -77,6 +78,9 @@ class StubbedRound(ValidatorRound):
     async def fetch_blob(self, blob, is_relayed):
         return bytes(blob.size)
 
+    def get_pool_time_ms(self):
+        return 0
+
     async def warm_connections(self):
         pass
 
@@ -133,3 +137,24 @@ async def test_updates_share_passes_and_a_report_needs_no_full_pass(tmp_path):
 async def test_step_zero_needs_no_mean_and_measures_its_part_of_the_batch(tmp_path):
     task = tasks.StepTask(1, (0, 1), None, 0, part_index=1, part_count=2)
     assert await StubbedRound(tmp_path, [task]).collect_reports() == {1: [(4 + 5 + 6 + 7,)]}
+
+
+async def test_sum_that_is_repeated_during_its_upload_keeps_its_inputs(tmp_path):
+    blobs = [BlobRef("e" * 64, 0, (holder,)) for holder in ("slow", "new")]
+    first, repeated = (tasks.SumTask(1, (tasks.SumInput(b, 0, 2),), 0, 2, 0, 0) for b in blobs)
+    fetched = []
+
+    class RepeatingRound(StubbedRound):
+        async def fetch_blob(self, blob, is_relayed):
+            fetched.append(blob)
+            return encode_sum(np.array([1, 2**40]))
+
+        async def submit_upload(self, task, values):
+            if task is first:
+                self.process_event(repeated)
+                await asyncio.Event().wait()
+            self.reports[task.task_id] = values.tolist()
+            self.is_final.set()
+
+    assert await RepeatingRound(tmp_path, [first]).collect_reports() == {1: [1, 2**40]}
+    assert fetched == blobs[:1]

@@ -20,6 +20,7 @@ BACKUP_DIVISOR = 16  # a wave's budget of backups grows in this share of a full 
 MAX_BUSY_FACTOR = 8  # times a sum's work, for which answers to other tasks excuse its assignee
 SPARE_BACKUP_COUNT = 2  # so that one backup may be absent too
 TOLERATED_FAILURE_COUNT = 2  # assignees that a leaf of the last waves can lose without a new draw
+FEW_SUMS_DIVISOR = 8  # up to this share of the validators in number, repeated leaf sums cost little
 
 
 def _compute_idle_ms(task: OpenTask, validator: int) -> int:
@@ -74,6 +75,21 @@ def count_sum_assignees(task: Sum) -> int:
         return 0
     count = 1 if _is_link_bound(task) else task.draw_count + 2
     return min(count, task.registry.parameters.committee_size)
+
+
+def count_standby_assignees(task: Sum) -> int:
+    """Return the draws with which a sum of the last waves survives an assignee's failure.
+
+    A replacement is drawn only after a timeout, and for a range it must then read every input.
+    """
+    if _is_link_bound(task):
+        return 0
+    if not task.holders:
+        required_count = 1 + TOLERATED_FAILURE_COUNT
+    else:
+        required_count = 1 + (FEW_SUMS_DIVISOR * task.cohort.open_count <= len(task.registry.keys))
+    count = required_count - sum(map(task.assigner.is_reliable, task.awaited))
+    return max(0, min(count, task.registry.parameters.committee_size - task.draw_count))
 
 
 def _is_link_bound(task: OpenTask) -> bool:

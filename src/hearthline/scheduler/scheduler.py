@@ -110,6 +110,8 @@ class _RoundScheduler:
                 count = hedging.count_sum_assignees(task)
                 if count and task.is_splittable and task.entry is None:
                     return ReissueTask(self._number, task.task_id)
+                if self._registry.clock_ms >= self._last_wave_ms:
+                    count = count or hedging.count_standby_assignees(task)
         if not count or task.draw_count == len(self._registry.keys):
             return None
         return AddAssignees(self._number, task.task_id, task.draw_count + count)

@@ -190,6 +190,7 @@ class ValidatorRound:
         self._record_stage(task_id, "received")
         try:
             await self.answer_task(task)
+            self._sums.release_inputs(task_id)  # until now, the task could be repeated
             self._record_stage(task_id, "logged")
         except asyncio.CancelledError:
             self._record_stage(task_id, "cancelled")

@@ -75,7 +75,6 @@ class SumComputer:
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             arrived = [(fetch.result(), weight) for fetch, weight in terms if fetch in done]
             await asyncio.to_thread(total.add_terms, arrived)
-        self.release_inputs(task.task_id)
         return total.compute_values()
 
     async def _fetch_input(self, item: SumInput) -> SumValues:
