@@ -4,16 +4,18 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
-from hearthline.protocol.committees.entries import EstimateWeights
+from hearthline.protocol.committees.entries import EstimateWeights, SumEntry
 from tests.support.committees import finish_round, list_entries, run_until
 from tests.support.simulation import build_parameters
 
 WORKERS = world.build_keys("worker", 200)
 
 
-def start_round(late_count, contents=None):
+def start_round(late_count, contents=None, **overrides):
     """Return a pool in which `late_count` validators have stopped 2 s before the deadline."""
-    parameters = build_parameters(min_preview_update_size=1, reveal_window_ms=30_000, grace_ms=5000)
+    parameters = build_parameters(
+        min_preview_update_size=1, reveal_window_ms=30_000, grace_ms=5000, **overrides
+    )
     training = replace(parameters.training, shard_sequence_count=16)
     pool = SimulatedPool(20, replace(parameters, training=training))
     pool.start_round(WORKERS, contents)
@@ -58,3 +60,12 @@ def test_model_is_exact_with_an_estimate_in_every_batch():
         pool.propose_entry(EstimateWeights(1))
         pool.run_batch()
     assert finish_round(pool).header.step
+
+
+def test_last_sum_is_split_soon_after_its_peers_although_its_declared_work_is_longer():
+    pool = start_round(0, validator_bytes_per_s=1_000_000)
+    key = pool.validator_keys[0]
+    pool.is_entry_lost = lambda entry: isinstance(entry, SumEntry) and entry.message.key == key
+    times_ms = finish_round(pool).diagnostics.timeline_ms
+    timeout_ms = pool.machine.parameters.task_timeout_ms
+    assert timeout_ms - 500 < times_ms["leaves_summed"] - times_ms["scored"] < 2 * timeout_ms

@@ -113,6 +113,8 @@ def _compute_late_ms(task: Sum) -> int:
         timeout_ms += parameters.hedge_delay_ms + min(timeout_ms, parameters.task_timeout_ms) // 4
         timeout_ms += hedge_count * work_ms  # unlike its peers, a replacement prefetched nothing
     if _is_link_bound(task):  # an assignee's link was busy until its last answer
+        if task.is_splittable and cohort.open_count == 1 and cohort.latencies_ms:
+            work_ms = min(work_ms, max(cohort.latencies_ms[-1], parameters.task_timeout_ms))
         busy_ms = max(registry.statistics[v].last_answer_ms or 0 for v in task.awaited) - start_ms
         timeout_ms = max(timeout_ms, min(max(0, busy_ms), MAX_BUSY_FACTOR * work_ms) + work_ms)
     return start_ms + timeout_ms
