@@ -121,6 +121,7 @@ class Client:
             return
         if fault := get_deadline_fault(self._options, number):
             observer.recorder.append_event(kind="fault", round_number=number, fault=fault._asdict())
+        self._tasks.create_task(observer.wait_for_mean(number))
         trainer = await self._submit_updates(opening)
         await observer.wait_for_phase(number, "final")
         body, accepted_values, batches = await self._fetch_round(number)

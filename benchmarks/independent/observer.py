@@ -92,6 +92,15 @@ class Observer:
                 return
             await asyncio.sleep(1)
 
+    async def wait_for_mean(self, round_number):
+        """Long-poll random storage nodes until one sends the packed mean, or has none."""
+        path = f"/v1/means/{round_number}?wait_ms=3000&may_pack=true"
+        while True:
+            url = random.choice(self.storage_urls)
+            if (await self.recorder.send_request(url, path, timeout_s=30))["status"] in (200, 404):
+                return
+            await asyncio.sleep(1)
+
     async def poll_records(self, url, keys):
         while True:
             number = max(1, self.status["round_number"] - random.choice([0, 1, 1, 2, 5]))

@@ -1,6 +1,6 @@
 """Checks pay against what each simulated worker really did, and gains against PEFT."""
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, namedtuple
 
 import numpy as np
 import peft
@@ -12,7 +12,10 @@ from benchmarks.independent.behaviors import BEHAVIORS, COPY, HONEST, MIXED, NOI
 
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
 PARTIAL_PAY_FACTOR = 0.9
-DIVERGENCE_INDEX, EXCESS_INDEX = 2, 3  # in a measurement
+BASELINE_DIVERGENCE_FACTOR = 1.75
+BASELINE_DIVERGENCE_MARGIN = 0.05e9
+
+Measurement = namedtuple("Measurement", "norm gain divergence excess spread")
 
 
 def check_pay(history):
@@ -116,14 +119,25 @@ def check_gains(history):
             )
 
 
-def may_have_least_weight(update, references):
-    """Return whether `update` is worse than a reference update in divergence or shard excess."""
-    measurement = update["measurement"]
-    return any(
-        measurement[DIVERGENCE_INDEX] > item["measurement"][DIVERGENCE_INDEX]
-        or measurement[EXCESS_INDEX] < item["measurement"][EXCESS_INDEX]
-        for item in references
-    )
+def may_have_least_weight(update, reference, rules):
+    """Return whether `update` is outside the limits of a baseline that only `reference` sets."""
+    actual, baseline = (Measurement(*item["measurement"]) for item in (update, reference))
+    ratios = [max(1, item.gain + item.excess) / max(1, item.spread) for item in (actual, baseline)]
+    limit = BASELINE_DIVERGENCE_FACTOR * baseline.divergence + BASELINE_DIVERGENCE_MARGIN
+    limit = min(limit * min(1, ratios[0] / ratios[1]), 2 * rules["max_divergence"])
+    has_low_excess = rules["min_excess"] is None and actual.excess < baseline.excess
+    return actual.divergence >= limit or has_low_excess
+
+
+def check_duplicates(history):
+    for number, record in history.records.items():
+        weights = defaultdict(list)
+        for update in (item for item in record["body"]["updates"] if item["credit"]):
+            values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
+            weights[wire.compute_digest(values.tobytes())].append(update["weight"])
+        for group in weights.values():
+            is_merged_once = np.count_nonzero(group) == 1
+            history.check_promise("P6", is_merged_once, "credited values merge once", number, group)
 
 
 def check_credits(history):
@@ -131,6 +145,7 @@ def check_credits(history):
     for number, record in history.records.items():
         opening, updates = record["body"]["opening"], record["body"]["updates"]
         keys = opening["parameters"]["reference_workers"]
+        rules = record["body"]["challenge"]["rules"]
         references = [
             item for item in updates if item["commit"]["key"] in keys and item["measurement"]
         ]
@@ -138,7 +153,8 @@ def check_credits(history):
         weighted = [
             item
             for item in accepted
-            if item["weight"] > 1 or not may_have_least_weight(item, references)
+            if item["weight"] > 1
+            or not any(may_have_least_weight(item, other, rules) for other in references)
         ]
         for update in weighted:
             best = max(weighted, key=lambda item: item["credit"])
@@ -191,4 +207,4 @@ def summarize_pay(history):
     return {name: dict(row) for name, row in sorted(rows.items())}
 
 
-CHECKS = (check_pay, check_gains, check_credits)
+CHECKS = (check_pay, check_gains, check_duplicates, check_credits)

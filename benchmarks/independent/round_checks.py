@@ -102,6 +102,9 @@ def check_models(history):
                 wire.decode_tensor(history.read_blob(item["reveal"]), "update") for item in accepted
             ]
             mean = (weights @ np.array(values, np.int64) + weights.sum() // 2) // weights.sum()
+            for digest in history.list_responses(rf"/v1/means/{number}\?.*"):
+                served = wire.decode_mean(history.read_blob({"digest": digest}), len(mean))
+                check("means", np.array_equal(served, mean), "a home serves the final mean", number)
             momentum, velocity = np.int64(opening["procedure"]["momentum"]), 0
             if opening["velocity"]:
                 velocity = wire.decode_tensor(history.read_blob(opening["velocity"]), "velocity")

@@ -1,6 +1,7 @@
 """The wire formats, implemented from docs/http-api.md without importing hearthline."""
 
 import base64
+import io
 import itertools
 import json
 
@@ -11,6 +12,7 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 
 PHASES = ("commit", "reveal", "score", "merge", "final")
+PACKED_BLOCK_LENGTH = 2**16
 
 
 def encode_json(value):
@@ -89,6 +91,24 @@ def decode_model(spec, data):
 
 def decode_tensor(data, name):
     return safetensors.numpy.load(data)[name]
+
+
+def decode_mean(data, value_count):
+    """Decode a response to `/v1/means/N?may_pack=true`, which is packed if it is shorter."""
+    if b'"hearthline":"mean/' in data[:64]:
+        return decode_tensor(data, "mean")
+    file, blocks = io.BytesIO(data), []
+    for start in range(0, value_count, PACKED_BLOCK_LENGTH):
+        quarter_length = (min(PACKED_BLOCK_LENGTH, value_count - start) + 3) // 4
+        outlier_count = int.from_bytes(file.read(4), "little")
+        indexes = np.frombuffer(file.read(2 * outlier_count), "<u2")
+        outliers = np.frombuffer(file.read(2 * outlier_count), "<i2")
+        rows = np.frombuffer(file.read(5 * quarter_length), "u1").reshape(5, -1).astype(np.int16)
+        block = np.concatenate([rows[i] + 256 * (rows[4] // 4**i % 4) for i in range(4)])
+        block[block >= 512] -= 1024
+        block[indexes] = outliers
+        blocks.append(block)
+    return np.concatenate(blocks)[:value_count]
 
 
 def decode_batch(batch):
