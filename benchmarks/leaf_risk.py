@@ -27,7 +27,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--validators", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=40_000)
-    options, parameters = parser.parse_args(), Parameters()
+    parser.add_argument("--seats", type=int, default=Parameters().seats_per_validator)
+    options = parser.parse_args()
+    parameters = Parameters(seats_per_validator=options.seats)
     colluder_count, paused_count = options.validators * 15 // 100, options.validators // 20
     colluders = set(range(colluder_count))
     guessed = set(range(colluder_count, colluder_count + paused_count))
