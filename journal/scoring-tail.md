@@ -47,3 +47,43 @@ status lacked the mean answered that it had no copy, so the model was sent to it
 | Add range sums as they arrive | Joining 13 vectors takes 35 ms of the stage's 450. |
 | Close the main wave at the deadline | About 900 reveals were still unacknowledged, so the next wave would have had nearly as many reports. |
 | Recompute a lost range sum sooner | It cost one simulated round 4 s, but needs its holder to crash between logging it and the first copy. |
+
+## Saturated coordinators
+
+Three full-size rounds were final at 7.2, 7.4 and 5.9 s, much later than simulated. The simulation priced neither the coordinators' work per entry nor a
+validator's work per request. With both, its log also advances only every 0.4-0.6 s after the deadline. The options below are
+`--rounds 1 --late-pauses --straggler-ms 300 --reveal-ms 800 --hop-ms 100 --strategies mixed --entry-ms 0.35 --part-ms 3 --slowdown 0.7`.
+
+| Final, s | Seeds 0-3, which chose the value | Seeds 10-13 | Seeds 10-13, with standby assignees |
+|---|---|---|---|
+| `seats_per_validator` 8: 457 leaves per wave | 5.58, 5.46, 4.80, 4.84 | 4.96, 5.26, 5.31, 5.50 | 5.08, 5.00, 5.10, 4.99 |
+| 4: 228 leaves | 4.35, 4.18, 4.20, 4.08 | 4.14, 4.61, 4.76, 4.25 | 4.17, 4.56, 4.79, 4.22 |
+| 2: 114 leaves | 7.08, 4.13, 5.00, 4.67 | | |
+
+Two seats lose their time in scoring, probably because a backup measures a whole leaf without precomputed gradients. The risk per leaf, and so per update, stays
+9.75e-6. In 10,000 rounds, `benchmarks/leaf_risk.py` found 41 captured committees with 8 seats, and 20 of twice the size with 4.
+
+The storm scenarios set 4. The default is still 8: with 8 or 10 validators, 4 seats load the busiest one 14% above the mean. A default in `init` would miss
+the pools whose validators register later, as those of `bench` do. A limit on the number of committees would fit all sizes, and is not built.
+
+**Standby assignees.** From 5 s before the deadline, the scheduler keeps three reliable assignees on each range sum, and two on each leaf sum once few are open.
+With 4 seats, that gains nothing on these seeds. It insures against a range of an early wave whose two assignees both fail: their replacement reads every input.
+A validator also freed a sum's inputs before its upload, so a task that was repeated with a new holder downloaded all of them again. Neither is proven
+to have caused the range sums of 1.2 and 2.0 s.
+
+## A full-size round, task by task
+
+`bench` now keeps the times of every task, which `benchmarks/task_timings.py` prints. One round of d2ed051, with the crash, was final at 5.75 s. It had 4 seats and no standby
+assignees. The harness had also run validators at niceness 10, because it counted those of all machines; that was corrected at the same time.
+
+- Everything but the last 14 leaves was summed at 3.37 s. One storage node held the seal, and with it those leaves, until 3.62 s.
+- After the seal came reports and one confirmation (0.55 s), leaf sums (0.03), range sums (0.35), the join (0.28) and the step vote (0.91).
+- In the median, a voter got its task after 0.15 s, waited 0.29 s for the mean, computed for 0.24 s and was logged 0.14 s later.
+- Range sums took up to 1.5 s while the log was busy, without any replacement. No assignee needed more than 0.64 s to read and add its inputs;
+  logging an upload took up to 1.0 s. The slow log is therefore the likelier cause of the earlier gaps. I had guessed failed assignees.
+
+| Not built | Expected gain |
+|---|---|
+| Close the stragglers' wave while one node still drains | Only for reveals that are logged by then |
+| Let storage join a wave of ten leaf sums itself | The 0.35 s of its range sums, less a longer join |
+| The servers' event loop for validators; fetching the step batch before the mean | Not measured |
