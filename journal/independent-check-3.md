@@ -74,3 +74,10 @@ and two more faults in the same round. Validators shared cores with the servers,
 
 At 62b7e6a, `--virtual-hosts --schedule deadlines --round-count 14 --seed 43` found no violation in 63,742 requests. The runs
 on real machines and with 40 MB updates were not repeated.
+
+## Scoring revision 2
+
+The least weight now needs a divergence beyond the documented limit of one reference, lowered by the spread, or a low excess in a round without a shard test.
+Two checks are new: credited values are merged exactly once, and a second decoder compares each round's packed mean with the recomputed one.
+
+At 6f1c947, five loopback hosts with TLS and three faults of `deadlines` (seed 57) had no violation in 19,911 requests. That run recorded no means; a short one did.

@@ -36,3 +36,25 @@ reviews' pay too. They do not: with 100 validators, one lie per leaf cost them 0
 - 978 random schedules with up to 20 validators, previews, forced reissues and a silent storage node had no exception, stall, wrong
   result or difference after a checkpoint. In 417, a timely reveal followed the mean.
 - Exact values equal integer arithmetic at the limits of int16, with and without previews. A NaN stays within its update in a shared pass.
+
+## The changes after 9ed0330
+
+A reviewer who wrote none of them read the changes through ed09782 in the protocol, scheduler, coordinator, storage, validator, model and verifier, the clients' retries
+and uploads, and every change to an existing test. Duplicates, uniform rows, tail waves, short-window extensions and pipelined appends were read too, without a finding.
+The worker, `plan`, the clients' streams and the harness's reports were not read.
+
+| Finding | Reproduction | Outcome |
+|---|---|---|
+| Once the references diverge by 8/7 of the round's limit, revision 2 raises that limit above the reports' ceiling, and no update is `harmful`. | Poison at the ceiling got full credit and weight 1, with references at 115%. | Fixed for open training, where that pay vests at once. With replays, it stays pending until its audit fails. |
+| `ValidatorsOffline` and `EstimateWeights` are new entry types in the same protocol version. | A coordinator of 9ed0330 refuses a record with the first, and asks to be upgraded. | An upgraded writer can thus halt both peers. The deployment guide now requires a pause. |
+| `verify` accepts any prefix of the first wave as the baseline, even an empty one. | Records without their two `baseline_indexes` passed on four of four seeds. | Open. It needs the pool's key, and a fix needs a signed wave index. |
+| `verify` takes the ends of refund periods from the record. | By reading. | Open. It detects a wrong refund, but not one that is postponed forever. |
+
+Four seats per validator keep the risk per update. They halve the committees, and so the shared row checks that expose a validator which skips its own.
+No changed test or attacker is weaker. One case of `plan`'s tests moved from 1,000 to 1,500 Mbit/s.
+
+Two randomized checks in the simulator found nothing. Each round had 3 to 20 validators, 15% colluders rounded down, paused validators and false rows;
+half had previews, and 40% a crash.
+
+- 152 logs that 9ed0330 wrote gave the same signed headers on the new code, with finality prepared between batches.
+- 316 rounds of revision 2, 140 with duplicates, had both new entries at random times. All had the exact model, passed the record's checks, and replayed equally.

@@ -73,6 +73,19 @@ def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
     assert credit.credit == (typical.credit if credit.weight else 0)
 
 
+def test_open_training_pays_no_update_at_the_divergence_ceiling():
+    opening = replace(
+        OPENING,
+        parameters=replace(OPENING.parameters, scoring=ScoringConfig(revision=2)),
+        procedure=replace(OPENING.procedure, mode="open"),
+    )
+    reference = TYPICAL._replace(divergence=RULES.max_divergence * 115 // 100)
+    baseline = compute_baseline(SPEC, opening, RULES, [(reference, 64)])
+    poisoned = TYPICAL._replace(divergence=RULES.divergence_ceiling)
+    assert score_update(poisoned, baseline=baseline).zero_reason is ZeroReason.HARMFUL
+    assert score_update(reference, baseline=baseline) == score_update(TYPICAL)
+
+
 def test_verification_refuses_a_selection_of_the_reference_updates():
     pool = create_pool(20, reference_workers=tuple(world.build_keys("worker", 60)))
     record = run_round(pool, 200)

@@ -34,7 +34,9 @@ def compute_baseline(
     max_divergence = typical.divergence * _MAX_DIVERGENCE_PERCENT // 100
     baseline = Baseline(max_divergence + _DIVERGENCE_MARGIN)
     if opening.parameters.scoring.is_revised:
-        ratio = compute_gain_to_spread(typical) if opening.procedure.mode == "replayed" else 0
+        ratio = compute_gain_to_spread(typical)
+        if opening.procedure.mode == "open":  # the ceiling hides any harm, and no audit follows
+            ratio, max_divergence = 0, min(max_divergence, rules.divergence_ceiling - 1)
         baseline = baseline._replace(gain_to_spread=ratio, max_divergence=max_divergence)
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
     if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
