@@ -8,14 +8,18 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [A newcomer's wait with two replays per validator](audit-order.md)
 - [Limits from the same round](baseline-limits.md)
 - [Using the commit window](commit-window-use.md)
+- [The coordinators' event loops around the deadline](coordinator-loop.md)
 - [Copysets and warm connections](copysets.md)
 - [What a small pool costs in CPU time](cpu-efficiency.md)
+- [Sums that do not wait for a late member](estimated-weights.md)
 - [Exact copies and skipped declarations](exact-copies.md)
 - [From the last answer to the workers' results](finality-latency.md)
 - [A plan to order hardware from](hardware-plan.md)
 - [Home storage nodes](home-nodes.md)
 - [JSON data sets from the hub](hub-json.md)
 - [The independent check of protocol version 3](independent-check-3.md)
+- [Reveals that begin in the last seconds](last-second-reveals.md)
+- [A stopped validator in a small pool](offline-validators.md)
 - [Inputs and environments that differ from the fixtures](operator-inputs.md)
 - [Pay for partial shards](partial-shards.md)
 - [Version 3 under peak load](peak-load-3.md)

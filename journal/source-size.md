@@ -7,25 +7,25 @@ and refunds, and had to keep the HTTP API and the rules that they replace.
 **Result.** The durations are halved. **The line target is missed by more than 10,000.** The changes
 below removed 124 lines, and the features and speed work of the same release added more.
 
-| Package | Lines: 0.3.0 | 77b2279 | Durations: 0.3.0 | 77b2279 |
+| Package | Lines: 0.3.0 | 62ab0d8 | Durations: 0.3.0 | 62ab0d8 |
 |---|--:|--:|--:|--:|
-| `protocol` | 11,102 | 11,228 | 3 | 3 |
-| `coordinator` | 7,086 | 7,135 | 23 | 8 |
+| `protocol` | 11,102 | 11,437 | 3 | 3 |
+| `coordinator` | 7,086 | 7,144 | 23 | 8 |
 | `bench` | 5,750 | 5,981 | 15 | 7 |
 | `model` | 4,586 | 4,670 | 2 | 1 |
-| `storage` | 4,152 | 4,192 | 20 | 8 |
-| `client` | 3,510 | 3,601 | 34 | 11 |
-| `operations` | 3,203 | 3,186 | 10 | 2 |
-| `cli` | 2,761 | 2,755 | 1 | 0 |
-| `validator` | 1,636 | 1,665 | 2 | 0 |
+| `storage` | 4,152 | 4,210 | 20 | 8 |
+| `client` | 3,510 | 3,631 | 34 | 11 |
+| `operations` | 3,203 | 3,281 | 10 | 2 |
+| `cli` | 2,761 | 2,756 | 1 | 0 |
+| `validator` | 1,636 | 1,668 | 2 | 0 |
 | `worker` | 1,491 | 1,516 | 2 | 0 |
 | `pool` | 1,409 | 1,409 | 1 | 0 |
 | `compat` | 1,075 | 1,075 | 0 | 0 |
 | `service` | 791 | 797 | 5 | 3 |
 | `local` | 746 | 750 | 4 | 2 |
-| `scheduler` | 440 | 459 | 3 | 0 |
+| `scheduler` | 440 | 479 | 3 | 0 |
 | `timing.py` | 0 | 26 | 0 | 17 |
-| All | 49,744 | 50,451 | 125 | 62 |
+| All | 49,744 | 50,836 | 125 | 62 |
 
 ```sh
 git grep -h '' COMMIT -- 'src/hearthline/PACKAGE/*.py' | wc -l
