@@ -100,6 +100,26 @@ where honest divergences are small. A divergence at the reports' ceiling can hid
 That seed (404) then paid 940 and weighted 922, and a new one (405) paid 955 and weighted 935. **Both miss 99.5%.** The remaining updates diverge more than their
 round's references. Paying them too would give strong poison pending rewards. The novels paid 960 of 960 without this rule.
 
+### A higher `max_divergence_percent`
+
+The corpus was rebuilt again, from the first 2 MB of each of Debian's `fortunes`, `fortunes-ru` and `fortunes-zh`, so the figures differ from those above.
+`scoring_study honest --rounds 20` and `poison --rounds 20 --keys 12 --attempts 48 --seed 404` ran with the default and recorded divergences without the ceiling.
+`compute_credit` then scored them under each limit, so the models and references are always the default's.
+
+| Percent | Paid of 960: seeds 404, 405, 406 | Total | Poison of 97: pending reward | Weighted |
+|---|---|---|---|---|
+| **400** | 948, 957, 937 | 98.7% | 60 | 32 |
+| 600 | 953, 960, 939 | 99.0% | 64 | 32 |
+| 800 | 957, 960, 939 | 99.2% | 66 | 32 |
+| 1,600 | 957, 960, 939 | 99.2% | 70 | 32 |
+| 10,000 | 957, 960, 939 | 99.2% | 76 | 32 |
+
+**No value reaches 99.5% in total.** From 800 on, no honest update is `harmful`, and the other 24 are `not_from_shard`, 21 of them on seed 406.
+Other attackers were measured in round 1 only: no value changed the results of 14 behaviors, and none of 24 noise updates was paid.
+
+A pool with mixed scripts gains honest pay from 800, and gives no further poison weight. As a default, it would give more poison a pending reward,
+and the default already accepts more of three attackers than 0.2.0 does (see the last table). Open training, where no audit follows, was not measured.
+
 ## Copies
 
 In the first rounds on mixed scripts, a row's gain depends on its script. The spread is 0.4 to 1.6 nats, and the honest excess

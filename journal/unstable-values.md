@@ -101,3 +101,15 @@ Replays differed by 100 tolerances, and the test now requires less than one. A r
 Four such models never reached the floor, and the devices differed by at most 0.18 tolerances. But their gradients were 2 to 7 times as large, which makes
 first-order gains noisy: 2 of 24 honest updates had `no_gain`, and one had weight 1. A cancellation without regard to the loss left 1.6 tolerances in a row check
 despite the floor, so the test uses models whose loss is lower, as the step vote requires. Kinks, such as ReLU's or a router's, are not covered.
+
+## An independent attack on the floor and on scoring revision 2
+
+A tester who wrote neither found no penalized honest validator, stuck round, failed `verify` or wrong mean.
+
+| Attack | Runs | Test |
+|---|---|---|
+| 150 of 200 updates copy three others, half with false rows. Reveals are logged late, and two validators pause near the deadline. With previews, every batch has an `EstimateWeights`. | 40 simulated seeds, each with and without previews | `test_equal_update_attacks` keeps two seeds |
+| Copies with true, constant and alternating extreme declarations; an identical file; a negated update; two zero updates | One round on four real validators, then `verify` | `test_crafted_updates` |
+| A published model with one token's variance at 0.01, 0.2, 0.6 and 1 times the floor | Gradients, row gains and divergences on two devices | `test_hostile_updates` |
+
+The second device is simulated rounding on a CPU. The simulated rounds had no colluding validators, and the floor attack covered one layer.

@@ -121,6 +121,38 @@ def test_honest_work_on_an_unstable_published_model_is_reproducible_and_paid(lay
     assert np.ptp(divergences) < MATCH_DISTANCE * rules.tolerance.divergence
 
 
+def test_published_model_near_the_variance_floor_causes_no_penalty():
+    tiny = get_tiny_round()
+    network, tokens, spec = tiny.network, tiny.batch, tiny.spec
+    unstable, token = build_unstable_model(tiny, (0,))
+    round_ = StudyRound(tiny.pool, tiny.state, StudySettings())
+    rules, values = round_.rules, round_.trainer.train_shard(tokens).values
+    layer, variances = network.model.model.layers[1].input_layernorm, []
+    networks = (PerturbedNetwork(1, spec, tiny.base_directory), network)
+    rows, floor = tokens[tokens[:, 0] == token][:1], network._variance_floors[layer]
+
+    def record_variance(_, inputs):
+        variances.append(inputs[0][0, 0].var(correction=0).item())
+
+    for floor_share in (0.01, 0.2, 0.6, 1):
+        low, high = 0, 1
+        with layer.register_forward_pre_hook(record_variance):
+            for _ in range(24):
+                middle = (low + high) / 2
+                adapter = unstable + np.float32(middle) * (tiny.adapter - unstable)
+                network.compute_loss(adapter, rows)
+                low, high = (middle, high) if variances[-1] < floor_share * floor else (low, middle)
+        assert variances[-1] == pytest.approx(floor_share * floor, rel=1e-3)
+        terms = (compute_batch_gradient(item, adapter, tokens, rules) for item in networks)
+        assert measure_distance(*terms) < MATCH_DISTANCE * rules.gradient_tolerance
+        gains = np.int64([measure_row_gains(item, adapter, values, rows) for item in networks])
+        assert np.ptp(gains) * ROW_GAIN_UNIT < PENALTY_DISTANCE * rules.row_tolerance.error
+        divergences = [
+            DivergenceEstimator(item, adapter, rows).measure_divergence(values) for item in networks
+        ]
+        assert np.ptp(divergences) * LOSS_SCALE < MATCH_DISTANCE * rules.tolerance.divergence
+
+
 def test_one_differently_rounded_int8_code_causes_no_penalty():
     sizes = {"shard_sequence_count": 16, "batch_sequence_count": 16}
     round_ = calibrate_round(

@@ -12,6 +12,7 @@ import pytest
 from hearthline.model.slices import draw_slice
 from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.protocol.arithmetic.merge import apply_step
+from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.entries import SetPaused
 from hearthline.protocol.records import derive_challenge_seed
 from hearthline.protocol.scoring.credit import MIN_WEIGHT
@@ -31,6 +32,7 @@ VALIDATOR_OPTIONS = {
     "device-1": {"network_class": partial(PerturbedNetwork, 1)},
     "device-2": {"network_class": partial(PerturbedNetwork, 2)},
 }
+DECLARED_GAINS = {"zero-spread": [2**31 - 1], "extreme-spread": [-(2**31), 2**31 - 1]}
 PARAMETERS = build_test_parameters(
     quorum_size=len(VALIDATOR_OPTIONS),  # every report counts, however slow the machine is
     commit_window_ms=8_000,
@@ -77,6 +79,18 @@ def prepare_unstable_mean(round_):
     pytest.fail("no crafted update lowers the loss")
 
 
+def prepare_equal_updates(round_):
+    """Copy an honest update with true, constant and extreme declarations, and add zero updates."""
+    values = round_.add_worker("honest")
+    for name, factor in {"copy": 1, "negated": -1, "zero-1": 0, "zero-2": 0}.items():
+        round_.add_worker(name, factor * values)
+    row_count = round_.opening.procedure.shard_sequence_count
+    for name, gains in DECLARED_GAINS.items():
+        row_gains = np.resize(np.int32(gains), row_count)
+        round_.files[name] = encode_update(round_.spec, values, row_gains)
+    round_.files["same-file"] = round_.files["honest"]
+
+
 async def run_round(live_pool, prepare_workers):
     async with connect_pool(live_pool.urls) as connection:
         round_ = await ScriptedRound(live_pool, connection).prepare_training()
@@ -112,6 +126,7 @@ def rounds(tmp_path_factory):
             prepare_unstable_slice,
             prepare_unstable_mean,
             lambda round_: round_.add_worker("honest"),
+            prepare_equal_updates,
         )
         results = [asyncio.run(run_round(live_pool, item)) for item in preparations]
         invoke_command("verify", live_pool.urls[0])
@@ -144,3 +159,10 @@ def test_only_crafted_updates_fail_their_audits(rounds):
     audits = [audit for round_ in rounds for audit in round_.record.body.audits]
     key = derive_public_key("honest")
     assert audits and all(audit.is_passed == (audit.target.shard.worker == key) for audit in audits)
+
+
+def test_equal_values_have_one_weight_whatever_their_declarations(rounds):
+    names = ("honest", "copy", "same-file", *DECLARED_GAINS)
+    assert sum(rounds[3].get_result(name).weight > 0 for name in names) == 1
+    assert rounds[3].get_result("honest").reward
+    assert not any(rounds[3].get_result(name).reward for name in DECLARED_GAINS)
