@@ -48,3 +48,21 @@ In alternating runs of `validator_burst` on three seeds, the sum was uploaded at
 | Whole updates strictly behind previews | A second of earlier weights saves 0.2 s, but a preview on a slow node would idle the link. |
 | Each validator sums one range of every update | About 3 s (calculated), but each reveal would log a digest and a checksum per range. |
 | One assignee for each of 15 ranges | 0.9 s (calculated), and a silent one costs 2.5 s. |
+
+## On real machines
+
+One round of `large-updates.toml` (05fce61; stopped before verification) was sealed at 10.2 s and scored at 12.8. Its leaf sums ended at 25.1 and its ranges at 26.8,
+against 18-22 simulated. Clients had the model at **30.8 s; the target is 30.** One validator had two sums, and the second was split:
+
+| Seconds | Event |
+|---|---|
+| 9.4 | Sum 115 of an earlier wave, whose assignee was suspended, is reassigned whole to one validator, which has prefetched nothing for it. |
+| 12.8 | That validator's own sum, 95, gets its weights. The 14 other sums of that wave end at 15.3-20.3. |
+| 20.7 | It has computed sum 115, which is logged at 21.9. From 2 to 21 s, its link receives 115-125 MB/s; its CPU stays at or below 62%. |
+| 21.4 | Sum 95 times out and is split in six. The answer to 115, 0.5 s later, would have extended the timeout. |
+| 25.1 | Six validators have downloaded the inputs again and uploaded their sums, in 3.2-3.7 s. |
+
+Most other links had spare capacity from 16-19 s on. No sum of the last wave got its weights before 12.7 s.
+
+**Recommended, not built:** with previews, split every sum that loses its assignee, instead of reassigning it whole. That would save at most 4.7 s, the gap to the other sums.
+Also add an assignee's other open sums to `work_ms` in `_compute_late_ms`, which would have avoided the split. Neither gain is measured, and no record says how much of sum 95 remained.

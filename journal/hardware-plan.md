@@ -63,7 +63,11 @@ On release 0.3.0's final runs, ten figures held for 40 MB and seven for the stor
 
 The last column is a fit, not a test. The test was the next round of `storm.toml`, where eight figures held, with the time at -5% and validators' memory at -2%.
 The three misses were overestimates: validator cores +35%, coordinator cores +50% and storage memory +66%. The last two rates were then halved. The validators' rate counted the model pass twice,
-and now comes from `validator_burst`: 99 CPU seconds for 14 GB of updates, less the passes (93-122 s in six runs). No run has tested these rates, nor those for 40 MB.
+and now comes from `validator_burst`: 99 CPU seconds for 14 GB of updates, less the passes (93-122 s in six runs).
+
+A later round of `large-updates.toml` (05fce61) tested these rates, and nothing was refitted. Ten figures held. The time was just outside, at -30%: 21.5 s for 30.8
+([cause](estimated-weights.md)). Links were at -10%; validators' evaluations -8%, bytes -6%, cores +26% and memory -15%; storage cores +9%, busiest node -19% and memory -21%;
+coordinator cores +11% and memory -13%.
 
 **Validators' memory.** `benchmarks.validator_burst --rank 56 --seeds 0 1 2` reproduced the growth: 1.71, 2.87 and 2.87 GB. The step is exactly one round's reservation,
 which the heap kept and did not reuse. In its own mapping, the three rounds take 1.72, 1.74 and 1.76 GB.

@@ -86,3 +86,9 @@ A node also no longer redirects an upload in the last 0.5 s, in which a new conn
 The last two changes gave 1% by themselves. None is kept: together they miss the goal, and the first three loosen the
 bounds on memory or on the order of transfers. Page faults, which I suspected, are 18 per CPU second. `perf` shows 28%
 interpreter, 25% kernel and 25% OpenSSL.
+
+## 40 MB on real machines afterwards
+
+One round of `large-updates.toml` (05fce61) again refused 25 timely reveals of 966, so the gain of C did not show. Shared uplinks explain 9, and 3 more reveals were sent late.
+**None of the 28 began by the send-by time, -5 s.** One began at -3.0 s, nine between -1.9 and -1.0, and 18 at exactly -1.0.
+The earliest was redirected, and its second node failed a probe 2 s later. The bodies of the 28 took 0.6-2.1 s, against 0.35 s on an idle link.
