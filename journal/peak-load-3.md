@@ -1,7 +1,7 @@
 # Version 3 under peak load
 
 All runs used TLS, two sites 80 ms apart, and 4 MiB as the default of `tcp_rmem` and `tcp_wmem`, also for 0.2.0.
-`docs/performance.md` has the method and the final figures, which are from c4bd3a3. Two later changes to the
+`docs/performance.md` has the method and the figures of the last section. After c4bd3a3, two changes to the
 product save memory: a validator frees its buffers earlier, and a server's TLS send buffer is half as large. With the latter, an unread
 response holds 341-388 kB instead of 492-540 (eight runs each); halving the chunk size had made almost no difference.
 A reveal costs storage 59-62 CPU ms with it and 62-64 without, in three alternating runs. Times are seconds after the deadline.
@@ -70,3 +70,23 @@ probably the allocator's. `plan` does not include it.
 
 The checker flagged two `buried-poison` updates with a pending reward: one of 1,097 poisoners at full size, and one in the
 power-loss run. Six of 1,560 forgers got one too. No run lasted until their audits.
+
+## After the packed mean, four seats and estimated weights
+
+| Commit | Run | Slowest generator's training | Sealed | Client | Refused |
+|---|---|---|---|---|---|
+| c8ffb95 | tenth, crash | 106 | 1.8 | 3.0 | 0 |
+| d2ed051 | full, crash | 126 | 3.6 | 6.4 | 3 |
+| 05fce61 | 40 MB, crash | | 10.2 | 30.8 | 25 |
+| 7f94325 | tenth, three rounds | about 145 | 1.5, 3.1, 1.9 | 4.4, 5.9, 4.2 | 1, 4, 3 |
+| 7f94325 | full, three rounds | 200 | 6.3, 5.8, 5.1 | 9.4, 10.2, 7.4 | 15, 20, 87 |
+
+None of these ran `verify`. **The last two are slower than c4bd3a3, and refused more.** From the seal to the client, full rounds took 2.3-4.3 s
+instead of 4.4-4.9, but the seal came 2.3-2.8 s later. Their slowest machines were slower, and single bodies took up to 3.7 s to arrive.
+I think that this is the cause, since the reveal path is that of d2ed051. No alternating runs on the same machines exclude a regression.
+The harness also no longer lowers the priority of validators, which may starve storage nodes on slow machines; c8ffb95 still lowered it.
+
+I took the one slow node of d2ed051 for an outlier. That was wrong: moving reveals away from a node by its measured rate is the next thing to build.
+`plan` met 9 of 11 figures on the last run, and missed the time (-36%) and storage memory (-35%).
+
+234 random fault runs passed: 126 from seed 13000 at 05fce61, and 108 from seed 14000 at 7f94325.
