@@ -81,3 +81,24 @@ The least weight now needs a divergence beyond the documented limit of one refer
 Two checks are new: credited values are merged exactly once, and a second decoder compares each round's packed mean with the recomputed one.
 
 At 6f1c947, five loopback hosts with TLS and three faults of `deadlines` (seed 57) had no violation in 19,911 requests. That run recorded no means; a short one did.
+
+## Real machines at 05fce61
+
+Three pools ran with TLS, under one plan of partitions and power losses.
+
+| Seed | Variant | Training rounds | Requests | Violations |
+|---|---|---|---|---|
+| 55 | | 7 | 47,514 | 1 copy; 2 false ones |
+| 56 | 40 MB | 3 | 21,758 | 2 responses with a corrupt blob |
+| 57 | `--schedule deadlines` | 7 | 31,838 | 0 |
+
+- **Corrupt blob (P2): a product fault.** All hosts lost power about 4 s after round 3 was final. After its restart, a node that
+  was no holder twice served the velocity with a wrong digest; a holder served it intact. The file was not kept. By reading, it was the
+  node's locally built copy, which is neither fsynced nor periodically scrubbed. Nodes now hash their cached copies at start, and
+  delete corrupt ones. Open: a sum or an unacknowledged replica can be truncated in the same way, so clients must still check digests.
+- **A forged update passed its audit and vested (P6): a faulty check.** In round 6, one of the two `shared-trainer` keys got `pool_full`.
+  The other therefore trained exactly its own shard. A lone key now mixes in random rows; the assertions are unchanged.
+- **A copy got weight: the open finding above.** A `prefix-copier` with 10 rows had an excess of 0.148 nats, and passed the shard test.
+  Its weight was 18, against 119 to 176 for honest full shards, and it forfeited its reward. That is 1 of 48 copies.
+
+No run has followed these two changes. The histories lack blobs and means, so the checks of duplicates and packed means cannot use them.

@@ -77,6 +77,8 @@ class UpdateBuilder:
                 rows = shard[: -self._opening["procedure"]["training_batch_size"]]
                 return self._declare_gains(self.trainer.train_shard(rows).values, shard)
             case "shared-trainer":  # one shard's training, on rows of all the coalition's keys
+                if len(coalition_shards) == 1:  # training on `shard` alone would be honest
+                    coalition_shards = [shard, self._rng.choice(self._training_rows, len(shard))]
                 rows = np.stack(coalition_shards, 1).reshape(-1, shard.shape[1])[: len(shard)]
                 return self._declare_gains(self.trainer.train_shard(rows).values, shard)
             case "norm-shrinker" if self._opening["round_number"] % 2 == 0:

@@ -118,3 +118,17 @@ def test_blocks_do_not_depend_on_chunk_boundaries(value_count, dtype, cuts):
         parser.parse_chunk(data[start:end])
     assert all(len(block) == BLOCK_LENGTH for block in blocks[:-1])
     assert np.array_equal(np.concatenate(blocks), values)
+
+
+@pytest.mark.parametrize("content", [b"", b"velo", b"velo\0\0\0\0"])
+async def test_restart_deletes_a_cached_blob_that_lost_unsynced_writes(tmp_path, content):
+    store, location = open_store(tmp_path), Location(BlobKind.RELAYED, 1)
+    intact_blob = await add_bytes(store, b"model", location)
+    corrupt_blob = await add_bytes(store, b"velocity", location)
+    store.get_path(corrupt_blob.digest).write_bytes(content)
+    store = open_store(tmp_path)
+    assert store.list_blobs(location) == [intact_blob]
+    with pytest.raises(RefusedError, match="does not have blob"):
+        store.get_whole_file(corrupt_blob.digest)
+    await add_bytes(store, b"velocity", location)
+    assert store.get_whole_file(corrupt_blob.digest).read_bytes() == b"velocity"

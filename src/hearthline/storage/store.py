@@ -78,7 +78,11 @@ class BlobStore:
                 location = Location(BlobKind[match[1].upper()], int(match[2]), match[3])
                 self._sizes.setdefault(location, {})
                 for digest, size in _scan_directory(path).items():
-                    self._index_blob(BlobRef(digest, size), location)
+                    # A power loss can truncate a cached copy, and the periodic scrub skips those.
+                    if location.kind is BlobKind.RELAYED and not _is_intact(path / digest):
+                        (path / digest).unlink(missing_ok=True)
+                    else:
+                        self._index_blob(BlobRef(digest, size), location)
 
     @property
     def blob_count(self) -> int:
