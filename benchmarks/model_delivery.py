@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.storage_burst import build_config
+from benchmarks.storage_burst import run_storage_cluster
 from devtools.faults.namespaces import isolate_thread
 from devtools.faults.network import VirtualNetwork
 from hearthline.client.coordinator import CoordinatorClient
@@ -25,7 +25,7 @@ from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.memory import keep_freed_memory
-from tests.support.storage_cluster import run_cluster, wait_until
+from tests.support.storage_cluster import wait_until
 
 MEAN_RMS = 130  # of the values of the stand-in model's means
 
@@ -122,17 +122,7 @@ async def run_round(cluster, options):
 async def run_rounds(directory, options):
     network = VirtualNetwork(directory, [f"storage-{index}" for index in range(options.nodes)])
     network.limit_links(options.link_mb_s * 10**6)
-
-    def start_storage(processes, name):
-        arguments = {"namespace_path": network.get_namespace_path(name), "pool": processes.pool}
-        processes.start_node(name, "benchmarks.storage_burst:run_node", arguments | {"name": name})
-
-    async with run_cluster(
-        directory,
-        value_count=int(options.update_mb * 500_000),
-        config=build_config(directory, network, options.nodes),
-        start_storage=start_storage,
-    ) as cluster:
+    async with run_storage_cluster(directory, network, options) as cluster:
         for _ in range(options.rounds):
             await run_round(cluster, options)
 

@@ -232,22 +232,27 @@ async def run_round(cluster, network, options, seed):
     )
 
 
-async def run_once(directory, options, seed):
-    names = [f"storage-{index}" for index in range(options.nodes)]
-    senders = [f"clients-{index}" for index in range(options.processes) if options.shared_uplinks]
-    network = VirtualNetwork(directory, names + senders)
-    network.limit_links(options.link_mbit_s * 10**6 // 8, senders)
+def run_storage_cluster(directory, network, options):
+    """Return the context manager of a cluster whose storage nodes run in `network`."""
 
     def start_storage(processes, name):
         arguments = {"namespace_path": network.get_namespace_path(name), "pool": processes.pool}
         processes.start_node(name, f"{__spec__.name}:run_node", arguments | {"name": name})
 
-    async with run_cluster(
+    return run_cluster(
         directory,
         value_count=int(options.update_mb * 500_000),
         config=build_config(directory, network, options.nodes),
         start_storage=start_storage,
-    ) as cluster:
+    )
+
+
+async def run_once(directory, options, seed):
+    names = [f"storage-{index}" for index in range(options.nodes)]
+    senders = [f"clients-{index}" for index in range(options.processes) if options.shared_uplinks]
+    network = VirtualNetwork(directory, names + senders)
+    network.limit_links(options.link_mbit_s * 10**6 // 8, senders)
+    async with run_storage_cluster(directory, network, options) as cluster:
         await run_round(cluster, network, options, seed)
 
 
