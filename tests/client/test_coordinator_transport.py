@@ -76,7 +76,7 @@ async def test_urls_of_two_pools_are_refused(start_server):
 
 
 async def test_later_protocol_version_is_not_retried(start_server):
-    url = await start_server(build_handler("unknown format", {"Hearthline-Protocol": "4"}))
+    url = await start_server(build_handler("unknown format", {"Hearthline-Protocol": "5"}))
     async with CoordinatorClient(url) as client:
         with pytest.raises(UpgradeRequiredError, match="upgrade Hearthline"):
             await client.get_status()

@@ -43,7 +43,7 @@ def replica(simulation, tmp_path):
 def append_batch(replica, **changes):
     state = replica.machine.pool
     batch = LogBatch(
-        protocol_version=3,
+        protocol_version=4,
         time_ms=state.time_ms,
         writer="peer",
         origin=None,
@@ -65,8 +65,8 @@ async def test_replica_with_another_header_halts_before_it_serves_or_stores_it(r
 
 
 def test_record_of_another_protocol_version_halts_the_replica(replica):
-    with pytest.raises(HearthlineError, match="protocol_version is 4, expected 3"):
-        append_batch(replica, protocol_version=4)
+    with pytest.raises(HearthlineError, match="protocol_version is 5, expected 4"):
+        append_batch(replica, protocol_version=5)
 
 
 @pytest.mark.parametrize("is_copied", [False, True])
@@ -91,22 +91,25 @@ def test_second_result_of_a_stored_round_halts_the_database(simulation, replica)
         replica.database.flush_changes()
 
 
-def test_version_2_round_is_replayed_but_never_opened_or_continued(tmp_path):
-    log = read_log(2, "operations")
+@pytest.mark.parametrize("version", [2, 3])
+def test_earlier_round_is_replayed_but_never_opened_or_continued(tmp_path, version):
+    log = read_log(version, "operations")
     with closing(Database(tmp_path / "database", compute_pool_id(log.genesis_json))) as database:
         replica = Replica(log.genesis_json, log.secret, database)
         for index, batch in enumerate(log.batches):
             if replica.has_unconfirmed_round:
                 break
-            assert not index or "opened by release 0.2.0" in replica.describe_outdated_round()
+            assert not index or f"by release 0.{version}.0" in replica.describe_outdated_round()
             proposals = [Proposal("id", batch.entries)]
-            append_batch(replica, protocol_version=2, time_ms=batch.time_ms, proposals=proposals)
+            append_batch(
+                replica, protocol_version=version, time_ms=batch.time_ms, proposals=proposals
+            )
         append_batch(replica)
         assert replica.describe_outdated_round() is None
         assert "pool upgrade" in replica.get_status().waiting_for
-        append_batch(replica, proposals=[Proposal("id", [SetProtocolVersion(3), SetPaused(False)])])
+        append_batch(replica, proposals=[Proposal("id", [SetProtocolVersion(4), SetPaused(False)])])
         opening = replica.machine.get_opening()
-        assert (opening.protocol_version, opening.previous_digest) == (3, log.digests[0][0])
+        assert (opening.protocol_version, opening.previous_digest) == (4, log.digests[0][0])
 
 
 async def test_confirmation_publishes_the_round_before_the_next_one_opens(simulation, replica):

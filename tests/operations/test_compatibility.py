@@ -78,7 +78,7 @@ def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
         start_servers(nodes)
         check_accounts(pool, tmp_path / "pool.json")
         results = upgrade_and_train(nodes)
-        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [3]
+        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [4]
         assert all(result["is_model_checked"] for result in results)
         check_settlements(tmp_path, nodes.urls[0])
         assert read_config(pool.config_path).parameters.full_reward_worker_count == 21
@@ -140,23 +140,30 @@ def test_pool_stopped_in_mid_round_is_left_for_its_own_release(tmp_path):
                 assert database.execute(query).fetchall() == original.execute(query).fetchall()
 
 
-def upgrade_version_2(pool, url):
+UPGRADED_PARAMETERS = {
+    "0.2.0": {"evaluation_budget", "audit_tolerance", "revision"},
+    "0.3.0": {"revision"},
+    "0.3.0-revision-2": set(),
+}
+
+
+def upgrade_stored_pool(pool, url, release):
     status, balances = invoke_json("status", url)["status"], invoke_json("balances", url)
     with pytest.raises(HearthlineError, match="pool upgrade"):
         invoke_json("pool", "resume", pool.path)
     changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
     names = {change["name"].rpartition(".")[2] for change in changes}
-    assert names == {"max_rounds", "evaluation_budget", "audit_tolerance", "revision"}
+    assert names == {"max_rounds", *UPGRADED_PARAMETERS[release]}
     assert invoke_json("pool", "apply", pool.path) == []
     upgraded_status = invoke_json("status", url)["status"]
-    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (2, 3)
+    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (int(release[2]), 4)
     assert status["pending_amount"] > 0
     for name in ("model", "spent_amount", "pending_amount", "remaining_round_count"):
         assert upgraded_status[name] == status[name]
     assert invoke_json("balances", url) == balances
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", UPGRADED_PARAMETERS)
 def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
     pool = PoolDirectory(extract_fixture(f"pool-{release}", tmp_path) / "pool")
     with LocalPool(pool) as nodes:
@@ -164,8 +171,7 @@ def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
         url, stored_path = nodes.urls[0], pool.path / "settlements" / "settlement-0001.json"
         exported = invoke_command("settlement", url, "--number=1", "--json").stdout_bytes
         assert exported == stored_path.read_bytes()
-        if release == "0.2.0":
-            upgrade_version_2(pool, url)
+        upgrade_stored_pool(pool, url, release)
         last_round = invoke_json("status", url)["status"]["round_number"]
         for name in pool.list_node_names("validator"):
             nodes.start_validator(name)

@@ -75,7 +75,10 @@ async def upgrade_pool(
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
         override_parameters(previous, assignments)  # refuses a bad one before anything is logged
-        await _upgrade_version_2(connection, pool, previous)
+        if status.protocol_version == 2:
+            await _upgrade_version_2(connection, pool, previous)
+        else:
+            await connection.append_entry(SetProtocolVersion(PROTOCOL_VERSION))
         await apply_assignments(connection, pool, assignments)
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
     tables = msgspec.to_builtins([previous, await coordinator.get_parameters()])

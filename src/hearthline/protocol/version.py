@@ -4,11 +4,11 @@ import functools
 
 import msgspec
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 MIN_PROTOCOL_VERSION = 2  # the oldest that the state machine applies
 
 
-class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
+class _Version3Rules(msgspec.Struct, frozen=True, kw_only=True):
     """One flag for each rule that version 3 has and version 2 lacks."""
 
     awaits_silent_storage: bool  # the seal waits for a node that went down after the send-by time
@@ -31,7 +31,13 @@ class ProtocolRules(msgspec.Struct, frozen=True, kw_only=True):
     hashes_leaf_once: bool  # the input digests of a leaf's reports share the hash of its updates
 
 
+class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
+    """Adds one flag for each rule that version 4 has and version 3 lacks."""
+
+
 @functools.cache
 def get_rules(protocol_version: int) -> ProtocolRules:
     """Return the rules of a round with `protocol_version`."""
-    return ProtocolRules(**dict.fromkeys(ProtocolRules.__struct_fields__, protocol_version >= 3))
+    flags = dict.fromkeys(ProtocolRules.__struct_fields__, protocol_version >= 4)
+    flags |= dict.fromkeys(_Version3Rules.__struct_fields__, protocol_version >= 3)
+    return ProtocolRules(**flags)
