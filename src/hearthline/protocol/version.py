@@ -34,6 +34,9 @@ class _Version3Rules(msgspec.Struct, frozen=True, kw_only=True):
 class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     """Adds one flag for each rule that version 4 has and version 3 lacks."""
 
+    confirms_deadlines: bool  # storage nodes end a window, and only the seal discloses the step
+    limits_overdue_delay: bool  # single answers cannot postpone `is_overdue` indefinitely
+
 
 @functools.cache
 def get_rules(protocol_version: int) -> ProtocolRules:
