@@ -19,7 +19,7 @@ from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.disk import Disk
 from hearthline.storage.joins import iterate_mean_blocks
-from hearthline.storage.sums import MAX_UNCHECKED_UPLOADS, SumWriter
+from hearthline.storage.sums import SumWriter
 from tests.support.checksums import compute_checksum
 from tests.support.storage_cluster import run_cluster, wait_until
 
@@ -180,19 +180,19 @@ async def test_sum_upload_passes_dead_and_paused_nodes(cluster):
     )
 
 
-async def test_refused_uploads_of_a_validator_take_bounded_disk_space(single_node_cluster):
+async def test_refused_uploads_of_a_validator_take_no_disk_space(single_node_cluster):
     cluster = single_node_cluster
     await cluster.reveal_before_seal(1)
     task = await anext(cluster.answer_tasks())
     total, stored_count = await cluster.compute_sum(task), 0
-    for offset in range(1, MAX_UNCHECKED_UPLOADS + 3):
+    for offset in range(1, 11):
         data = tensors.encode_sum(total + offset)
         with pytest.raises(RefusedError, match="not_assigned"):
             await cluster.client.upload_sum(
                 cluster.sign_sum(replace(task, task_id=999), data), data
             )
         stored_count += len(cluster.list_holders(BlobRef(compute_digest(data), len(data))))
-    assert stored_count == MAX_UNCHECKED_UPLOADS
+    assert stored_count == 0
 
 
 async def test_invalid_sums_are_refused_and_a_wrong_one_yields_no_mean(single_node_cluster):

@@ -44,7 +44,7 @@ from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import Replicator
-from hearthline.storage.restore import find_recorded_blob
+from hearthline.storage.restore import RestoreLimit, find_recorded_blob
 from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Copyset, Location
@@ -55,7 +55,7 @@ from hearthline.storage.warmup import ConnectionWarmer
 MessageT = TypeVar("MessageT")
 
 RESERVED_MODEL_COUNT = 4  # a disk with less free space than this many models is full
-MAX_RESTORES = 32
+MAX_RECORD_SEARCHES = 32
 
 
 _logger = logging.getLogger(__name__)
@@ -114,7 +114,8 @@ class StorageServer:
         self._repairer = Repairer(context, replicator)
         self._scrubber = Scrubber(context.store, self._repairer)
         self._archiver = Archiver(context, bucket, self._repairer) if bucket else None
-        self._restore_limit = ConcurrencyLimit(MAX_RESTORES, "restores")
+        self._restore_limit = RestoreLimit(context.store.disk)
+        self._search_limit = ConcurrencyLimit(MAX_RECORD_SEARCHES, "searches for a restored blob")
 
     def create_application(self) -> web.Application:
         """Return the node's HTTP application."""
@@ -267,11 +268,14 @@ class StorageServer:
         if self._context.is_expired(location):
             message = f"the updates of round {query.round_number} are past retention_rounds"
             raise RefusedError(ErrorCode.WRONG_ROUND, message)
-        with self._restore_limit.acquire_slot():
+        with self._search_limit.acquire_slot():
             search = find_recorded_blob(
                 self._context, query.digest, query.round_number, query.worker
             )
-            return await self._receive_file(request, await wait_for_coordinator(search), location)
+            blob = await wait_for_coordinator(search)
+        async with self._restore_limit.acquire_slot(request, blob.size):
+            await self._replicator.receive_blob(request, blob, location)
+        return await self._replicate_blob(blob, location)
 
     async def _scrub_blob(self, request: web.Request) -> web.Response:
         self._context.store.add_suspect(service.read_parameters(request, _BlobQuery).digest)
@@ -281,12 +285,10 @@ class StorageServer:
         self._require_peer(request)
         digest = service.read_parameters(request, _BlobQuery).digest
         blob = BlobRef(digest, request.content_length or 0)
-        return await self._receive_file(request, blob, PERMANENT)
+        await self._replicator.receive_blob(request, blob, PERMANENT)
+        return await self._replicate_blob(blob, PERMANENT)
 
-    async def _receive_file(
-        self, request: web.Request, blob: BlobRef, location: Location
-    ) -> web.Response:
-        await self._replicator.receive_blob(request, blob, location)
+    async def _replicate_blob(self, blob: BlobRef, location: Location) -> web.Response:
         try:
             return service.encode_response(await self._replicator.store_copies(blob, location))
         finally:

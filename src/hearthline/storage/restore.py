@@ -3,16 +3,41 @@
 That is how anyone restores a lost blob, and how a removed node, whose token is revoked, hands over.
 """
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncIterator, Callable
+
+from aiohttp import web
 
 from hearthline.client.concurrency import run_concurrently
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.service.eviction import EvictingLimit
 from hearthline.storage.context import NodeContext
+from hearthline.storage.disk import Disk
 from hearthline.storage.store import PERMANENT, Location
 
+MAX_RESTORES = 32
+
 _CONCURRENT_UPLOADS = 8
+_FREE_SPACE_SHARE = 0.25  # for concurrent restores; several processes may share the disk
+
+
+class RestoreLimit:
+    """Bounds the number and the total size of the bodies whose digest is not checked yet."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._limit = EvictingLimit(MAX_RESTORES, "concurrent restores")
+
+    @contextlib.asynccontextmanager
+    async def acquire_slot(self, request: web.Request, size: int) -> AsyncIterator[None]:
+        """Reserve `size` bytes for the body of `request`. A large body gets the only slot."""
+        self._disk.check_writable(2 * size)
+        share = min(1, size / (_FREE_SPACE_SHARE * max(1, self._disk.free_size)))
+        weight = max(1, share * MAX_RESTORES)
+        async with self._limit.acquire_slot(lambda: request.content.total_bytes, weight):
+            yield
 
 
 async def find_recorded_blob(

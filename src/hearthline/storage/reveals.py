@@ -6,6 +6,7 @@ for a peer or for another upload.
 
 import asyncio
 import contextlib
+from functools import partial
 
 from aiohttp import web
 
@@ -26,10 +27,11 @@ from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import UpdateDescription, Upload
 from hearthline.timing import CHECK_INTERVAL_S
 
-MAX_UNCHECKED_UPLOADS = 4096  # complete, and waiting for a coordinator's check
+MAX_UNCHECKED_UPLOADS = 4096  # that have bytes, and wait for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
 MAX_CONCURRENT_COPIES = 10  # each has a warm connection; the others wait in order
@@ -54,11 +56,12 @@ class RevealReceiver:
         self._ingress = ingress
         self._update_size = 2 * context.genesis.model.value_count
         self._uncopied_count = 0
-        self._awaited_prechecks: set[_Precheck] = set()  # of complete uploads
+        self._unchecked_limit = UncheckedLimit(context.store.disk, MAX_UNCHECKED_UPLOADS)
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
         self._copy_slots: dict[int, asyncio.Semaphore] = {}  # by their count
         self._incomplete: dict[_UploadKey, Upload] = {}
-        self._interrupted: dict[_UploadKey, Upload] = {}  # those without a request, oldest first
+        # Those without a request, oldest first. A refusal of the check still drops the upload.
+        self._interrupted: dict[_UploadKey, _Precheck] = {}
         self._complete: dict[_UploadKey, tuple[Upload, asyncio.Task[Signed[Receipt]]]] = {}
 
     @property
@@ -105,7 +108,8 @@ class RevealReceiver:
                         receipt := await precheck
                     ):
                         return receipt
-                    precheck.cancel()
+                    if self._interrupted.get(key) is not precheck:
+                        precheck.cancel()
                     raise
             upload, task = self._complete[key]
             if upload.message.body != message.body:
@@ -138,21 +142,17 @@ class RevealReceiver:
         upload = self._open_upload(message, offset)
         request[SERVER_TIMING] = upload.stages_ms
         precheck.add_done_callback(drop_if_decided)
+        self._unchecked_limit.record_bytes(precheck, upload.file.size)
+        reserve_bytes = partial(self._unchecked_limit.reserve_bytes, precheck)
         try:
             body = self._ingress.read_reveal(request, message.body.size - offset)
             async with contextlib.aclosing(body) as chunks:
-                await upload.receive_body(chunks, offset)
+                await upload.receive_body(chunks, offset, reserve_bytes)
         except RefusedError as error:
             if upload.file.has_failed or not error.code.is_retryable:
                 self._drop_upload(upload, error.refusal.message)
-            self._keep_for_resumption(upload)
+            self._keep_for_resumption(upload, precheck)
             raise
-        if len(self._awaited_prechecks) >= MAX_UNCHECKED_UPLOADS and not precheck.done():
-            text = f"{MAX_UNCHECKED_UPLOADS} uploads are waiting for a coordinator"
-            self._drop_upload(upload, text)
-            raise RefusedError(ErrorCode.OVERLOADED, text)
-        self._awaited_prechecks.add(precheck)
-        precheck.add_done_callback(self._awaited_prechecks.discard)
         self._heartbeats.unlogged_arrivals_ms[upload.key] = self._ingress.get_arrival_ms(request)
         upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
@@ -165,7 +165,7 @@ class RevealReceiver:
             text = f"offset is {offset}, but the node has {received_size} bytes of this update"
             raise RefusedError(ErrorCode.WRONG_OFFSET, text)
         if upload and offset:
-            self._interrupted.pop(upload.key, None)
+            self._cancel_interrupted_check(upload)
             return upload
         if upload:
             self._drop_upload(upload, "a newer request restarted this upload")
@@ -173,16 +173,21 @@ class RevealReceiver:
         self._incomplete[upload.key] = upload
         return upload
 
-    def _keep_for_resumption(self, upload: Upload) -> None:
+    def _keep_for_resumption(self, upload: Upload, precheck: _Precheck) -> None:
         if self._incomplete.get(upload.key) is upload and not upload.has_request:
-            self._interrupted[upload.key] = upload
+            self._interrupted.setdefault(upload.key, precheck)
             if len(self._interrupted) > MAX_INTERRUPTED_UPLOADS:
-                self._drop_upload(next(iter(self._interrupted.values())), "it was abandoned")
+                oldest = self._incomplete[next(iter(self._interrupted))]
+                self._drop_upload(oldest, "it was abandoned")
+
+    def _cancel_interrupted_check(self, upload: Upload) -> None:
+        if precheck := self._interrupted.pop(upload.key, None):
+            precheck.cancel()
 
     def _drop_upload(self, upload: Upload, reason: str) -> None:
         if self._incomplete.get(upload.key) is upload:
             del self._incomplete[upload.key]
-            self._interrupted.pop(upload.key, None)
+            self._cancel_interrupted_check(upload)
             upload.interrupt_request(reason)
             upload.file.discard()
 

@@ -1,7 +1,6 @@
 """Uploads of sums and gradients, and the mean that a sum with a divisor yields."""
 
 import contextlib
-from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -18,7 +17,7 @@ from hearthline.protocol.arithmetic.sketch import (
 from hearthline.protocol.arithmetic.tensors import SUM_DTYPES, build_mean_header, build_sum_header
 from hearthline.protocol.committees.entries import SumEntry, SumPart
 from hearthline.protocol.committees.messages import SumClaim
-from hearthline.protocol.crypto import PublicKey, Seed, Signed
+from hearthline.protocol.crypto import Seed, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.service.logs import log_timing
@@ -29,9 +28,8 @@ from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferQueue
 
-MAX_PRECHECKS = 1024
-MAX_UPLOADS_PER_VALIDATOR = 64
-MAX_UNCHECKED_UPLOADS = 8  # per validator and round, that the log has not accepted
+MAX_PRECHECKS = 64  # of each validator, and of all other keys together
+MAX_UPLOADS_PER_TASK = 2  # of one validator; the first that reaches the log ends further checks
 
 
 @dataclass
@@ -118,25 +116,21 @@ class SumReceiver:
         self._context = context
         self._transfers = transfers
         self._precheck_limit = ConcurrencyLimit(MAX_PRECHECKS, "sum checks")
-        self._upload_limit = ConcurrencyLimit(MAX_UPLOADS_PER_VALIDATOR, "sums per validator")
-        self._unchecked_counts: dict[int, Counter[PublicKey]] = {}  # of the latest round
+        self._upload_limit = ConcurrencyLimit(MAX_UPLOADS_PER_TASK, "uploads of one sum")
 
     async def receive_sum(self, request: web.Request, message: Signed[SumClaim]) -> BlobRef:
         """Store and log the sum in the body of `request`, and return the stored blob."""
         context, claim = self._context, message.body
         times_ms = {"requested": context.coordinator.get_pool_time_ms()}
         context.check_signature(message)
-        counts = self._find_unchecked_counts(message)
-        with self._precheck_limit.acquire_slot(counts is None):
-            if counts is None:
-                outcome = await wait_for_coordinator(context.coordinator.check_sum(message))
-                outcome.raise_refusal()
-            else:
-                counts[message.key] += 1
+        is_validator = context.opening is not None and message.key in context.opening.validators
+        with self._precheck_limit.acquire_slot(message.key if is_validator else ""):
+            outcome = await wait_for_coordinator(context.coordinator.check_sum(message))
+            outcome.raise_refusal()
             seeds = await wait_for_coordinator(context.wait_for_seeds(claim.round_number))
         check_body_size(request, claim.size)
         with (
-            self._upload_limit.acquire_slot(message.key),
+            self._upload_limit.acquire_slot((message.key, claim.round_number, claim.task_id)),
             context.store.disk.create_partial_file(0) as file,
         ):
             writer = SumWriter(context.genesis.model, seeds.checksum, claim, file)
@@ -149,22 +143,11 @@ class SumReceiver:
             entry = writer.build_entry(message, context.name)
             kind = BlobKind.RELAYED if claim.divisor else BlobKind.SUM
             await context.store.add_file(file, Location(kind, claim.round_number))
-        times_ms["stored"] = context.coordinator.get_pool_time_ms()
-        outcome = await wait_for_coordinator(context.append_entry(entry))
+            times_ms["stored"] = context.coordinator.get_pool_time_ms()
+            outcome = await wait_for_coordinator(context.append_entry(entry))
         times_ms["logged"] = context.coordinator.get_pool_time_ms()
         is_range = claim.value_count < context.genesis.model.value_count
         description = f"upload of a {'range' if is_range else 'leaf'} sum"
         log_timing(claim.round_number, description, times_ms, task_id=claim.task_id)
         outcome.raise_refusal()
-        if counts is not None:
-            counts[message.key] -= 1
         return entry.blob
-
-    def _find_unchecked_counts(self, message: Signed[SumClaim]) -> Counter[PublicKey] | None:
-        """Return the round's counts, if `message` may be stored without asking a coordinator."""
-        opening, number = self._context.opening, message.body.round_number
-        if not opening or opening.round_number != number or message.key not in opening.validators:
-            return None
-        counts = self._unchecked_counts.get(number, Counter())
-        self._unchecked_counts = {number: counts}
-        return counts if counts[message.key] < MAX_UNCHECKED_UPLOADS else None

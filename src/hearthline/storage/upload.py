@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -19,6 +19,8 @@ from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.disk import PartialFile
+
+_ByteReserver = Callable[[int], Awaitable[None]]
 
 _VALUES_PER_STEP = 8 * CHUNK_LENGTH  # their part of the preview is in memory at once
 
@@ -65,14 +67,19 @@ class Upload:
             self._request_scope.reschedule(0)
             self._request_scope, self._interruption_reason = None, reason
 
-    async def receive_body(self, chunks: AsyncIterator[bytes], offset: int) -> None:
-        """Append `chunks`, which start at `offset`, and return as soon as the last one is read."""
+    async def receive_body(
+        self, chunks: AsyncIterator[bytes], offset: int, reserve_bytes: _ByteReserver
+    ) -> None:
+        """Append `chunks`, which start at `offset`, and return as soon as the last one is read.
+
+        `reserve_bytes` gets the size of each chunk before it is stored, and may refuse it.
+        """
         self.interrupt_request("a newer request resumed this upload")
         self._request_scope = scope = asyncio.timeout(None)
         try:
             with contextlib.suppress(TimeoutError):
                 async with scope:
-                    await self._append_chunks(chunks, offset)
+                    await self._append_chunks(chunks, offset, reserve_bytes)
             if self._request_scope is not scope:
                 raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
         finally:
@@ -120,9 +127,12 @@ class Upload:
             preview_file.append(encoder.encode_trailer(bytes(row_gains)))
         return UpdateDescription(*builder.compute_results())
 
-    async def _append_chunks(self, chunks: AsyncIterator[bytes], offset: int) -> None:
+    async def _append_chunks(
+        self, chunks: AsyncIterator[bytes], offset: int, reserve_bytes: _ByteReserver
+    ) -> None:
         scope, file = self._request_scope, self.file
         async for chunk in chunks:
+            await reserve_bytes(len(chunk))
             if self._request_scope is not scope:  # interrupted, and not cancelled yet
                 break
             new_bytes = chunk[file.size - offset :]
