@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from hearthline.cli.options import get_default_directory
+from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from tests.coordinator.test_settlements import set_addresses
 from tests.support.operations import invoke_command
@@ -22,15 +24,17 @@ async def test_exported_round_is_in_no_other_export_and_no_settlement(cluster, t
     def settle_pool(*options):
         return asyncio.to_thread(invoke_command, "settle", cluster.pool.path, *options)
 
-    exported = await export_range(1, 2)
-    assert exported.exit_code == 0
-    for rounds in ((1, 3), (2, 3), (2, 2), (1, 1)):
-        with pytest.raises(HearthlineError, match="--first-round 3"):
+    for rounds in ((1, 2), (1, 3), (2, 3), (2, 2), (1, 1)):  # another machine may have paid any
+        with pytest.raises(HearthlineError, match="pay with `hearthline settle`"):
             await export_range(*rounds, "--output", tmp_path / "refused.csv")
     assert not (tmp_path / "refused.csv").exists()
-    assert (await export_range(1, 4, "--allow-overlap")).exit_code == 0
-    assert (await export_range(1, 2)).stdout == exported.stdout
-    assert (await export_range(3, 3)).exit_code == 0
+    report = await export_range(1, 4, "--allow-overlap")
+    assert report.exit_code == 0
+    assert (await export_range(1, 4, "--allow-overlap")).stdout == report.stdout
+
+    directory = get_default_directory("exported-ranges") / cluster.pool.pool_id
+    for name in ("rounds-1-2", "rounds-3-3"):  # as release 0.3.0 recorded its exports
+        write_atomically(directory / name, b"")
 
     with pytest.raises(HearthlineError, match="exported rounds 3 to 3"):
         await settle_pool("--paid-through-round=0")

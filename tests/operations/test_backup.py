@@ -25,7 +25,7 @@ def set_address(pool, address):
 
 
 def get_settled_address(url, key, last_round, *options):
-    options = ("--first-round=1", f"--last-round={last_round}", *options)
+    options = ("--first-round=1", f"--last-round={last_round}", "--allow-overlap", *options)
     payments = invoke_json("settlement", url, *options)["payments"]
     return {payment["key"]: payment["address"] for payment in payments}[key]
 

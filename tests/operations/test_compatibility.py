@@ -94,7 +94,7 @@ def test_trained_pool_with_three_validators_is_upgraded(tmp_path):
     with LocalPool(pool) as nodes:
         start_servers(nodes)
         assert len(upgrade_and_train(nodes)) > expected["last_round"]
-        options = ["--first-round=1", f"--last-round={expected['last_round']}"]
+        options = ["--first-round=1", f"--last-round={expected['last_round']}", "--allow-overlap"]
         assert invoke_json("settlement", nodes.urls[0], *options) == expected
 
 

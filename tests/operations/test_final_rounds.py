@@ -155,6 +155,7 @@ def test_settlement_is_repeatable_and_matches_the_balances(trained, tmp_path):
     trained.last = run_training_round(trained.pool)
     last_round = trained.last.header.round_number
     command = ["settlement", trained.url, "--first-round=1", f"--last-round={last_round}"]
+    command.append("--allow-overlap")
     assert invoke_command(*command, "--output", tmp_path / "a.csv").exit_code == 0
     invoke_json("payout-address", trained.url, "later", "--directory", directory)
     assert invoke_command(*command).stdout_bytes == (tmp_path / "a.csv").read_bytes()

@@ -16,6 +16,7 @@ from hearthline.cli.options import (
     get_default_directory,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.protocol.errors import HearthlineError
 from hearthline.timing import BULK_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
@@ -69,14 +70,14 @@ def settle_rewards(
 
     No reward is in two settlements. That of a key without a payout address is carried forward.
     """
-    from hearthline.operations.range_exports import ExportedRanges
+    from hearthline.operations.range_exports import check_paid_through_round
     from hearthline.operations.settlement import settle_vested_rewards
 
     async def settle_pool(connection: "PoolClients", pool: "PoolDirectory") -> "SettleResult":
         is_checked = paid_through_round is not None and not allow_overlap
         if is_checked and not (await connection.coordinator.get_settlement_history()).settlements:
-            ranges = ExportedRanges(get_default_directory(_EXPORTS_DIRECTORY), pool.pool_id)
-            ranges.check_paid_through_round(paid_through_round or 0)
+            directory = get_default_directory(_EXPORTS_DIRECTORY) / pool.pool_id
+            check_paid_through_round(directory, paid_through_round or 0)
         return await settle_vested_rewards(connection, pool, paid_through_round, last_settlement)
 
     settlement, path, is_new, history, unaddressed_amount = run_as_operator(pool_path, settle_pool)
@@ -148,7 +149,7 @@ def export_settlement(
     ] = False,
     allow_overlap: Annotated[
         bool,
-        typer.Option("--allow-overlap", help="Export any range, for a report. Do not pay it."),
+        typer.Option("--allow-overlap", help="Export a range, for a report. Do not pay it."),
     ] = False,
     pool_id: PoolIdOption = None,
     timeout_s: TimeoutOption = BULK_TIMEOUT_S,
@@ -156,12 +157,9 @@ def export_settlement(
 ) -> None:
     """List the recorded settlements, or export payments with Merkle proofs.
 
-    The same --number, or range of rounds, always gives the same bytes. A range is refused if it
-    overlaps another one that this user has exported on this machine.
+    The same --number, or range of rounds, always gives the same bytes. The ledger does not record
+    a range, so it is only a report, and needs --allow-overlap.
     """
-    import asyncio
-
-    from hearthline.operations.range_exports import ExportedRanges
     from hearthline.operations.settlement import (
         fetch_recorded_settlement,
         fetch_settlement,
@@ -181,6 +179,11 @@ def export_settlement(
             url, pool_id, timeout_s, lambda pool: fetch_recorded_settlement(pool, number)
         )
     elif first_round and last_round and not number:
+        if not (allow_overlap or allow_revoked_addresses):
+            raise HearthlineError(
+                "the ledger does not record a range, so paying it could pay twice; pay with "
+                "`hearthline settle`, or pass --allow-overlap for a report that you will not pay"
+            )
         settlement = run_connected(
             url,
             pool_id,
@@ -196,9 +199,6 @@ def export_settlement(
         data = format_settlement_csv(settlement).encode()
     if output and output.exists() and output.read_bytes() != data:
         raise typer.BadParameter(f"{output} exists with other content", param_hint="--output")
-    if not (number or allow_overlap or allow_revoked_addresses):
-        ranges = ExportedRanges(get_default_directory(_EXPORTS_DIRECTORY), settlement.pool_id)
-        asyncio.run(ranges.add_range(settlement.first_round, settlement.last_round))
     if output is None:
         typer.echo(data, nl=False)
     else:
