@@ -167,14 +167,16 @@ def insert_settlement(connection: Connection, settlement: RecordedSettlement) ->
         connection.executemany(_ADD_PAID_AMOUNT, payments)
 
 
-def insert_lost_settlement(connection: Connection, settlement: RecordedSettlement) -> int:
+def insert_lost_settlement(
+    connection: Connection, settlement: RecordedSettlement
+) -> dict[PublicKey, int]:
     """Store a settlement from after the backup; write off and return its pay for lost rounds."""
     insert_settlement(connection, settlement)
     query = "SELECT key, paid - awarded + forfeited AS excess FROM accounts WHERE excess > 0"
     excesses: dict[PublicKey, int] = dict(connection.execute(query))
     for key, excess in excesses.items():
         insert_write_off(connection, WriteOff(settlement.number, key, excess))
-    return sum(excesses.values())
+    return excesses
 
 
 def read_prepaid_amounts(connection: Connection) -> dict[PublicKey, int]:

@@ -1,10 +1,13 @@
 """Copies a coordinator's database for a backup, and turns that into the start of an empty log."""
 
 import sqlite3
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from hearthline.coordinator.changes import Changes, read_snapshot, write_changes
 from hearthline.coordinator.database import Database
@@ -16,11 +19,14 @@ from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapshot
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.settlement_files import read_settlement_files
+from hearthline.pool.usage_limits import RestorePoint
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import DataSegment
+from hearthline.protocol.genesis import DataSegment, StorageNode
 from hearthline.protocol.pool_state import PoolState
 
+_STORAGE_VERSIONS_PER_ROUND = 2**20  # more changes of the storage nodes than a round can have
 # A key may have replaced its address after the backup, for example because it was compromised.
 _REVOKE_ADDRESSES = """
 INSERT INTO address_changes
@@ -35,6 +41,7 @@ class LaterChanges(NamedTuple):
     segments: Sequence[DataSegment] = ()  # all that the operator has built, in their last state
     is_complete: bool = False  # otherwise, further segments may have existed
     is_round_estimated: bool = False  # only the backup's age bounds the lost rounds
+    restore_point: RestorePoint | None = None  # of the latest restore
 
 
 _UNKNOWN_CHANGES = LaterChanges()
@@ -62,8 +69,9 @@ def rebase_database(
     """Rewrite the database at `path` for an empty log, and return its state.
 
     A round that was open is abandoned, and so is every later one below `next_round_number`.
-    Payout addresses are revoked unless `keep_addresses`. Settlements that were recorded after the
-    backup are read from the pool directory, so that they count as spent and are not paid again.
+    Unless `keep_addresses`, which marks a planned move, payout addresses and storage tokens are
+    revoked and the pool is paused. Settlements that were recorded after the backup are read from
+    the pool directory, so that they count as spent and are not paid again.
     Every coordinator of the restored pool starts from a copy of the result.
     """
     with (
@@ -77,7 +85,11 @@ def rebase_database(
             min(item.last_round, state.final_round_number) for item in settlements
         ]
         was_paused, round_count = state.is_paused, state.remaining_round_count
-        skip = SkipRounds(max(next_round_number, state.next_round_number))
+        settled_numbers = (item.last_round + 1 for item in settlements)
+        skip = SkipRounds(max(next_round_number, state.next_round_number, *settled_numbers))
+        used_batch_count, point = state.used_batch_count, changes.restore_point
+        if point and point.storage_version <= state.storage_version:
+            point = None  # the backup was taken after that restore
         lost_round_count = skip.next_round_number - state.next_round_number
         added = {segment.held_out_root: segment for segment in changes.segments}
         for index, segment in enumerate(state.data):
@@ -86,6 +98,11 @@ def rebase_database(
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         extra_count = changes.gradient_batch_count - state.parameters.scoring.gradient_batch_count
         state.skip_batches(lost_round_count * max(0, extra_count))
+        segments = _list_future_segments(state, changes.segments)
+        if point:
+            later_round_count = skip.next_round_number - point.next_round_number
+            round_batch_count = state.batches_per_round + max(0, extra_count)
+            _skip_restored_batches(state, segments, point, later_round_count * round_batch_count)
         if changes.is_round_estimated and 2 * state.remaining_round_count < round_count:
             last_round = skip.next_round_number - 1
             raise HearthlineError(
@@ -96,14 +113,17 @@ def rebase_database(
                 f"nodes plus 1, or with {last_round} if there are none"
             )
         if changes.is_complete:  # no lost round has used data that is built from now on
-            segments = [*state.data, *(item for item in added.values() if not item.is_withdrawn)]
             batch_count = sum(segment.held_out_batch_count for segment in segments)
-            state.used_batch_count = min(state.used_batch_count, batch_count)
-        state.process_operator_entry(SetStorageNodes(pool.config.storage_nodes))
-        state.is_paused = was_paused
+            state.used_batch_count = min(state.used_batch_count, max(batch_count, used_batch_count))
+        _replace_storage_nodes(state, pool.config.storage_nodes, point, keep_addresses)
+        state.is_paused = was_paused or not keep_addresses
         with connection:
+            lost_amounts: Counter[PublicKey] = Counter()
             for settlement in settlements:
-                state.progress.spent_amount += insert_lost_settlement(connection, settlement)
+                lost_amounts.update(insert_lost_settlement(connection, settlement))
+            state.progress.spent_amount += lost_amounts.total()
+            if state.next_round_number > state.final_round_number + 1:
+                state.vesting.refunds.add_lost_payments(lost_amounts)
             state.progress.prepaid_amounts = read_prepaid_amounts(connection)
             machine_state = machine.get_checkpoint()
             assert machine_state is not None
@@ -116,6 +136,64 @@ def rebase_database(
             if not keep_addresses:
                 connection.execute(_REVOKE_ADDRESSES, (state.final_round_number,))
         return state
+
+
+def build_restore_point(
+    state: PoolState, built_segments: Sequence[DataSegment], unix_time_ms: int
+) -> RestorePoint:
+    """Return the restore point of `state`, which `rebase_database` has returned."""
+    counts, remaining_count = {}, state.used_batch_count
+    for segment in _list_future_segments(state, built_segments):
+        counts[segment.held_out_root] = min(remaining_count, segment.held_out_batch_count)
+        remaining_count -= counts[segment.held_out_root]
+    return RestorePoint(
+        unix_time_ms, state.next_round_number, state.storage_version, counts, remaining_count
+    )
+
+
+def _list_future_segments(
+    state: PoolState, built_segments: Sequence[DataSegment]
+) -> list[DataSegment]:
+    """Return the segments of `state` once `add-data` has published the unlogged ones."""
+    roots = {segment.held_out_root for segment in state.data}
+    unlogged = (segment for segment in built_segments if segment.held_out_root not in roots)
+    return [*state.data, *(segment for segment in unlogged if not segment.is_withdrawn)]
+
+
+def _skip_restored_batches(
+    state: PoolState, segments: Sequence[DataSegment], point: RestorePoint, batch_count: int
+) -> None:
+    """Skip at least to `batch_count` batches beyond `point`."""
+    minimum_count, state.used_batch_count, offset = state.used_batch_count, 0, 0
+    for index, segment in enumerate(segments):
+        # A pool that lacked a logged segment reached the unlogged ones without using it up.
+        is_bypassed = index < len(state.data) < len(segments)
+        default_count = segment.held_out_batch_count if is_bypassed else 0
+        if used_count := point.used_batch_counts.get(segment.held_out_root, default_count):
+            state.used_batch_count = offset + used_count
+        offset += segment.held_out_batch_count
+    state.skip_batches(point.extra_batch_count + batch_count)
+    state.used_batch_count = max(state.used_batch_count, minimum_count)
+
+
+def _replace_storage_nodes(
+    state: PoolState, nodes: Sequence[StorageNode], point: RestorePoint | None, keep_tokens: bool
+) -> None:
+    """Set `nodes` under a `storage_version`, and thus a peer token, that no lost round had."""
+    version = _STORAGE_VERSIONS_PER_ROUND + max(
+        state.next_round_number * _STORAGE_VERSIONS_PER_ROUND,
+        point.storage_version if point else 0,
+        state.storage_version,
+        *(node.token_version for node in (*nodes, *state.storage_nodes)),
+    )
+    logged = {node.name: node.token_version for node in state.storage_nodes}
+
+    def get_token_version(node: StorageNode) -> int:
+        return max(node.token_version, logged.get(node.name, 0)) if keep_tokens else version
+
+    nodes = tuple(replace(node, token_version=get_token_version(node)) for node in nodes)
+    state.process_operator_entry(SetStorageNodes(nodes))
+    state.storage_version = version + 1  # it exceeds every token version
 
 
 def _replay_snapshot(pool: PoolDirectory, snapshot: Snapshot, database: Database) -> Replica:

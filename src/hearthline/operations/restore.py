@@ -2,18 +2,19 @@
 
 import asyncio
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.coordinator.database import DATABASE_FILE_NAME
-from hearthline.coordinator.restore import LaterChanges, rebase_database
+from hearthline.coordinator.restore import LaterChanges, build_restore_point, rebase_database
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.backup import (
     GENESIS_COPY,
@@ -23,6 +24,7 @@ from hearthline.operations.backup import (
     write_manifest,
 )
 from hearthline.pool.config import PoolConfig, read_config
+from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import (
     CONFIG_FILE,
     GENESIS_FILE,
@@ -32,7 +34,13 @@ from hearthline.pool.directory import (
 )
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
-from hearthline.pool.usage_limits import UsageLimit, build_usage_limit, read_usage_limits
+from hearthline.pool.usage_limits import (
+    RestorePoint,
+    UsageLimit,
+    build_usage_limit,
+    read_usage_limits,
+    record_usage_limit,
+)
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import compute_write_quorum
 from hearthline.timing import REQUEST_TIMEOUT_S
@@ -60,8 +68,9 @@ async def restore_backup(
 
     Existing files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
     are still running tell it, or else the backup's age bounds it; a bound that would skip over half
-    of the held-out data is refused. Payout addresses are revoked unless `keep_addresses`. With
-    `assume_no_changes`, `pool_path` counts as a complete record of changes.
+    of the held-out data is refused. Unless `keep_addresses`, payout addresses and storage tokens
+    are revoked and the pool is paused. With `assume_no_changes`, `pool_path` counts as a complete
+    record of changes.
     """
     manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
     config_path = pool_path / CONFIG_FILE
@@ -71,17 +80,20 @@ async def restore_backup(
     limits = read_usage_limits(pool_path, final_round)
     # Only the directory from which the backup was taken has an entry for its round.
     has_records = assume_no_changes or any(limit.round_number == final_round for limit in limits)
+    point = next((limit.restore_point for limit in reversed(limits) if limit.restore_point), None)
+    if point and point.next_round_number > manifest.opened_round_number:
+        manifest = _advance_manifest(manifest, point)
     limits.append(build_usage_limit(final_round, config.parameters))
     if not config_path.exists():
         copy_file(backup_path / CONFIG_FILE, config_path)
     observed_rounds = await _probe_nodes(read_config(config_path))
-    is_estimated = last_opened_round is None and not _covers_write_quorums(
-        config, sum(number >= manifest.opened_round_number for number in observed_rounds)
-    )
+    names = {name for name, item in observed_rounds.items() if item >= manifest.opened_round_number}
+    is_estimated = last_opened_round is None and not _covers_write_quorums(config, names)
     last_opened_round = max(
         compute_round_bound(manifest, limits, now_ms) if is_estimated else last_opened_round or 0,
         manifest.opened_round_number,
-        *(number + 1 for number in observed_rounds),
+        *(limit.round_number for limit in limits),
+        *(number + 1 for number in observed_rounds.values()),
     )
     for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
         if not (pool_path / name).exists():
@@ -91,18 +103,30 @@ async def restore_backup(
         segments=[record.segment for record in read_segment_records(pool_path, ())],
         is_complete=has_records,
         is_round_estimated=is_estimated,
+        restore_point=point,
     )
     with _copy_restore_inputs(backup_path, pool_path) as inputs:
         path = inputs.path / DATABASE_FILE_NAME
         state = rebase_database(inputs, path, last_opened_round + 1, keep_addresses, changes)
-        # A second restore of this backup must also skip the rounds that follow this one.
-        update = {"opened_round_number": last_opened_round + 1, "unix_time_ms": now_ms}
-        write_manifest(backup_path, msgspec.structs.replace(manifest, **update))
+        # Later restores, of any backup here or of this one anywhere, must skip the new rounds too.
+        point = build_restore_point(state, changes.segments, now_ms)
+        write_manifest(backup_path, _advance_manifest(manifest, point))
+        limit = build_usage_limit(state.next_round_number, state.parameters)
+        record_usage_limit(pool_path, replace(limit, restore_point=point))
+        versions = {node.name: node.token_version for node in state.storage_nodes}
+        for table in config.storage:
+            if table.token_version != versions[table.name]:
+                write_token_version(config_path, table.name, versions[table.name])
         for node in config.coordinators:
             copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
     copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
     skip_count = state.used_batch_count - sum(item.held_out_batch_count for item in state.data)
     return RestoreResult(final_round, state.next_round_number, has_records, max(0, skip_count))
+
+
+def _advance_manifest(manifest: Manifest, point: RestorePoint) -> Manifest:
+    number, time_ms = point.next_round_number, point.unix_time_ms
+    return replace(manifest, opened_round_number=number, unix_time_ms=time_ms)
 
 
 def compute_round_bound(manifest: Manifest, limits: Sequence[UsageLimit], now_ms: int) -> int:
@@ -117,11 +141,11 @@ def compute_round_bound(manifest: Manifest, limits: Sequence[UsageLimit], now_ms
     return manifest.opened_round_number + elapsed_ms // window_ms + 2  # one round for clock skew
 
 
-def _covers_write_quorums(config: PoolConfig, node_count: int) -> bool:
-    """Return whether any `node_count` storage nodes include one that has seen every round."""
-    total_count = len(config.storage_nodes)
-    quorum = compute_write_quorum(config.parameters.replica_count, total_count)
-    return node_count > max(0, total_count - quorum)
+def _covers_write_quorums(config: PoolConfig, names: Container[str]) -> bool:
+    """Return whether the storage nodes other than `names` are on too few hosts to end a round."""
+    hosts = {node.name: node.host or node.name for node in config.storage_nodes}
+    quorum = compute_write_quorum(config.parameters.replica_count, len(set(hosts.values())))
+    return len({host for name, host in hosts.items() if name not in names}) < quorum
 
 
 def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> None:
@@ -136,7 +160,7 @@ def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> No
             )
 
 
-async def _probe_nodes(config: PoolConfig) -> list[int]:
+async def _probe_nodes(config: PoolConfig) -> dict[str, int]:
     """Raise if a coordinator is running. Return the last round of each running storage node."""
     if config.ca_file and not Path(config.ca_file).exists():
         raise HearthlineError(f"backups hold no TLS files; provide {config.ca_file} and retry")
@@ -155,7 +179,7 @@ async def _probe_nodes(config: PoolConfig) -> list[int]:
                 raise HearthlineError(f"the coordinator at {url} is running; stop it first")
         storage = StorageClient(config.storage_nodes, session=session)
         reports = await fetch_storage_reports(storage, storage.urls)
-    return [report.round_number for report in reports.values() if report.round_number]
+    return {name: report.round_number for name, report in reports.items() if report.round_number}
 
 
 @contextmanager

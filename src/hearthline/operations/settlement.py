@@ -69,6 +69,7 @@ async def settle_vested_rewards(
         if not number or get_settlement_path(pool, number).exists():
             if not history.payable_amount:
                 return SettleResult(None, None, is_new, history, unaddressed_amount)
+            await _check_budget(connection, history)
             number, is_new = number + 1, True
             await connection.append_entry(RecordSettlement(number, history.last_round))
         settlement, csv_path = await _write_settlement(connection, pool, number)
@@ -113,6 +114,17 @@ def _check_history(
                 f"--paid-through-round is {paid_through_round}, but the ledger has already "
                 f"recorded {recorded_round}; omit the option"
             )
+
+
+async def _check_budget(connection: PoolClients, history: SettlementHistory) -> None:
+    """Raise if a restored pool owes rewards whose budget has been paid out for lost rounds."""
+    budget = (await connection.coordinator.get_parameters()).total_budget
+    amount = history.payable_amount + sum(item.total_amount for item in history.settlements)
+    if 0 < budget < amount and (await connection.coordinator.get_status()).lost_rounds:
+        raise HearthlineError(
+            f"with this settlement, the restored pool would have paid {amount}, more than "
+            f"total_budget ({budget}); nothing was recorded. To pay it, raise total_budget"
+        )
 
 
 async def _write_settlement(

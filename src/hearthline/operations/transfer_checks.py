@@ -95,6 +95,9 @@ class PendingAmounts:
         body = record.body
         if body.opening.protocol_version == 1:  # its rewards were never pending
             return []
+        if body.opening.round_number - 1 not in self._round_seeds:  # it follows a restore
+            for period in self._refunds.periods if self._refunds else ():
+                period.is_restored = True
         problems = [*self._check_audits(body), *self._check_refunds(body)]
         keys = {update.commit.key for update in body.updates}
         if _decode_audited_keys(body) != keys & self._established.list_audited_keys():
@@ -165,6 +168,8 @@ class PendingAmounts:
             self._refunds = None if ledger.periods else ledger
             return
         inputs = body.refund_inputs or RefundInputs()
+        if inputs.prepaid_amounts:
+            ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
         if not parameters.total_budget:
             inputs = RefundInputs(inputs.period_indexes, ledger.reserved_amount)
         differences: Counter[PublicKey] = Counter()

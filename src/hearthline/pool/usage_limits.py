@@ -7,19 +7,31 @@ from pathlib import Path
 
 import msgspec
 
-from hearthline.pool.files import write_atomically
+from hearthline.pool.files import acquire_lock, write_atomically
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 
 USAGE_LIMITS_FILE = "usage-limits.json"
 
 
-class UsageLimit(msgspec.Struct, frozen=True):
-    """Parameters that were set or backed up during or after round `round_number`."""
+class RestorePoint(msgspec.Struct, frozen=True):
+    """The state from which a restored pool continued. A later restore must continue beyond it."""
+
+    unix_time_ms: int
+    next_round_number: int
+    storage_version: int
+    used_batch_counts: dict[Digest, int]  # by the `held_out_root` of each known segment
+    extra_batch_count: int  # skipped beyond those segments
+
+
+class UsageLimit(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Parameters that were set, backed up or restored during or after round `round_number`."""
 
     round_number: int
     commit_window_ms: int
     gradient_batch_count: int
+    restore_point: RestorePoint | None = None
 
 
 def build_usage_limit(round_number: int, parameters: Parameters) -> UsageLimit:
@@ -42,5 +54,6 @@ def read_usage_limits(pool_path: Path, first_round: int = 0) -> list[UsageLimit]
 
 def record_usage_limit(pool_path: Path, limit: UsageLimit) -> None:
     """Add `limit` to the record. Call this before its parameters are logged."""
-    limits = [*read_usage_limits(pool_path), limit]
-    write_atomically(pool_path / USAGE_LIMITS_FILE, msgspec.json.encode(limits))
+    with acquire_lock(pool_path / "usage-limits.lock"):
+        limits = [*read_usage_limits(pool_path), limit]
+        write_atomically(pool_path / USAGE_LIMITS_FILE, msgspec.json.encode(limits))

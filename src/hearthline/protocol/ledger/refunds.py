@@ -6,7 +6,7 @@ shortfall until then. All claims of a period get the same share, and a refund is
 award, with a sample in proportion to the shortfalls. A false update therefore expects no refund.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -44,6 +44,7 @@ class DilutedPeriod(msgspec.Struct):
     awarded_amount: int = 0
     forfeited_amount: int = 0  # and not yet refunded
     claims: dict[str, RefundClaim] = {}
+    is_restored: bool = False  # from a backup, so a lost round may have refunded it
 
     def is_audited(self, awaits_audit: Callable[[PublicKey, int], bool]) -> bool:
         """Return whether the claims of keys that await an audit of this period are negligible."""
@@ -74,12 +75,16 @@ class RefundInputs(msgspec.Struct, frozen=True):
 
     period_indexes: tuple[int, ...] = ()  # of the periods whose audits have ended
     max_amount: int = 0
+    # `RefundLedger.prepaid_amounts`, if one of those periods is restored.
+    prepaid_amounts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
 
 class RefundLedger(msgspec.Struct):
     """The diluted periods whose awards or refunds can still be forfeited, oldest first."""
 
     periods: list[DilutedPeriod] = []
+    # By key: what settlements may have paid as refunds of restored periods, in lost rounds.
+    prepaid_amounts: dict[str, int] = {}
 
     @property
     def reserved_amount(self) -> int:
@@ -110,6 +115,24 @@ class RefundLedger(msgspec.Struct):
                 period.forfeited_amount += min(amount, claim.amount)
                 amount = max(0, amount - claim.amount)
 
+    def add_lost_payments(self, amounts: Mapping[PublicKey, int]) -> None:
+        """Count `amounts`, which were paid for lost rounds, toward the present claims' refunds."""
+        claimants = {key for period in self.periods for key in period.claims}
+        for key in sorted(claimants & amounts.keys()):
+            self.prepaid_amounts[key] = self.prepaid_amounts.get(key, 0) + amounts[key]
+        for period in self.periods:
+            period.is_restored = True
+
+    def build_inputs(
+        self, awaits_audit: Callable[[PublicKey, int], bool], max_amount: int
+    ) -> RefundInputs:
+        """Return the inputs of the refunds that are due, up to `max_amount`."""
+        periods = enumerate(self.periods)
+        indexes = tuple(index for index, period in periods if period.is_audited(awaits_audit))
+        if self.prepaid_amounts and any(self.periods[index].is_restored for index in indexes):
+            return RefundInputs(indexes, max_amount, dict(self.prepaid_amounts))
+        return RefundInputs(indexes, max_amount)
+
     def issue_refunds(self, round_number: int, inputs: RefundInputs) -> list[Award]:
         """Refund the audited periods. Such a period stays, since refunds can be forfeited too."""
         refunds: list[Award] = []
@@ -118,12 +141,23 @@ class RefundLedger(msgspec.Struct):
             if index in inputs.period_indexes:
                 awards = period.divide_forfeits(round_number, max_amount)
                 max_amount -= sum(award.amount for award in awards)
-                refunds += awards
+                refunds += self._deduct_prepaid_amounts(awards) if period.is_restored else awards
                 if not awards or not any(claim.shortfall for claim in period.claims.values()):
                     continue
             remaining_periods.append(period)
         self.periods = remaining_periods
+        if not any(period.is_restored for period in self.periods):
+            self.prepaid_amounts = {}
         return refunds
+
+    def _deduct_prepaid_amounts(self, refunds: Sequence[Award]) -> Iterator[Award]:
+        for refund in refunds:
+            key = refund.target.shard.worker
+            amount = refund.amount - self.prepaid_amounts.pop(key, 0)
+            if amount > 0:
+                yield Award(refund.target, amount)
+            elif amount:
+                self.prepaid_amounts[key] = -amount
 
     def _select_period(self, award_count: int) -> DilutedPeriod:
         """The oldest period takes no further round, so that its audits can end."""

@@ -201,9 +201,7 @@ class VestingLedger(msgspec.Struct):
 
     def build_refund_inputs(self, max_amount: int) -> RefundInputs:
         """Return the inputs of the refunds that are due, up to `max_amount`."""
-        periods = enumerate(self.refunds.periods)
-        indexes = (index for index, period in periods if period.is_audited(self._awaits_audit))
-        return RefundInputs(tuple(indexes), max_amount)
+        return self.refunds.build_inputs(self._awaits_audit, max_amount)
 
     def issue_refunds(
         self, round_number: int, sample_seed: Seed, inputs: RefundInputs
