@@ -1,6 +1,7 @@
 """Runs a command's asynchronous operation against a running pool."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -47,6 +48,22 @@ def run_connected(
             return await operation(connection)
 
     return asyncio.run(run_operation())
+
+
+def lock_config(pool_path: Path) -> AbstractContextManager[object]:
+    """Wait until no other command changes pool.toml, and exclude them until the context ends."""
+    from hearthline.pool.directory import PoolDirectory
+    from hearthline.pool.files import acquire_lock
+
+    return acquire_lock(PoolDirectory(pool_path).path / "config.lock")
+
+
+def change_config(
+    pool_path: Path, operation: Callable[["PoolClients", "PoolDirectory"], Awaitable[ResultT]]
+) -> ResultT:
+    """Call `run_as_operator` under `lock_config`."""
+    with lock_config(pool_path):
+        return run_as_operator(pool_path, operation)
 
 
 def run_as_operator(

@@ -7,7 +7,7 @@ import typer
 
 from hearthline.cli import data_options
 from hearthline.cli.accounts import describe_stake
-from hearthline.cli.connections import run_as_operator
+from hearthline.cli.connections import change_config, run_as_operator
 from hearthline.cli.options import JsonOption, PoolArgument, parse_digest
 from hearthline.cli.output import print_fields, print_json, print_note, print_result
 
@@ -54,7 +54,7 @@ def upgrade_protocol(
     """
     from hearthline.operations.upgrade import upgrade_pool
 
-    result = run_as_operator(
+    result = change_config(
         pool_path,
         lambda connection, pool: upgrade_pool(connection, pool, assignments or [], print_note),
     )
@@ -146,7 +146,7 @@ def apply_pool_config(
     """
     from hearthline.operations.administration import apply_config
 
-    changes = run_as_operator(
+    changes = change_config(
         pool_path,
         lambda connection, pool: apply_config(connection, pool, is_dry_run=dry_run),
     )
@@ -164,7 +164,7 @@ def set_parameters(
     """Set parameters in the pool and in pool.toml."""
     from hearthline.operations.administration import apply_assignments
 
-    changes = run_as_operator(
+    changes = change_config(
         pool_path, lambda connection, pool: apply_assignments(connection, pool, assignments)
     )
     print_changes(changes, as_json)
@@ -197,7 +197,7 @@ def register_deposit(
     from hearthline.operations.administration import register_validator
 
     key = parse_digest(key, "KEY")
-    deposit = run_as_operator(
+    deposit = change_config(
         pool_path, lambda connection, _: register_validator(connection, key, amount, deposit_id)
     )
     text = f"Stake: {describe_stake(deposit.stake)}"
@@ -250,7 +250,8 @@ def restore_pool(
         bool,
         typer.Option(
             "--keep-payout-addresses",
-            help="Only for a planned move, in which the pool stopped right after the backup.",
+            help="Only for a planned move, in which the pool stopped right after the backup. "
+            "Also keeps the storage tokens, and does not pause the pool.",
         ),
     ] = False,
     assume_no_changes: Annotated[
@@ -283,5 +284,11 @@ def restore_pool(
         text += f"\nThe next {result.future_skip_count:,} held-out batches that you add are skipped"
         text += "." if result.has_change_records else "; --no-later-data avoids that."
     if not keep_addresses:
-        text += "\nAll payout addresses are revoked; ask their owners to set them again."
+        text += (
+            "\nAll payout addresses are revoked; ask their owners to set them again."
+            "\nAll storage tokens are revoked; restart each storage node, with new files from "
+            "`hearthline pool storage-files` if it runs on another machine."
+            "\nThe pool is paused. Repeat your changes since the backup, retire the validators "
+            "that left or were ejected since, then run `hearthline pool resume`."
+        )
     print_result(result, text, as_json)

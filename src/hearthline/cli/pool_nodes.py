@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli.connections import run_as_operator
+from hearthline.cli.connections import change_config, lock_config
 from hearthline.cli.options import JsonOption, NameArgument, PoolArgument
 from hearthline.cli.output import print_result
 from hearthline.cli.pool import print_changes
@@ -40,8 +40,8 @@ def add_storage_node(
 
     from hearthline.operations.administration import apply_storage_nodes
     from hearthline.operations.storage_tokens import fetch_unused_token_version
-    from hearthline.pool.config import get_configured_name, read_config
-    from hearthline.pool.config_editing import add_node, build_storage_config
+    from hearthline.pool.config import get_configured_name
+    from hearthline.pool.config_editing import add_node, build_storage_config, read_config_with_node
 
     try:
         config = replace(
@@ -53,16 +53,18 @@ def add_storage_node(
     async def register_node(connection: "PoolClients", pool: "PoolDirectory") -> list["Change"]:
         versions = {node.name: node.token_version for node in pool.config.storage}
         version = versions.get(name, await fetch_unused_token_version(connection))
-        add_node(pool.config_path, replace(config, token_version=version))
+        table = replace(config, token_version=version)
         nodes = {node.name: node for node in connection.info.storage_nodes}
-        for node in read_config(pool.config_path).storage_nodes:
+        for node in read_config_with_node(pool.config_path, table).storage_nodes:
             if get_configured_name(node) == name:
                 nodes[node.name] = node
             elif node.name in nodes:  # its host may now be shared, or no longer the only one
                 nodes[node.name] = replace(nodes[node.name], host=node.host)
-        return await apply_storage_nodes(connection, list(nodes.values()))
+        changes = await apply_storage_nodes(connection, list(nodes.values()))
+        add_node(pool.config_path, table)
+        return changes
 
-    print_changes(run_as_operator(pool_path, register_node), as_json)
+    print_changes(change_config(pool_path, register_node), as_json)
 
 
 @app.command("remove-storage")
@@ -83,7 +85,7 @@ def remove_storage_node(
             remove_node(pool.config_path, "storage", name)
         return changes
 
-    print_changes(run_as_operator(pool_path, unregister_node), as_json)
+    print_changes(change_config(pool_path, unregister_node), as_json)
 
 
 @app.command("storage-files")
@@ -107,7 +109,7 @@ def rotate_token(pool_path: PoolArgument, name: NameArgument, as_json: JsonOptio
     """Revoke a storage node's token, and issue a new one."""
     from hearthline.operations.storage_tokens import rotate_storage_token
 
-    version = run_as_operator(
+    version = change_config(
         pool_path, lambda connection, pool: rotate_storage_token(connection, pool, name)
     )
     text = (
@@ -128,7 +130,8 @@ def add_coordinator(
     from hearthline.pool.config_editing import add_node, build_coordinator_config
 
     node = build_coordinator_config(name, url, is_replicated=True)
-    add_node(_open_replicated_pool(pool_path, min_coordinator_count=2).config_path, node)
+    with lock_config(pool_path):
+        add_node(_open_replicated_pool(pool_path, min_coordinator_count=2).config_path, node)
     text = f"Copy pool.toml to every machine, restart the nodes one at a time, then start {name}."
     print_result(node, text, as_json)
 
@@ -140,8 +143,9 @@ def remove_coordinator(
     """Remove a coordinator from pool.toml."""
     from hearthline.pool.config_editing import remove_node
 
-    pool = _open_replicated_pool(pool_path, min_coordinator_count=3)
-    remove_node(pool.config_path, "coordinators", name)
+    with lock_config(pool_path):
+        pool = _open_replicated_pool(pool_path, min_coordinator_count=3)
+        remove_node(pool.config_path, "coordinators", name)
     text = f"Copy pool.toml to the other machines, restart them one at a time, then stop {name}."
     print_result({"name": name}, text, as_json)
 

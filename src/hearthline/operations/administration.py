@@ -10,7 +10,7 @@ import msgspec
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import PoolClients
-from hearthline.pool.config_editing import override_parameters, write_parameters
+from hearthline.pool.config_editing import check_parameters, override_parameters, write_parameters
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol import entries
@@ -126,41 +126,56 @@ async def apply_config(
 ) -> list[Change]:
     """Log the parameters and storage nodes of pool.toml, and return how they differed."""
     config = pool.config
-    changes = await apply_storage_nodes(connection, config.storage_nodes, is_dry_run=is_dry_run)
-    changes += await apply_parameters(connection, pool, config.parameters, is_dry_run=is_dry_run)
-    return changes
+    changes, storage_entries = await _plan_storage_nodes(connection, config.storage_nodes)
+    previous = await connection.coordinator.get_parameters()
+    if not is_dry_run:  # the parameters come first, because only the pool can check them
+        await _log_parameters(connection, pool, previous, config.parameters)
+        for entry in storage_entries:
+            await connection.append_entry(entry)
+    return changes + list_parameter_changes(previous, config.parameters)
 
 
 async def apply_assignments(
     connection: PoolClients, pool: PoolDirectory, assignments: Sequence[str]
 ) -> list[Change]:
     """Apply the NAME=VALUE `assignments` to the pool and to pool.toml, and return the changes."""
-    parameters = override_parameters(await connection.coordinator.get_parameters(), assignments)
-    write_parameters(pool.config_path, assignments)
-    return await apply_parameters(connection, pool, parameters)
-
-
-async def apply_parameters(
-    connection: PoolClients,
-    pool: PoolDirectory,
-    parameters: Parameters,
-    *,
-    is_dry_run: bool = False,
-) -> list[Change]:
-    """Make `parameters` those of the next round, and return how they differed."""
     previous = await connection.coordinator.get_parameters()
-    changes = list(list_changes("parameters", *msgspec.to_builtins([previous, parameters])))
-    if changes and not is_dry_run:
+    parameters = override_parameters(previous, assignments)
+    check_parameters(pool.config_path, assignments)
+    await _log_parameters(connection, pool, previous, parameters)
+    write_parameters(pool.config_path, assignments)
+    return list_parameter_changes(previous, parameters)
+
+
+async def _log_parameters(
+    connection: PoolClients, pool: PoolDirectory, previous: Parameters, parameters: Parameters
+) -> None:
+    """Replace `previous` by `parameters` from the next round on."""
+    if parameters != previous:
         round_number = (await connection.coordinator.get_status()).round_number
         record_usage_limit(pool.path, build_usage_limit(round_number, parameters))
-        await connection.append_entry(entries.SetParameters(parameters))
-    return changes
+        await connection.append_entry(entries.SetParameters(parameters, previous=previous))
+
+
+def list_parameter_changes(previous: Parameters, parameters: Parameters) -> list[Change]:
+    """Return how `parameters` differ from `previous`."""
+    return list(list_changes("parameters", *msgspec.to_builtins([previous, parameters])))
 
 
 async def apply_storage_nodes(
-    connection: PoolClients, nodes: Sequence[StorageNode], *, is_dry_run: bool = False
+    connection: PoolClients, nodes: Sequence[StorageNode]
 ) -> list[Change]:
-    """Make `nodes` the pool's storage nodes, and return how they differed.
+    """Make `nodes` the pool's storage nodes, and return how they differed."""
+    changes, storage_entries = await _plan_storage_nodes(connection, nodes)
+    for entry in storage_entries:
+        await connection.append_entry(entry)
+    return changes
+
+
+async def _plan_storage_nodes(
+    connection: PoolClients, nodes: Sequence[StorageNode]
+) -> tuple[list[Change], list[entries.SetStorageNodes]]:
+    """Return how `nodes` differ from those in `connection.info`, and the entry to log, if any.
 
     A token version never falls, so an outdated pool.toml cannot restore a revoked token.
     """
@@ -168,7 +183,7 @@ async def apply_storage_nodes(
     await storage.follow_status(await coordinator.get_status(), coordinator)
     urls = {node.name: node.url for node in nodes}
     changes = list(list_changes("storage", storage.urls, urls))
-    old_nodes = (await coordinator.get_pool()).storage_nodes
+    old_nodes = connection.info.storage_nodes
     for field_name in ("host", "site"):
         values = (
             {node.name: getattr(node, field_name) or None for node in version}
@@ -181,9 +196,7 @@ async def apply_storage_nodes(
     changes += list_changes("token_version", versions | old, old | versions)
     if removed_names := storage.urls.keys() - urls.keys():
         await _check_removal(storage, await coordinator.get_parameters(), old_nodes, removed_names)
-    if changes and not is_dry_run:
-        await connection.append_entry(entries.SetStorageNodes(tuple(nodes)))
-    return changes
+    return changes, [entries.SetStorageNodes(tuple(nodes), previous=old_nodes)] if changes else []
 
 
 def list_changes(name: str, old: Any, new: Any) -> Iterator[Change]:

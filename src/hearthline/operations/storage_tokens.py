@@ -53,11 +53,11 @@ async def rotate_storage_token(connection: PoolClients, pool: PoolDirectory, nam
     if name not in (names := dict.fromkeys(map(get_configured_name, nodes.values()))):
         raise HearthlineError(f"the pool has no storage node {name!r}; it has {', '.join(names)}")
     version = max(nodes[name].token_version + 1, await fetch_unused_token_version(connection))
-    write_token_version(pool.config_path, name, version)
     for node in connection.info.storage_nodes:
         if get_configured_name(node) == name:
             nodes[node.name] = replace(node, token_version=version)
     await apply_storage_nodes(connection, list(nodes.values()))
+    write_token_version(pool.config_path, name, version)
     return version
 
 

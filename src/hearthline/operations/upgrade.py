@@ -13,7 +13,7 @@ from hearthline.model.calibration import calibrate_pool
 from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
-from hearthline.operations.administration import Change, apply_assignments, list_changes
+from hearthline.operations.administration import Change, apply_assignments, list_parameter_changes
 from hearthline.operations.connection import PoolClients
 from hearthline.operations.init import (
     EVALUATION_TIME_FACTOR,
@@ -39,7 +39,7 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
 _RECENT_ROUND_COUNT = 100
-_TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate")
+_TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate", "update_rms")
 _GENERATED_VALIDATOR_COUNT = 3  # by `init` of release 0.1.0
 _VERSION_2_AUDIT_TOLERANCE = 0.003  # the default
 _EVALUATION_BUDGET_FACTOR = 32 / 25  # of the defaults: a row check costs 3 passes instead of 2
@@ -81,8 +81,8 @@ async def upgrade_pool(
             await connection.append_entry(SetProtocolVersion(PROTOCOL_VERSION))
         await apply_assignments(connection, pool, assignments)
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
-    tables = msgspec.to_builtins([previous, await coordinator.get_parameters()])
-    return UpgradeResult(PROTOCOL_VERSION, list(list_changes("parameters", *tables)), notes)
+    changes = list_parameter_changes(previous, await coordinator.get_parameters())
+    return UpgradeResult(PROTOCOL_VERSION, changes, notes)
 
 
 def list_version_3_assignments(previous: Parameters, batch_sequence_count: int) -> list[str]:
@@ -134,12 +134,13 @@ async def _upgrade_version_1(
     )
     numbers = [0, *(header.round_number for header in headers)]
     gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
+    awarded_amount = sum(item.worker_reward + item.validator_reward for item in headers)
     dropped_values = upgrade_config(pool.config_path, configuration.parameters)
     await connection.append_entry(
         UpgradeProtocol(
             PROTOCOL_VERSION,
             configuration,
-            spent_amount=sum(item.worker_reward + item.validator_reward for item in headers),
+            spent_amount=awarded_amount + status.spent_amount,  # the latter is pay for lost rounds
             row_trees=row_trees,
             lost_rounds=(*gaps, *status.lost_rounds),
         )

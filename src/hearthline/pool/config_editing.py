@@ -13,6 +13,7 @@ import tomlkit
 from hearthline.compat.v1.parameters import remove_obsolete_settings
 from hearthline.pool.config import (
     CoordinatorConfig,
+    PoolConfig,
     StorageConfig,
     convert_config,
     is_loopback_url,
@@ -104,26 +105,42 @@ def override_parameters(parameters: Parameters, assignments: Iterable[str]) -> P
     return convert_table(values, Parameters, "invalid parameter")
 
 
+def _read_document(path: Path) -> Any:
+    read_config(path)
+    return tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+
+
+def _convert_document(path: Path, document: Any) -> PoolConfig:
+    source = f"the change would make {path} invalid"
+    try:
+        return convert_config(tomllib.loads(tomlkit.dumps(document)), source)
+    except tomllib.TOMLDecodeError as error:
+        raise HearthlineError(f"{source}: {error}") from error
+
+
 @contextmanager
 def _edit_document(path: Path) -> Iterator[Any]:
     """Yield the document at `path`, and write it back if it is still a valid configuration."""
-    read_config(path)
-    document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
-    yield document
-    text = tomlkit.dumps(document)
-    source = f"the change would make {path} invalid"
-    try:
-        convert_config(tomllib.loads(text), source)
-    except tomllib.TOMLDecodeError as error:
-        raise HearthlineError(f"{source}: {error}") from error
-    write_atomically(path, text.encode())
+    yield (document := _read_document(path))
+    _convert_document(path, document)
+    write_atomically(path, tomlkit.dumps(document).encode())
+
+
+def _assign_parameters(document: Any, assignments: Iterable[str]) -> None:
+    document.setdefault("parameters", {})
+    _assign_values(document["parameters"], assignments)
+
+
+def check_parameters(path: Path, assignments: Iterable[str]) -> None:
+    """Raise if `write_parameters` would refuse `assignments`."""
+    _assign_parameters(document := _read_document(path), assignments)
+    _convert_document(path, document)
 
 
 def write_parameters(path: Path, assignments: Iterable[str]) -> None:
     """Apply `assignments` to the parameters in pool.toml at `path`."""
     with _edit_document(path) as document:
-        document.setdefault("parameters", {})
-        _assign_values(document["parameters"], assignments)
+        _assign_parameters(document, assignments)
 
 
 def upgrade_config(path: Path, parameters: Parameters) -> dict[str, Any]:
@@ -146,13 +163,23 @@ def write_token_version(path: Path, name: str, token_version: int) -> None:
                 table["token_version"] = token_version
 
 
+def _append_node(path: Path, document: Any, node: CoordinatorConfig | StorageConfig) -> None:
+    config = _convert_document(path, document)
+    if node not in (*config.coordinators, *config.storage):
+        tables = document["storage" if isinstance(node, StorageConfig) else "coordinators"]
+        tables.append(build_table(node).add(tomlkit.nl()))
+
+
+def read_config_with_node(path: Path, node: StorageConfig) -> PoolConfig:
+    """Return the configuration that `add_node` would write."""
+    _append_node(path, document := _read_document(path), node)
+    return _convert_document(path, document)
+
+
 def add_node(path: Path, node: CoordinatorConfig | StorageConfig) -> None:
     """Add `node` to pool.toml at `path`, unless it is already there with the same addresses."""
-    config = read_config(path)
-    if node not in (*config.coordinators, *config.storage):
-        with _edit_document(path) as document:
-            tables = document["storage" if isinstance(node, StorageConfig) else "coordinators"]
-            tables.append(build_table(node).add(tomlkit.nl()))
+    with _edit_document(path) as document:
+        _append_node(path, document, node)
 
 
 def remove_node(path: Path, table_name: str, name: str) -> None:

@@ -88,6 +88,7 @@ class SetParameters(LogEntry, frozen=True):
 
     parameters: Parameters
     is_initial: bool = False  # ignored when the pool already has storage nodes
+    previous: Parameters | msgspec.UnsetType = msgspec.UNSET  # refused if the pool has others
 
 
 class SetPaused(LogEntry, frozen=True):
@@ -101,6 +102,7 @@ class SetStorageNodes(LogEntry, frozen=True):
 
     nodes: tuple[StorageNode, ...]
     is_initial: bool = False  # ignored when the pool already has storage nodes
+    previous: tuple[StorageNode, ...] | msgspec.UnsetType = msgspec.UNSET  # as in `SetParameters`
 
 
 class RegisterValidator(LogEntry, frozen=True):

@@ -26,6 +26,10 @@ from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
 from hearthline.protocol.version import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, get_rules
 
+_CONCURRENT_CHANGE = Refusal(
+    ErrorCode.STALE_SEQUENCE_NUMBER, "another command changed the pool first; repeat this one"
+)
+
 
 class PoolState(msgspec.Struct, kw_only=True):
     """The content of a checkpoint."""
@@ -173,6 +177,8 @@ class PoolState(msgspec.Struct, kw_only=True):
     def _set_parameters(self, entry: entries.SetParameters) -> Refusal | None:
         if entry.is_initial and self.storage_nodes:
             return None
+        if entry.previous not in (msgspec.UNSET, self.parameters):
+            return _CONCURRENT_CHANGE
         if (number := entry.parameters.last_waived_round) >= self.next_round_number:
             return Refusal(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
         tolerance = self.parameters.audit_tolerance
@@ -286,6 +292,8 @@ class PoolState(msgspec.Struct, kw_only=True):
     def _set_storage_nodes(self, entry: entries.SetStorageNodes) -> Refusal | None:
         if not entry.nodes or len({node.name for node in entry.nodes}) < len(entry.nodes):
             return Refusal(ErrorCode.MALFORMED, "nodes must be non-empty and have unique names")
+        if entry.previous not in (msgspec.UNSET, self.storage_nodes):
+            return _CONCURRENT_CHANGE
         if entry.nodes != self.storage_nodes and not (entry.is_initial and self.storage_nodes):
             self.storage_nodes = entry.nodes
             self.storage_version += 1
