@@ -1,53 +1,153 @@
-"""The order in which the source of a recovery invites empty voters, against scripted peer ports."""
+"""Recoveries in which a member or a disk is no longer part of the pool."""
 
 import asyncio
-from contextlib import AsyncExitStack
+import tempfile
+import time
 
-import aiohttp
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
+import pytest
 from msgspec.structs import replace
 
-from hearthline.coordinator.replication import recovery
-from hearthline.coordinator.replication.peers import BootstrapConfig, PeerGroup
-from hearthline.pool.config import build_local_config
-
-STARTUP_POLL_COUNT = 3
-
-
-class PeerPort:
-    """A member that serves its peers only after `STARTUP_POLL_COUNT` requests have failed."""
-
-    def __init__(self, members):
-        self.request_count = 0
-        self._members = members
-
-    @property
-    def is_serving(self):
-        return self.request_count > STARTUP_POLL_COUNT
-
-    async def handle_request(self, request):
-        self.request_count += 1
-        return web.json_response(self._members, status=200 if self.is_serving else 503)
+from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.coordinator.replication.etcd_process import EtcdLauncher
+from hearthline.coordinator.replication.inspection import SERVED_MARKER, inspect_directory
+from hearthline.pool.config import EtcdConfig, build_local_config
+from tests.support.liveness import wait_until
+from tests.support.log_cluster import SECRET
 
 
-async def test_each_empty_voter_is_invited_once_the_previous_member_serves_its_peers():
-    members, ports, coordinators = [], {}, []
-    async with AsyncExitStack() as stack:
-        for config in build_local_config(5).coordinators:
-            ports[config.name] = port = PeerPort(members)
-            server = await stack.enter_async_context(RawTestServer(port.handle_request))
-            coordinators.append(replace(config, etcd_peer_url=str(server.make_url(""))))
-            members.append({"peerURLs": [coordinators[-1].etcd_peer_url]})
-        session = await stack.enter_async_context(aiohttp.ClientSession())
-        source, first, second = (PeerGroup(session, coordinators, own) for own in coordinators[:3])
-        urls = {config.name: config.etcd_peer_url for config in coordinators}
-        bootstrap = BootstrapConfig([first.own.name, second.own.name], urls, is_new_cluster=False)
-        publication = asyncio.create_task(recovery.publish_bootstrap(source, bootstrap))
+def start_coordinators(cluster, coordinators, **changes):
+    names = [coordinator.name for coordinator in coordinators]
+    cluster.start_members(names, replace(cluster.config, coordinators=coordinators, **changes))
+    return names
 
-        for previous, voter in ((source, first), (first, second)):
-            voter.state.reserved_by = source.state.attempt_id
-            while not recovery.find_bootstrap(voter, {source.own.name: source.state}):
-                await asyncio.sleep(0.01)
-            assert ports[previous.own.name].is_serving
-        await publication
+
+def replace_last_coordinator(cluster, **changes):
+    coordinators = (*cluster.config.coordinators[:2], build_local_config(4).coordinators[3])
+    return start_coordinators(cluster, coordinators, **changes)
+
+
+def start_learner(cluster, name):
+    arguments = {"config": cluster.config, "name": name, "directory": cluster.directory}
+    cluster.start_node(name, "tests.support.log_cluster:run_unpromoted_node", arguments)
+
+
+def wait_for_any_message(cluster, *texts):
+    paths = list(map(cluster.get_log_path, cluster.names))
+    wait_until(lambda: any(text in path.read_text() for path in paths for text in texts), 120)
+
+
+def test_replaced_member_that_still_runs_cannot_elect_its_stale_log(cluster):
+    *remaining, replaced = cluster.member_names
+    cluster.pause_node(replaced)
+    cluster.wait_for_appends(remaining, count=80)  # more than the paused member's sockets receive
+    cluster.kill_members(remaining)
+    cluster.resume_node(replaced)
+    # With the shortest election timeout, the replaced member would win any election.
+    names = replace_last_coordinator(cluster, etcd=EtcdConfig(heartbeat_ms=300, election_ms=6000))
+    cluster.wait_for_appends(names)
+
+
+def test_destroyed_member_is_replaced_while_another_one_is_a_learner(cluster):
+    cluster.kill_node(name := cluster.member_names[1])
+    start_learner(cluster, name)
+    cluster.wait_for_message(name, "running as a learner")
+    cluster.kill_members(cluster.member_names)
+    cluster.wait_for_appends(replace_last_coordinator(cluster))
+
+
+def test_replaced_machine_does_not_join_under_the_name_of_its_successor(cluster):
+    *remaining, old = cluster.config.coordinators
+    cluster.kill_members(cluster.member_names)
+    old_directory = cluster.directory / "old"
+    old_directory.mkdir()
+    (cluster.directory / old.name).rename(old_directory / old.name)
+    names = start_coordinators(cluster, (*remaining, build_local_config(3).coordinators[2]))
+    cluster.wait_for_appends(names)
+    arguments = {"config": cluster.config, "name": old.name, "directory": old_directory}
+    cluster.get_log_path("old").touch()
+    cluster.start_node("old", "tests.support.log_cluster:run_log_node", arguments)
+    wait_until(lambda: "etcd" in cluster.get_log_path("old").read_text(), 120)
+    cluster.wait_for_appends(names)
+    assert "joining the etcd cluster" not in cluster.get_log_path("old").read_text()
+    cluster.wait_for_message("old", f"does not list {old.name} at {old.etcd_peer_url}")
+
+
+def test_source_recovers_at_a_new_address(cluster):
+    cluster.kill_members(cluster.member_names)
+    source, *erased = cluster.member_names
+    for name in erased:
+        cluster.erase_disk(name)
+    (cluster.directory / source / "accept-data-loss").touch()
+    cluster.wait_for_appends(start_coordinators(cluster, build_local_config(3).coordinators))
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_shrink_waits_if_only_unlisted_members_have_acknowledged_writes(cluster):
+    *lagging, erased = cluster.member_names[:3]
+    cluster.kill_members(lagging)
+    cluster.wait_for_appends([erased])
+    cluster.kill_members(cluster.member_names[2:])
+    cluster.erase_disk(erased)
+    for name in cluster.names:
+        cluster.get_log_path(name).write_text("")
+    names = start_coordinators(cluster, cluster.config.coordinators[:3])
+    wait_for_any_message(cluster, "may exist only on unlisted:", "is serving")
+    cluster.kill_members(names)
+    cluster.start_members(cluster.member_names)
+    cluster.wait_for_appends(cluster.member_names)
+
+
+def test_recovery_acknowledges_and_deletes_nothing_while_the_source_is_the_only_voter(cluster):
+    cluster.kill_members(cluster.member_names)
+    directories, restart_s = list(cluster.directory.glob("*/etcd-*")), time.monotonic()
+    for name in cluster.member_names:
+        start_learner(cluster, name)
+    wait_for_any_message(cluster, "running as a learner")
+    assert all(directory.exists() for directory in directories)
+    assert not any(cluster.list_appends(name, restart_s) for name in cluster.member_names)
+    cluster.kill_members(cluster.member_names)
+    logs = {name: cluster.get_log_path(name).read_text() for name in cluster.member_names}
+    cluster.erase_disk(next(name for name in logs if "recovering the etcd cluster" in logs[name]))
+    cluster.start_members(cluster.member_names)
+    cluster.wait_for_appends(cluster.member_names)
+
+
+@pytest.mark.parametrize("is_marker_empty", [False, True], ids=["current", "0.3.0"])
+def test_disk_of_an_earlier_cluster_neither_wins_nor_joins(cluster, is_marker_empty):
+    *intact, old = names = cluster.member_names
+    for _ in range(2):  # each recovery raises the term
+        cluster.kill_members(names)
+        cluster.start_members(names)
+        cluster.wait_for_appends(names)
+    cluster.kill_members(names)
+    (cluster.directory / old).rename(cluster.directory / f"{old}.copy")
+    for name in intact:
+        cluster.erase_disk(name)
+    for path in cluster.directory.glob("*.jsonl"):
+        path.unlink()
+    cluster.start_members(names)
+    cluster.wait_for_appends(names)
+
+    cluster.kill_members(names)
+    cluster.restore_disk(old)
+    if is_marker_empty:
+        (cluster.directory / old / SERVED_MARKER).write_bytes(b"")
+    restart_s = time.monotonic()
+    cluster.start_members(names)
+    cluster.wait_for_appends(intact)
+    cluster.check_history()
+    cluster.wait_for_message(old, "before the last restore")
+    assert not cluster.list_appends(old, restart_s)
+
+
+async def test_directory_is_inspected_with_a_long_tmpdir(cluster, tmp_path, monkeypatch):
+    cluster.kill_members(cluster.member_names)
+    (temporary_directory := tmp_path / ("t" * 110)).mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(temporary_directory))
+    own, credentials = cluster.config.coordinators[0], write_credentials(SECRET, {"a"}, tmp_path)
+    launcher = EtcdLauncher(cluster.config.etcd, own, credentials)
+    async with asyncio.timeout(60):
+        disks = [
+            await inspect_directory(launcher, path) for path in tmp_path.glob(f"{own.name}/etcd-*")
+        ]
+    assert any(disks)

@@ -1,5 +1,4 @@
 import asyncio
-import shlex
 import ssl
 import subprocess
 import time
@@ -16,35 +15,15 @@ from hearthline.coordinator.replication.inspection import SERVED_MARKER
 from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
 from hearthline.coordinator.replication.wal import read_wal_state
 from hearthline.local.processes import is_process_alive
-from hearthline.pool.config import EtcdConfig, build_local_config
+from hearthline.pool.config import build_local_config
 from hearthline.pool.files import write_atomically
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET, LogCluster
-
-# The URL of a learner has a user name. etcd 3.5 has the delay by itself.
-SLOW_VOTER_SCRIPT = """#!/bin/sh
-case "$*" in
-  *@*) ;;
-  *cluster-state=existing*) {binary} --version | grep -q 'etcd Version: 3.4' && sleep 7 ;;
-esac
-exec {binary} "$@"
-"""
 
 with_five_members = pytest.mark.parametrize("cluster", [5], indirect=True)
 with_each_disk_fault = pytest.mark.parametrize(
     "damage_disk", [LogCluster.erase_disk, LogCluster.restore_disk]
 )
-
-
-@pytest.fixture
-def cluster(request, tmp_path):
-    with LogCluster(tmp_path, getattr(request, "param", 3)) as cluster:
-        cluster.start_members(cluster.member_names)
-        cluster.wait_for_appends(cluster.member_names)
-        yield cluster
-    cluster.check_history()
-    for name in cluster.names:
-        cluster.erase_disk(name)
 
 
 @with_each_disk_fault
@@ -84,20 +63,6 @@ def test_restart_of_all_members_keeps_the_last_append(cluster):
         cluster.kill_members(cluster.member_names)
         cluster.start_members(cluster.member_names)
         cluster.wait_for_appends(cluster.member_names)
-
-
-def test_recovery_waits_for_a_voter_that_starts_as_slowly_as_etcd_3_5(cluster, tmp_path):
-    binary, wrapper = find_binary("etcd"), tmp_path / "slow-etcd"
-    wrapper.write_text(SLOW_VOTER_SCRIPT.format(binary=shlex.quote(binary)))
-    wrapper.chmod(0o700)
-    cluster.kill_members(cluster.member_names)
-    config = msgspec.structs.replace(cluster.config, etcd=EtcdConfig(str(wrapper)))
-    for name in cluster.member_names:
-        cluster.get_log_path(name).write_text("")
-    cluster.start_members(cluster.member_names, config)
-    cluster.wait_for_appends(cluster.member_names)
-    logs = "".join(cluster.get_log_path(name).read_text() for name in cluster.member_names)
-    assert logs.count("recovering the etcd cluster") == 1
 
 
 def test_remaining_member_takes_part_in_recovery_after_loss_of_a_majority(cluster):
@@ -231,9 +196,11 @@ def test_destroyed_member_is_replaced_after_its_host_name_stops_resolving(cluste
     names = [coordinator.name for coordinator in coordinators]
     cluster.start_members(names, msgspec.structs.replace(cluster.config, coordinators=coordinators))
     cluster.wait_for_appends(names)
-    assert "does not resolve" in cluster.get_log_path(names[-1]).read_text()
-    log_paths = list(map(cluster.get_log_path, names))
-    wait_until(lambda: any("removed etcd member" in path.read_text() for path in log_paths))
+    log_paths, text = (
+        list(map(cluster.get_log_path, names)),
+        f"removed etcd member unlisted:{'x' * 64}",
+    )
+    wait_until(lambda: any(text in path.read_text() for path in log_paths))
     cluster.kill_node(names[0])
     cluster.wait_for_appends(names[1:])
 

@@ -8,6 +8,7 @@ import msgspec
 
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.monitoring import describe_failure
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.registry import TaskRegistry
 from hearthline.protocol.crypto import PublicKey
@@ -29,7 +30,7 @@ class Alert(msgspec.Struct, frozen=True):
     message: str
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/alerts", list[Alert])
+@ENDPOINTS.add_endpoint("GET", "/v1/alerts", list[Alert], needs_verified_replica=False)
 async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     """List what is broken, with remedies. A coordinator answers this without a quorum too."""
 
@@ -39,6 +40,8 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
             f"Coordinator {name} does not answer {coordinator.name}. Restart it, or fix its link."
             for name in sorted(peers.urls.keys() - await peers.fetch_durable_indexes())
         ]
+        if failure := describe_failure(coordinator):
+            errors.append(f"Coordinator {coordinator.name} is unavailable: {failure}.")
         status = machine.get_status()
         alerts = [Alert("error", text) for text in (*errors, *list_errors(machine, status))]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]

@@ -99,6 +99,10 @@ class Database:
             or len(changes.records) >= MAX_BUFFERED_RECORDS
         )
 
+    def describe_write_failure(self) -> str | None:
+        """Return the error of the last write, unless it succeeded."""
+        return self._write_failure
+
     def add_record(self, record: LogRecord, format_version: int) -> None:
         """Buffer an applied log record."""
         self._changes.records.append(record)

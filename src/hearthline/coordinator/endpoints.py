@@ -43,6 +43,7 @@ class Endpoint:
     caller: Caller = "public"  # selects the required token, or else the admission queue
     is_immutable: bool = False  # a successful response never changes
     is_version_1: bool = False  # clients of protocol version 1 can use it
+    needs_verified_replica: bool = True  # if False, it also answers before the log is reachable
 
     @cached_property
     def argument_types(self) -> dict[str, Any]:
@@ -131,6 +132,8 @@ class Endpoint:
     async def _authorize_request(
         self, coordinator: Coordinator, request: web.Request
     ) -> str | None:
+        if self.needs_verified_replica and not coordinator.reader.is_replica_verified:
+            coordinator.reader.require_available()
         principal = coordinator.tokens.find_principal(request)
         if self.caller == "storage" and principal is None and "Authorization" in request.headers:
             await coordinator.wait_for_storage_nodes()  # the log may just have added the token

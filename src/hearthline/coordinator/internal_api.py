@@ -14,7 +14,7 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.formats import Identifier, Proposal
 from hearthline.coordinator.pool_api import HeaderQuery, get_header
-from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
+from hearthline.coordinator.replication.log import LOG_START, MAX_RECORD_SIZE
 from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.protocol.committees.messages import SumClaim
@@ -145,7 +145,9 @@ async def get_mean_inputs(coordinator: Coordinator, parameters: _MeanInputsQuery
     return replica.machine.get_mean_inputs(number)
 
 
-@ENDPOINTS.add_endpoint("PUT", "/internal/v1/held-out/{digest}", Accepted)
+@ENDPOINTS.add_endpoint(
+    "PUT", "/internal/v1/held-out/{digest}", Accepted, needs_verified_replica=False
+)
 async def upload_held_out(
     coordinator: Coordinator, parameters: _FileQuery, request: web.Request
 ) -> Accepted:
@@ -154,7 +156,9 @@ async def upload_held_out(
     return Accepted()
 
 
-@ENDPOINTS.add_endpoint("GET", "/internal/v1/held-out/{digest}", bytes)
+@ENDPOINTS.add_endpoint(
+    "GET", "/internal/v1/held-out/{digest}", bytes, needs_verified_replica=False
+)
 async def download_held_out(coordinator: Coordinator, parameters: _FileQuery) -> web.FileResponse:
     """Download a held-out file from this coordinator."""
     path = coordinator.held_out.directory / parameters.digest
@@ -171,15 +175,18 @@ async def forward_proposals(coordinator: Coordinator, message: list[Proposal[Ent
     return Accepted()
 
 
-@ENDPOINTS.add_endpoint("GET", "/internal/v1/durable-index", int)
+@ENDPOINTS.add_endpoint("GET", "/internal/v1/durable-index", int, needs_verified_replica=False)
 async def get_durable_index(coordinator: Coordinator) -> int:
     """Get the log index up to which this coordinator's database is fsynced."""
-    return coordinator.replica.database.durable_index
+    is_in_quorum = coordinator.reader.failure is None  # otherwise, the index may be of another log
+    return coordinator.replica.database.durable_index if is_in_quorum else 0
 
 
-@ENDPOINTS.add_endpoint("GET", "/internal/v1/snapshot", bytes)
+@ENDPOINTS.add_endpoint("GET", "/internal/v1/snapshot", bytes, needs_verified_replica=False)
 async def get_snapshot(coordinator: Coordinator) -> web.Response:
     """Get this coordinator's checkpoint, later log records and payout addresses as MessagePack."""
+    if not coordinator.reader.is_replica_verified and coordinator.replica.position != LOG_START:
+        coordinator.reader.require_available()
     snapshot = await coordinator.replica.database.run_query(read_snapshot, is_bulk=True)
     return web.Response(body=msgspec.msgpack.encode(snapshot))
 

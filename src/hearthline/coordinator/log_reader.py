@@ -5,11 +5,14 @@ import logging
 import time
 from collections.abc import Callable, Hashable
 
+from hearthline.client.concurrency import open_task_group
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.read_ahead import ReadAheadBuffer
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
 from hearthline.coordinator.replication.log import (
     Log,
+    LogPosition,
     LogTrimmedError,
     LogUnavailableError,
     check_page,
@@ -28,7 +31,10 @@ class LogReader:
     """Keeps `replica` at the head of `log`. Without a recent barrier, it is unavailable."""
 
     def __init__(self, log: Log, replica: Replica, peers: Peers) -> None:
-        self.failure: str | None = "this coordinator is starting"
+        self.failure: str | None = "this coordinator is starting"  # why the last barrier failed
+        # Until the log continues the replica, its database may be from before a restore.
+        self.is_replica_verified = False
+        self._append_failure: tuple[LogPosition, str] | None = None
         self._log = log
         self._replica = replica
         self._peers = peers
@@ -37,10 +43,22 @@ class LogReader:
         self._barrier_timeout_s = COORDINATOR_TIMEOUT_S
         self._barrier_time = -1.0  # when the last successful barrier started
 
+    def describe_failure(self) -> str | None:
+        """Return why the last barrier failed, or an append at the current position; else None."""
+        position, reason = self._append_failure or (None, None)
+        return self.failure or (reason if position == self._replica.position else None)
+
     def require_available(self) -> None:
-        """Refuse with `unavailable` if the last barrier failed."""
-        if self.failure is not None:
-            raise RefusedError(ErrorCode.UNAVAILABLE, self.failure)
+        """Refuse with `unavailable` if this coordinator cannot use the log."""
+        if (failure := self.describe_failure()) is not None:
+            raise RefusedError(ErrorCode.UNAVAILABLE, failure)
+
+    def record_append_failure(self, position: LogPosition, reason: str) -> None:
+        """Be unavailable until a record follows `position`. A barrier succeeds on a full disk."""
+        was_available, self._append_failure = self.describe_failure() is None, (position, reason)
+        if was_available and self.describe_failure() is not None:
+            _logger.warning("unavailable: %s", reason)
+            self._replica.notify_all()
 
     async def wait_for_barrier(self, since: float | None = None) -> None:
         """Wait until the replica is current as of `since` (or now), and may serve its state."""
@@ -54,7 +72,8 @@ class LogReader:
         since = time.monotonic() if since is None else since
         # Until the first record, an empty replica cannot tell a new pool from a restored one.
         while self._barrier_time <= since or self._replica.position.index == 0:
-            self.require_available()
+            if self.failure is not None or self._replica.position.index == 0:
+                self.require_available()  # a takeover must be able to repeat a failed append
             self._requested_time = max(self._requested_time, since)
             self._waiters.notify_topic("requested")
             await self._waiters.wait_for_topic("finished")
@@ -81,14 +100,19 @@ class LogReader:
 
     async def follow_log(self) -> None:
         """Apply new records until cancelled."""
-        replica = self._replica
+        async with open_task_group() as tasks:
+            await self._apply_records(tasks)
+
+    async def _apply_records(self, tasks: asyncio.TaskGroup) -> None:
+        replica, buffer = self._replica, ReadAheadBuffer(self._log)
         while True:
             delay_s = MIN_RETRY_DELAY_S
             try:
                 if not replica.database.is_backlogged:
+                    replica.apply_records(buffer.stop_reading(replica.position))
                     records = await self._log.read_records(replica.position, COORDINATOR_TIMEOUT_S)
                     replica.apply_records(records)
-                    delay_s = 0
+                    self.is_replica_verified, delay_s = True, 0
             except OpenVersion1RoundError as error:
                 if not self._peers.urls:
                     raise
@@ -97,6 +121,7 @@ class LogReader:
                     _logger.error("no running peer has finished the round: %s", error)
                     delay_s = COORDINATOR_TIMEOUT_S
             except LogTrimmedError:
+                buffer.start_reading(tasks)
                 await restore_from_peers(replica, self._peers)
             except LogUnavailableError as error:
                 _logger.debug("cannot read the log: %s", error)
@@ -108,6 +133,7 @@ class LogReader:
             start_time = time.monotonic()
             self._set_failure(await self._run_barrier())
             if self.failure is None:
+                self.is_replica_verified = True
                 if self._is_outage_long():  # also after a pause, in which no barrier fails
                     self._replica.clock.is_synchronized = False
                 self._barrier_time = max(self._barrier_time, start_time)
@@ -146,16 +172,18 @@ class LogReader:
             head = await self._log.read_head()
             if head.index <= position.index:
                 check_page(position, [], head)  # halts on a rollback or a fork
-            failure = "this coordinator is catching up with the log"
+            failure, head_time = "this coordinator is catching up with the log", time.monotonic()
             while replica.position.index < head.index:
                 await replica.waiters.wait_for_topic("applied")
         except LogUnavailableError as error:
             return f"{failure}: {error}"
         finally:
             reporter.cancel()
+        # After a long catch-up, `head` is old and the replica may still be far behind.
+        is_head_old = time.monotonic() - head_time > self._barrier_timeout_s
         timeout_s = max(COORDINATOR_TIMEOUT_S, 2 * (time.monotonic() - start_time))
         self._barrier_timeout_s = min(timeout_s, REQUEST_TIMEOUT_S)
-        return replica.describe_outdated_round()
+        return failure if is_head_old else replica.describe_outdated_round()
 
     def _describe_blocked_replica(self) -> str | None:
         if self._replica.database.is_backlogged:

@@ -13,9 +13,16 @@ from hearthline.protocol.records import Phase, RoundHeader
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 
+def describe_failure(coordinator: Coordinator) -> str | None:
+    """Return why `coordinator` cannot use the log or write its database, or None if it can."""
+    database = coordinator.replica.database
+    return coordinator.reader.describe_failure() or database.describe_write_failure()
+
+
 def get_health(coordinator: Coordinator) -> dict[str, object]:
-    """Return the fields of `/healthz`; refuse while the coordinator is cut off or catching up."""
-    coordinator.reader.require_available()
+    """Return the fields of `/healthz`; refuse while the coordinator cannot do its work."""
+    if failure := describe_failure(coordinator):
+        raise RefusedError(ErrorCode.UNAVAILABLE, failure)
     replica = coordinator.replica
     if replica.position.index == 0:
         raise RefusedError(ErrorCode.UNAVAILABLE, "this coordinator has applied no log record yet")
@@ -65,7 +72,7 @@ class CoordinatorCollector(Collector):
         delay_ms = 0 if status.phase is Phase.FINAL else status.now_ms - status.reveal_deadline_ms
         waiter_count = replica.public_waiters.waiter_count
         return [
-            ("available", "1 if the last barrier succeeded.", coordinator.reader.failure is None),
+            ("available", "1 if the log and the database work.", not describe_failure(coordinator)),
             ("writer", "1 if this coordinator appends.", replica.writer == coordinator.name),
             ("log_index", "Index of the last applied record.", replica.position.index),
             ("durable_index", "Last index in the database.", replica.database.durable_index),

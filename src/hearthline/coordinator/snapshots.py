@@ -7,15 +7,23 @@ from contextlib import suppress
 
 import msgspec
 
-from hearthline.coordinator.changes import LedgerChange
+from hearthline.coordinator.changes import LedgerChange, read_snapshot
+from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Snapshot
-from hearthline.coordinator.ledger_tables import count_settlements
+from hearthline.coordinator.ledger_tables import count_settlements, read_summaries
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
-from hearthline.coordinator.replication.log import LOG_START, Log, LogUnavailableError, check_page
-from hearthline.coordinator.round_tables import ArchivedRound, read_last_round_number
+from hearthline.coordinator.replication.log import (
+    LOG_START,
+    Log,
+    LogDivergedError,
+    LogUnavailableError,
+    check_page,
+)
+from hearthline.coordinator.round_tables import ArchivedRound, read_headers, read_last_round_number
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
 from hearthline.timing import ABANDON_TIMEOUT_S
 
@@ -47,19 +55,42 @@ async def run_trimming(name: str, log: Log, replica: Replica, peers: Peers) -> N
                 replica.trimmed_index = index
 
 
+async def check_origin(replica: Replica, peers: Peers) -> None:
+    """Raise `LogUnavailableError` unless the state of `replica` may start an empty log.
+
+    A majority must hold the same restored state, or else all must confirm that they hold no other.
+    """
+    origins: dict[str, str | None] = {}
+
+    async def fetch_origin(name: str) -> None:
+        with suppress(RefusedError, msgspec.DecodeError):
+            checkpoint = (await fetch_snapshot(peers, name)).checkpoint
+            origins[name] = None if checkpoint is None else compute_digest(checkpoint.machine_state)
+
+    await asyncio.gather(*map(fetch_origin, peers.urls))
+    copy_count = 1 + list(origins.values()).count(replica.origin)
+    if replica.origin is not None and copy_count > (len(peers.urls) + 1) // 2:
+        return
+    if names := [
+        name for name in peers.urls if origins.get(name, "") not in (None, replica.origin)
+    ]:
+        raise LogUnavailableError(
+            f"the log is empty, and {', '.join(names)} may hold another restored database"
+        )
+
+
 async def restore_from_peers(replica: Replica, peers: Peers) -> None:
     """Advance `replica` to the snapshot of the most advanced peer that can send one."""
     for name, index in (await peers.fetch_durable_indexes()).items():
-        if index <= replica.position.index and replica.position != LOG_START:
+        if index <= replica.position.index:
             break
         try:
             await _restore_from_peer(replica, peers, name)
         except (RefusedError, msgspec.DecodeError, OpenVersion1RoundError) as error:
             _logger.warning("cannot restore the snapshot of %s: %s", name, error)
             continue
-        if replica.position != LOG_START or replica.origin is not None:
-            _logger.info("restored the snapshot of %s at index %d", name, replica.position.index)
-            return
+        _logger.info("restored the snapshot of %s at index %d", name, replica.position.index)
+        return
 
 
 async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
@@ -69,6 +100,11 @@ async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
         start = replica.position
     if records := [record for record in snapshot.records if record.position.index > start.index]:
         check_page(start, records, records[-1].position)
+    if difference := await _find_ledger_difference(database, peers, name, snapshot):
+        raise LogDivergedError(
+            f"this coordinator's database holds {difference} that {name} does not; if its data "
+            "directory is from before the last restore, move it away and restart this coordinator"
+        )
     # An interrupted copy resumes after what the database holds.
     last_round = await database.run_query(read_last_round_number)
     settlement_count = await database.run_query(count_settlements)
@@ -77,6 +113,35 @@ async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
         await database.run_query(count_settlements)  # waits for the disk, which bounds the memory
     database.add_snapshot_rows(snapshot)
     replica.apply_snapshot(snapshot)
+
+
+async def _find_ledger_difference(
+    database: Database, peers: Peers, name: str, snapshot: Snapshot
+) -> str | None:
+    """Describe a part of `database` that peer `name`, whose `snapshot` is later, does not hold."""
+
+    async def fetch_document(path: str) -> bytes:
+        try:
+            return await peers.send_request(name, path, ABANDON_TIMEOUT_S)
+        except RefusedError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            return b"null"
+
+    # A header covers all earlier rounds, and a settlement starts where its predecessor ends.
+    number = await database.run_query(read_last_round_number)
+    for header in await database.run_query(read_headers, number, 1):
+        if await fetch_document(f"/v1/rounds/{number}") != bytes(header):
+            return f"a header of round {number}"
+    for summary in (await database.run_query(read_summaries))[-1:]:
+        data = await fetch_document(f"/v1/settlements/{summary.number}")
+        settlement = msgspec.json.decode(data, type=RecordedSettlement | None)
+        if settlement is None or settlement.summary != summary:
+            return f"a settlement {summary.number}"
+    own = await database.run_query(read_snapshot, is_bulk=True)
+    if {*own.address_changes, *own.write_offs} - {*snapshot.address_changes, *snapshot.write_offs}:
+        return "a payout address or a write-off"
+    return None
 
 
 async def fetch_snapshot(peers: Peers, name: str) -> Snapshot:

@@ -198,7 +198,7 @@ class _StreamSession:
     async def _send_frames(self) -> None:
         while await self._is_frame_due.wait():
             self._is_frame_due.clear()
-            failure = self._coordinator.reader.failure
+            failure = self._coordinator.reader.describe_failure()
             frame = ReplyFrame(self._replies, self._has_ping, failure)
             self._replies, self._has_ping, self._sent_s = [], False, time.monotonic()
             with suppress(ConnectionError):

@@ -171,9 +171,10 @@ class SubmissionHandler:
         return outcome
 
     async def _precheck_message(self, message: Signed[Any]) -> Outcome:
-        """Check `message`. A stale replica may refuse wrongly, so a refusal needs a barrier."""
+        """Check `message`. An outcome that a later record can change needs a barrier."""
         outcome = self._replica.machine.check_message(message)
-        if not isinstance(outcome, Refusal) or outcome.code in OBSOLETE_ANSWER_CODES:
+        is_refused = isinstance(outcome, Refusal) and outcome.code not in OBSOLETE_ANSWER_CODES
+        if not (is_refused or (isinstance(outcome, Slot) and outcome.shard_seed is None)):
             return outcome
         await self._reader.wait_for_barrier()
         return self._replica.machine.check_message(message)

@@ -31,7 +31,7 @@ from hearthline.coordinator.replication.log import (
     LogUnavailableError,
     chain_record,
 )
-from hearthline.coordinator.snapshots import restore_from_peers
+from hearthline.coordinator.snapshots import check_origin
 from hearthline.coordinator.timing import (
     FINALIZING_BATCH_INTERVAL_S,
     MAX_BATCH_INTERVAL_S,
@@ -131,7 +131,14 @@ class Writer:
                         wake_time = min(wake_time, self._next_forward_time)
                     await self._replica.waiters.wait_for_topic("writer", wake_time - now)
                 elif self._forward_target is None or await self._confirm_takeover():
-                    await self._append_batches()
+                    position = self._replica.position
+                    try:
+                        await self._append_batches()
+                    except LogUnavailableError as error:
+                        reason = f"cannot append to the log: {error}"
+                        self._reader.record_append_failure(position, reason)
+                        self._fail_proposals(reason)
+                        await asyncio.sleep(MIN_RETRY_DELAY_S)
 
     def _create_proposal_id(self) -> str:
         return f"{self._id_prefix}{next(self._id_counter)}"
@@ -139,7 +146,7 @@ class Writer:
     def _run_scheduler(self) -> None:
         """As the writer, plan once per applied record, unless the last plan is still queued."""
         replica = self._replica
-        is_writer = replica.writer == self._name
+        is_writer = replica.writer == self._name and self._reader.describe_failure() is None
         is_planned = self._planned_index == replica.position.index
         if is_writer and not is_planned and self._scheduler_proposal_id not in self._queued:
             self._planned_index = replica.position.index
@@ -177,7 +184,8 @@ class Writer:
     def _compute_append_time(self) -> float:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
-        tick_ms = 0 if replica.has_unconfirmed_round else replica.machine.get_tick_interval_ms()
+        is_urgent = replica.has_unconfirmed_round or self._reader.describe_failure() is not None
+        tick_ms = 0 if is_urgent else replica.machine.get_tick_interval_ms()
         tick_time = replica.applied_time + tick_ms / 1000
         if self._forward_target is None:
             batch_time = self._append_time + get_batch_interval_s(replica)
@@ -202,8 +210,8 @@ class Writer:
     async def _append_batches(self) -> None:
         """Append one batch, and those that can be pipelined behind it."""
         replica = self._replica
-        if replica.position == LOG_START and replica.origin is None:
-            await restore_from_peers(replica, self._peers)  # a peer may hold a restored state
+        if replica.position == LOG_START:
+            await check_origin(replica, self._peers)
         self._requeue_forwarded()
         previous, appends = replica.position, [self._build_append(())]
         pipelining = asyncio.create_task(self._pipeline_appends(appends))
@@ -211,11 +219,6 @@ class Writer:
             while appends and (record := await appends[0].result) is not None:
                 replica.apply_records([record])
                 self._reader.record_barrier(appends.pop(0).start_time)
-        except LogUnavailableError as error:
-            appends.clear()
-            self._fail_proposals(f"cannot append to the log: {error}")
-            await asyncio.sleep(MIN_RETRY_DELAY_S)
-            return
         finally:
             pipelining.cancel()
         self.conflict_count += bool(appends)

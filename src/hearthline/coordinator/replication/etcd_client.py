@@ -18,6 +18,7 @@ Request = dict[str, object]
 class Header(msgspec.Struct):
     """The member that answered and its store revision."""
 
+    cluster_id: int = 0
     member_id: int = 0
     revision: int = 0
 
@@ -59,6 +60,7 @@ class WatchResult(msgspec.Struct):
     """Consecutive events of a watch."""
 
     events: list[WatchEvent] = []
+    canceled: bool = False  # the next revision is compacted; the stream stays open without events
 
 
 class WatchResponse(msgspec.Struct):
@@ -179,6 +181,11 @@ class EtcdClient:
     async def promote_learner(self, member_id: int) -> None:
         """Make a learner a voter. Fails until it has caught up."""
         await self._call_method("cluster/member/promote", {"ID": member_id}, object)
+
+    async def update_member(self, member_id: int, peer_url: str) -> None:
+        """Change the URL at which the other members reach `member_id`."""
+        body: Request = {"ID": member_id, "peerURLs": [peer_url]}
+        await self._call_method("cluster/member/update", body, object)
 
     async def remove_member(self, member_id: int) -> None:
         """Remove a member. The cluster rejects `member_id` from then on."""

@@ -144,6 +144,8 @@ class EtcdLog:
                 *lines, buffer = buffer.split(b"\n")
                 for line in filter(None, lines):
                     response = msgspec.json.decode(line, type=WatchResponse, strict=False)
+                    if response.result.canceled:
+                        return
                     self._watched.extend(event.kv for event in response.result.events)
                 self._notify_readers()
 
@@ -209,8 +211,9 @@ class EtcdLog:
         try:
             return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
         except LogUnavailableError as error:
-            # The gateway of etcd 3.4.16 rejects responses over 4 MiB.
-            if count == 1 or "larger than max" not in str(error):
+            # The gateway of etcd 3.4.16 rejects responses over 4 MiB; later ones can time out.
+            is_large = "larger than max" in str(error) or isinstance(error.__cause__, TimeoutError)
+            if count == 1 or not is_large:
                 raise
         return await self._read_range(first, count // 4, *extra)
 

@@ -117,6 +117,7 @@ def _build_environment() -> dict[str, str]:
         name: value
         for name, value in os.environ.items()
         if not (name.startswith("ETCD_") or name.upper().endswith("_PROXY"))
+        or name == "ETCD_UNSUPPORTED_ARCH"  # etcd 3.4 does not start on arm64 without it
     }
 
 

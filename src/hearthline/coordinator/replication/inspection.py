@@ -1,6 +1,7 @@
 """Reads the Raft state in a stopped member's directory. etcd has no API for it without a quorum."""
 
 import asyncio
+import sys
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -13,7 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from hearthline.coordinator.replication.etcd_client import Member
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.wal import RaftPosition, WalState, read_wal_state
+from hearthline.coordinator.replication.wal import WalState, list_wal_files, read_wal_state
 from hearthline.timing import POLL_INTERVAL_S
 
 # This file marks a member directory, and its parent, once the member has served as a voter.
@@ -27,6 +28,10 @@ _OPTIONS: dict[str, object] = {
     "listen-client-urls": "unix://localhost:3",
     "advertise-client-urls": "unix://localhost:3",
     "pre-vote": "true",
+    # An only voter would elect itself, which advances its log. These are etcd's longest timeouts.
+    "initial-election-tick-advance": "false",
+    "heartbeat-interval": 10_000,
+    "election-timeout": 50_000,
     "log-level": "error",
 }
 _APPLIED_INDEX_METRIC = "etcd_server_proposals_applied_total"
@@ -34,10 +39,10 @@ _MAX_ERROR_SIZE = 600
 
 
 class VoterDisk(NamedTuple):
-    """A voter's `directory`, its last entry (committed or not) and its committed member list."""
+    """A voter's `directory`, the state in its log and its committed member list."""
 
     directory: Path
-    position: RaftPosition
+    state: WalState
     members: list[Member]
 
 
@@ -49,24 +54,26 @@ def _has_records(wal_path: Path) -> bool:
 
 async def inspect_directory(launcher: EtcdLauncher, directory: Path) -> VoterDisk | None:
     """Return the state in `directory`, or None if it is empty or its member was still joining."""
-    if not any(map(_has_records, directory.glob("member/wal/*.wal"))):
+    if not any(map(_has_records, list_wal_files(directory))):
         return None
     output = b""
     state: WalState | None = None
     with tempfile.TemporaryDirectory() as name:
         async with launcher.run_isolated(directory, _OPTIONS, Path(name)) as process:
             assert process.stderr is not None
+            # The address of a Unix socket has at most 107 bytes, which TMPDIR can exceed.
+            socket_directory = Path(f"/proc/{process.pid}/cwd" if sys.platform == "linux" else name)
             while not process.stderr.at_eof():
                 with suppress(TimeoutError):
                     async with asyncio.timeout(POLL_INTERVAL_S):
                         output += await process.stderr.read(2**16)
                 with suppress(aiohttp.ClientError):
-                    applied_index = await _fetch_applied_index(Path(name))
+                    applied_index = await _fetch_applied_index(socket_directory)
                     state = state or await asyncio.to_thread(read_wal_state, directory)
                     if max(applied_index, state.snapshot_index) >= state.commit_index:
-                        members = await _fetch_members(Path(name))
+                        members = await _fetch_members(socket_directory)
                         voter_ids = {member.id for member in members if not member.is_learner}
-                        disk = VoterDisk(directory, state.position, members)
+                        disk = VoterDisk(directory, state, members)
                         return disk if state.member_id in voter_ids else None
     if not (directory / SERVED_MARKER).exists():
         return None  # a power loss while etcd creates its files leaves them unreadable

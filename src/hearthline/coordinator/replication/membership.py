@@ -69,6 +69,25 @@ async def promote_learner(peers: PeerGroup, member_id: int) -> None:
             await client.promote_learner(member_id)
 
 
+async def is_rejoin_useful(peers: PeerGroup, states: dict[str, PeerState]) -> bool:
+    """Return whether the leader is reachable, and this member does not have its member list.
+
+    Otherwise this member has only lost a link, and its vote is needed if the leader fails. A
+    learner does not serve the list.
+    """
+    if (contact_name := choose_contact(peers, states)) is None:
+        return False
+    expected = await _fetch_member_ids(peers, contact_name)
+    return bool(expected) and await _fetch_member_ids(peers, peers.own.name) != expected
+
+
+async def _fetch_member_ids(peers: PeerGroup, name: str) -> set[int]:
+    try:
+        return {member.id for member in await peers.get_client(name).list_members()}
+    except LogUnavailableError:
+        return set()
+
+
 async def remove_unlisted_members(peers: PeerGroup) -> None:
     """Remove members that pool.toml does not list, once every listed coordinator is serving."""
     client = peers.get_client(peers.own.name)

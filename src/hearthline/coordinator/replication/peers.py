@@ -31,26 +31,20 @@ class Stage(StrEnum):
     SERVING = "serving"  # a voter that knows the leader
 
 
-class BootstrapConfig(msgspec.Struct, frozen=True):
-    """Permission for the coordinators `names` to start one empty voter each."""
-
-    names: list[str]
-    peer_urls: dict[str, str]
-    is_new_cluster: bool
-
-
 class PeerState(msgspec.Struct):
     """A supervisor's state. `attempt_id` changes whenever it returns to `Stage.STOPPED`."""
 
-    coordinator_names: list[str]
+    peer_urls: dict[str, str]  # the `etcd_peer_url` of each coordinator in its pool.toml, by name
     attempt_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
     stage: Stage = Stage.STOPPED
     leader_name: str | None = None
     position: RaftPosition | None = None  # None until the disk has been read
     is_erased: bool = False  # the disk shows no trace of a voter
-    reserved_by: str | None = None  # the only attempt whose `bootstrap` this supervisor accepts
-    bootstrap: BootstrapConfig | None = None
-    format_version: Literal[1, 2] = 2
+    cluster_id: int = 0  # of the cluster in which the disk last voted; 0 if unknown
+    reserved_by: str | None = None  # the attempt that has most recently started a recovery
+    creates_cluster: bool = False  # the supervisors that this attempt reserved may start voters
+    required_voter_count: int = 0  # during a recovery; the log is closed until there are as many
+    format_version: Literal[3] = 3
 
 
 class PeerGroup:
@@ -65,11 +59,11 @@ class PeerGroup:
         self.session = session
         self.coordinators = {coordinator.name: coordinator for coordinator in coordinators}
         self.own = own
-        self.state = PeerState(sorted(self.coordinators))
+        self.state = PeerState({item.name: item.etcd_peer_url for item in coordinators})
 
     def reset_state(self) -> None:
         """Start a new attempt. No etcd member of this supervisor may be running."""
-        self.state = PeerState(sorted(self.coordinators))
+        self.state = PeerState(self.state.peer_urls, cluster_id=self.state.cluster_id)
 
     def get_client(self, name: str) -> EtcdClient:
         """Return a client of the etcd member of coordinator `name`."""
@@ -86,7 +80,7 @@ class PeerGroup:
     def is_unanimous(self, states: dict[str, PeerState]) -> bool:
         """Return whether every coordinator answered, and all have the same coordinator list."""
         return len(states) == len(self.coordinators) and all(
-            state.coordinator_names == self.state.coordinator_names for state in states.values()
+            state.peer_urls == self.state.peer_urls for state in states.values()
         )
 
     async def fetch_states(self, reserve_for: str | None = None) -> dict[str, PeerState]:

@@ -1,25 +1,18 @@
 """Agreement on how to start a cluster when no member is running.
 
-All supervisors compare their Raft logs. The one with the most advanced log, the source, restarts
-its member and starts just enough empty voters to elect it. Those voters are not a quorum by
-themselves, so they cannot elect a shorter log if the source fails. The rest join as learners.
+All supervisors compare their Raft logs. The one with the most advanced log, the source, commits all
+of it and restarts as the only member. No election takes place, and every earlier member is removed,
+even one that still runs on an unlisted machine. The others join as learners. The log stays closed,
+and they keep their old directories, until a write would survive the loss of a minority.
 """
 
-import asyncio
-import random
-from contextlib import suppress
+from collections import Counter
 
-from msgspec.structs import replace
-
-from hearthline.coordinator.replication.etcd_client import Member, request_json
+from hearthline.coordinator.replication.inspection import VoterDisk
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.membership import get_peer_urls
-from hearthline.coordinator.replication.peers import BootstrapConfig, PeerGroup, PeerState, Stage
-from hearthline.coordinator.replication.wal import EMPTY_POSITION
-from hearthline.coordinator.timing import ETCD_TIMEOUT_S
-from hearthline.timing import POLL_INTERVAL_S
+from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
 
-_BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
+BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
 
 
 def choose_source(peers: PeerGroup, states: dict[str, PeerState]) -> str:
@@ -33,14 +26,62 @@ def choose_source(peers: PeerGroup, states: dict[str, PeerState]) -> str:
         raise LogUnavailableError(f"no quorum is running; waiting for {', '.join(missing)}")
     if not peers.is_unanimous(states):
         raise LogUnavailableError("the coordinators were started with different coordinator lists")
-    return max(sorted(positions), key=positions.__getitem__)
+    cluster_id = _choose_cluster_id(states)
+    names = sorted(name for name, state in states.items() if state.cluster_id == cluster_id)
+    return max(names, key=positions.__getitem__)
 
 
-def is_majority_erased(states: dict[str, PeerState]) -> bool:
-    """Return whether a cluster once had a leader, and most of its disks are now empty."""
-    positions = [state.position or EMPTY_POSITION for state in states.values()]
-    has_history = max(positions).term > _BOOTSTRAP_TERM
-    return has_history and sum(state.is_erased for state in states.values()) > len(states) // 2
+def _choose_cluster_id(states: dict[str, PeerState]) -> int:
+    """Each restore starts another cluster, and positions in two clusters are not comparable."""
+    counts = Counter(state.cluster_id for state in states.values() if state.cluster_id)
+    cluster_id = max(counts, key=counts.__getitem__, default=0)
+    if len(counts) > 1 and counts[cluster_id] <= len(states) // 2:
+        disks = (f"{name}: {item.cluster_id:x}" for name, item in states.items() if item.cluster_id)
+        raise LogUnavailableError(
+            f"the disks belong to different etcd clusters ({', '.join(sorted(disks))}); move the "
+            "data directories from before the last restore away, and restart those coordinators"
+        )
+    return cluster_id
+
+
+def describe_data_loss(
+    peers: PeerGroup, states: dict[str, PeerState], disk: VoterDisk | None
+) -> str | None:
+    """Return why the source's `disk` may lack acknowledged writes, with a remedy, or else None."""
+    if disk is None or disk.state.position.term <= BOOTSTRAP_TERM:
+        return None
+    intact_names = {
+        name
+        for name, state in states.items()
+        if not state.is_erased and state.cluster_id in (0, peers.state.cluster_id)
+    }
+    if len(states.keys() - intact_names) > len(states) // 2:
+        return (
+            "a majority of coordinators have empty disks, so acknowledged writes may be lost; "
+            "restore their disks (after `pool restore`, move this coordinator's old data away)"
+        )
+    voter_names = list_voter_names(peers, disk)
+    unlisted_names = sorted(voter_names - states.keys())
+    if unlisted_names and len(voter_names - intact_names) > len(voter_names) // 2:
+        return (
+            f"acknowledged writes may exist only on {', '.join(unlisted_names)}; "
+            "list those coordinators in pool.toml again"
+        )
+    return None
+
+
+def list_voter_names(peers: PeerGroup, disk: VoterDisk) -> set[str]:
+    """Return the names of the voters on this coordinator's `disk`, whose address may be new."""
+    return {
+        peers.own.name if member.id == disk.state.member_id else peers.get_member_name(member)
+        for member in disk.members
+        if not member.is_learner
+    }
+
+
+def count_required_voters(coordinator_count: int) -> int:
+    """Return the fewest voters whose quorum is larger than any minority of the coordinators."""
+    return max(2, (coordinator_count - 1) // 2 * 2)
 
 
 async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
@@ -58,65 +99,9 @@ async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
             raise LogUnavailableError(f"coordinator {name} changed state during recovery")
 
 
-def find_bootstrap(peers: PeerGroup, states: dict[str, PeerState]) -> BootstrapConfig | None:
-    """Return this coordinator's configuration from the source that reserved it last, if any."""
-    for state in states.values():
-        is_current = state.attempt_id == peers.state.reserved_by
-        if is_current and state.bootstrap and peers.own.name in state.bootstrap.names:
-            return state.bootstrap
-    return None
-
-
-def compute_startup_delay_s(
-    peers: PeerGroup, states: dict[str, PeerState], election_s: float
-) -> float:
-    """Return how long this member's recovery may take to start its voters; 0 once one has left.
-
-    A starting member of etcd 3.5 asks each running peer whether a downgrade is enabled. That needs
-    a quorum, so each request runs into etcd's request timeout.
-    """
-    source_id = peers.state.attempt_id if peers.state.bootstrap else peers.state.reserved_by
-    source = next((state for state in states.values() if state.attempt_id == source_id), None)
-    if source is None or source.bootstrap is None or source.bootstrap.is_new_cluster:
-        return 0.0
-    if any(
-        name not in states or states[name].reserved_by != source_id
-        for name in source.bootstrap.names
-    ):
-        return 0.0
-    request_count = sum(range(len(peers.coordinators) // 2 + 1))
-    return request_count * (ETCD_TIMEOUT_S + 2 * election_s)
-
-
-def build_bootstrap(peers: PeerGroup, members: list[Member]) -> BootstrapConfig:
-    """Select a quorum minus one of the voters among the source's `members`."""
-    voters = [peers.get_member_name(member) for member in members if not member.is_learner]
-    candidates = list((peers.coordinators.keys() & voters) - {peers.own.name})
-    random.shuffle(candidates)  # an uncommitted entry may remove one; the next attempt differs
-    names = candidates[: len(voters) // 2]
-    return BootstrapConfig(names, get_peer_urls(peers, members), is_new_cluster=False)
-
-
-async def publish_bootstrap(peers: PeerGroup, bootstrap: BootstrapConfig) -> None:
-    """Publish `bootstrap` one name at a time, each once the previous member serves its peers.
-
-    A starting member binds its peer port, queries every peer and only then serves requests, so
-    two that start together block each other.
-    """
-    await _wait_for_member_list(peers, peers.own.name, bootstrap)
-    for count, name in enumerate(bootstrap.names, 1):
-        peers.state.bootstrap = replace(bootstrap, names=bootstrap.names[:count])
-        await _wait_for_member_list(peers, name, bootstrap)
-        if peers.state.bootstrap is None:
-            return  # withdrawn, because the source was elected
-
-
-async def _wait_for_member_list(peers: PeerGroup, name: str, bootstrap: BootstrapConfig) -> None:
-    """Wait until the peer port of coordinator `name` serves the members of `bootstrap`."""
-    url = f"{peers.coordinators[name].etcd_peer_url}/members"
-    while True:
-        await asyncio.sleep(POLL_INTERVAL_S)
-        with suppress(LogUnavailableError):
-            members = await request_json(peers.session, url, None, list[Member])
-            if get_peer_urls(peers, members) == bootstrap.peer_urls:
-                return
+def is_cluster_starting(peers: PeerGroup, states: dict[str, PeerState]) -> bool:
+    """Return whether the attempt that reserved this coordinator last creates a new cluster."""
+    return any(
+        state.creates_cluster and state.attempt_id == peers.state.reserved_by
+        for state in states.values()
+    )

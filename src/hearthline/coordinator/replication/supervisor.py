@@ -22,9 +22,9 @@ from hearthline.coordinator.replication.inspection import (
     inspect_directory,
 )
 from hearthline.coordinator.replication.log import LogUnavailableError
-from hearthline.coordinator.replication.peers import BootstrapConfig, PeerGroup, PeerState, Stage
+from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
 from hearthline.coordinator.replication.placeholders import replace_unresolvable_urls
-from hearthline.coordinator.replication.wal import EMPTY_POSITION
+from hearthline.coordinator.replication.wal import EMPTY_POSITION, commit_all_entries
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.pool.files import write_atomically
 from hearthline.timing import POLL_INTERVAL_S
@@ -62,6 +62,8 @@ class MemberSupervisor:
 
     async def supervise_member(self) -> None:
         """Start the member, and start it again whenever it stops, until cancelled."""
+        with suppress(OSError, ValueError):  # up to release 0.3.0, the marker was empty
+            self._peers.state.cluster_id = int((self._directory / SERVED_MARKER).read_text(), 16)
         while True:
             try:
                 await self._start_member()
@@ -76,73 +78,87 @@ class MemberSupervisor:
             await asyncio.sleep(delay_s)
 
     async def _start_member(self) -> None:
-        states = await self._peers.fetch_states()
+        state = self._peers.state
+        reserved_by, states = state.reserved_by, await self._peers.fetch_states()
+        if state.reserved_by != reserved_by:
+            return  # `states` may precede a recovery
         if contact_name := membership.choose_contact(self._peers, states):
             await self._join_quorum(contact_name, states)
-        elif bootstrap := recovery.find_bootstrap(self._peers, states):
-            source_name = next(name for name in states if states[name].bootstrap is bootstrap)
-            await self._start_empty_voter(bootstrap, source_name)
-        elif self._peers.state.position is None:
+        elif recovery.is_cluster_starting(self._peers, states):
+            await self._start_initial_voter()
+        elif state.position is None:
             await self._read_disk()
         elif recovery.choose_source(self._peers, states) == self._peers.own.name:
             await self._recover_cluster(states)
 
     async def _join_quorum(self, serving_name: str, states: dict[str, PeerState]) -> None:
-        for name, state in states.items():
+        own, state, contact = self._peers.own, self._peers.state, states[serving_name]
+        for name, peer in states.items():
             # A peer that does not list this coordinator would not wait for it in a recovery.
-            if self._peers.own.name not in state.coordinator_names:
+            if peer.peer_urls.get(own.name) != own.etcd_peer_url:
                 raise LogUnavailableError(
-                    f"restart {name} with a pool.toml that lists {self._peers.own.name}"
+                    f"the pool.toml of {name} does not list {own.name} at {own.etcd_peer_url}; "
+                    f"restart {name} with one that does, or stop {own.name} if it was replaced"
                 )
-        self._peers.state.stage = Stage.JOINING
+        if state.cluster_id not in (0, contact.cluster_id):
+            raise LogUnavailableError(
+                f"{self._directory.parent} belongs to etcd cluster {state.cluster_id:x}, but "
+                f"{serving_name} runs {contact.cluster_id:x}; if that directory is from before "
+                f"the last restore, move it away and restart {own.name}"
+            )
+        state.stage, state.required_voter_count = Stage.JOINING, contact.required_voter_count
+        if state.required_voter_count and state.position is None:
+            await self._read_disk()  # deletes the directories of failed attempts
         members = await membership.register_learner(self._peers, serving_name)
         _logger.info("joining the etcd cluster as a learner through %s", serving_name)
-        # A quorum without this member committed the change, so it holds every acknowledged write.
-        await self._delete_directories(keep=None)
-        await self._join_cluster(membership.get_peer_urls(self._peers, members), serving_name)
+        if not state.required_voter_count:
+            # A quorum without this member committed the change, so it has every acknowledged write.
+            await self._delete_directories(keep=None)
+        peer_urls = membership.get_peer_urls(self._peers, members)
+        async with replace_unresolvable_urls(self._peers, peer_urls, serving_name) as urls:
+            await self._run_empty_member(urls, "existing")
 
     async def _read_disk(self) -> None:
         disks = [
             await inspect_directory(self._launcher, directory)
             for directory in self._directory.glob("etcd-*")
         ]
-        best = max(filter(None, disks), key=lambda disk: disk.position, default=None)
+        best = max(filter(None, disks), key=lambda disk: disk.state.position, default=None)
         await self._delete_directories(keep=best.directory if best else None)
-        self._best_disk = best
-        self._peers.state.position = best.position if best else EMPTY_POSITION
-        self._peers.state.is_erased = not (best or (self._directory / SERVED_MARKER).exists())
+        self._best_disk, state = best, self._peers.state
+        state.position = best.state.position if best else EMPTY_POSITION
+        state.is_erased = not (best or (self._directory / SERVED_MARKER).exists())
+        if best and state.position.term > recovery.BOOTSTRAP_TERM:
+            state.cluster_id = best.state.cluster_id
 
     async def _recover_cluster(self, states: dict[str, PeerState]) -> None:
+        state, disk = self._peers.state, self._best_disk
+        if disk is not None and disk.state.commit_index < disk.state.position.entry_index:
+            # Otherwise `force-new-cluster` discards these entries. They can change the member list.
+            await asyncio.to_thread(commit_all_entries, disk.directory)
+            await self._read_disk()
+            return
         marker = self._directory / DATA_LOSS_MARKER
-        if recovery.is_majority_erased(states) and not marker.exists():
+        reason = recovery.describe_data_loss(self._peers, states, disk)
+        if reason and not marker.exists():
             raise LogUnavailableError(
-                "a majority of coordinators have empty disks, so acknowledged writes may be lost; "
-                f"restore their disks, or create the file {marker} to continue from this log"
+                f"{reason}, or create the file {marker} to continue from this log"
             )
         await recovery.reserve_peers(self._peers, states)
-        state = self._peers.state
-        if self._best_disk is None:
-            urls = {name: item.etcd_peer_url for name, item in self._peers.coordinators.items()}
-            state.reserved_by = state.attempt_id
-            state.bootstrap = BootstrapConfig(list(urls), urls, is_new_cluster=True)
-            await self._start_empty_voter(state.bootstrap, self._peers.own.name)
-        else:
-            _logger.info("recovering the etcd cluster from this log at %s", state.position)
-            bootstrap = recovery.build_bootstrap(self._peers, self._best_disk.members)
-            await self._run_member(self._best_disk.directory, {}, bootstrap)
+        if disk is None:
+            state.reserved_by, state.creates_cluster = state.attempt_id, True
+            await self._start_initial_voter()
+            return
+        _logger.info("recovering the etcd cluster from this log at %s", state.position)
+        for name in recovery.list_voter_names(self._peers, disk) - states.keys():
+            _logger.warning("removed etcd member %s", name)
+        state.required_voter_count = recovery.count_required_voters(len(states))
+        await self._run_member(disk.directory, {"force-new-cluster": "true"})
 
-    async def _start_empty_voter(self, bootstrap: BootstrapConfig, source_name: str) -> None:
+    async def _start_initial_voter(self) -> None:
         self._peers.state.stage = Stage.JOINING
-        cluster_state = "new" if bootstrap.is_new_cluster else "existing"
-        _logger.info("starting an empty voter of the %s etcd cluster", cluster_state)
-        if bootstrap.is_new_cluster:
-            await self._run_empty_member(bootstrap.peer_urls, cluster_state)
-        else:
-            await self._join_cluster(bootstrap.peer_urls, source_name)
-
-    async def _join_cluster(self, peer_urls: dict[str, str], contact_name: str) -> None:
-        async with replace_unresolvable_urls(self._peers, peer_urls, contact_name) as urls:
-            await self._run_empty_member(urls, "existing")
+        _logger.info("starting an empty voter of the new etcd cluster")
+        await self._run_empty_member(self._peers.state.peer_urls, "new")
 
     async def _run_empty_member(self, peer_urls: dict[str, str], cluster_state: str) -> None:
         directory = self._directory / f"etcd-{self._peers.state.attempt_id}"
@@ -155,9 +171,7 @@ class MemberSupervisor:
         }
         await self._run_member(directory, options)
 
-    async def _run_member(
-        self, directory: Path, options: dict[str, str], bootstrap: BootstrapConfig | None = None
-    ) -> None:
+    async def _run_member(self, directory: Path, options: dict[str, str]) -> None:
         """Run etcd until it exits or must stop, and raise the reason."""
         self._failure_count += 1
         try:
@@ -165,8 +179,6 @@ class MemberSupervisor:
                 self._launcher.run_member(directory, options) as process,
                 open_task_group() as tasks,
             ):
-                if bootstrap is not None:
-                    tasks.create_task(recovery.publish_bootstrap(self._peers, bootstrap))
                 tasks.create_task(self._follow_leader())
                 tasks.create_task(self._stop_when_stalled())
                 tasks.create_task(self._maintain_member(directory))
@@ -194,9 +206,16 @@ class MemberSupervisor:
         self._status_failure_count = 0
         if status.is_learner:
             await membership.promote_learner(self._peers, status.header.member_id)
-        elif (status.leader, status.raft_term) != self._leader or state.stage is Stage.JOINING:
+        elif (status.leader, status.raft_term) != self._leader or not self._log.get_leader_name():
             members = await self._client.list_members()
             names = {member.id: self._peers.get_member_name(member) for member in members}
+            if len(members) == 1 and self._peers.own.name not in names.values():
+                # The source of this recovery has moved to another address.
+                await self._client.update_member(members[0].id, self._peers.own.etcd_peer_url)
+                return
+            if sum(not member.is_learner for member in members) >= state.required_voter_count:
+                state.required_voter_count = 0
+            state.cluster_id = status.header.cluster_id
             self._set_leader(names.get(status.leader), status.leader, status.raft_term)
 
     def _set_leader(self, name: str | None, member_id: int, term: int) -> None:
@@ -205,30 +224,33 @@ class MemberSupervisor:
         if name is not None and name not in self._peers.coordinators:
             name = self._peers.own.name  # requests cannot be forwarded to an unlisted coordinator
         self._peers.state.leader_name = name
-        self._log.set_leader(name, term)
+        self._log.set_leader(None if self._peers.state.required_voter_count else name, term)
 
     async def _stop_when_stalled(self) -> None:
         """Raise when the member stays without a leader although a restart could give it one.
 
-        That is the case when another member has a quorum, or when all supervisors can take part in
+        That is the case when it has to rejoin a quorum, or when all supervisors can take part in
         a recovery. Otherwise the member keeps running, because its vote may still be needed.
         """
         stalled_s = 0.0  # counted in polls, so that a pause of this process does not add to it
+        had_quorum = False
         while True:
             await asyncio.sleep(2 * POLL_INTERVAL_S)
             is_serving = self._peers.state.stage is Stage.SERVING
             states = {} if is_serving else await self._peers.fetch_states()
             has_quorum = any(state.stage is Stage.SERVING for state in states.values())
             can_restart = has_quorum or self._peers.is_unanimous(states)
-            stalled_s = stalled_s + 2 * POLL_INTERVAL_S if can_restart else 0.0
+            is_unchanged, had_quorum = has_quorum == had_quorum, has_quorum
+            stalled_s = stalled_s + 2 * POLL_INTERVAL_S if can_restart and is_unchanged else 0.0
             timeout_s = (
                 1 + MAX_ELECTION_TIMEOUT_COUNT * self._election_s
             ) * self._get_backoff_factor()
             if has_quorum:
                 timeout_s *= 4  # a learner may be receiving a snapshot
-            timeout_s += recovery.compute_startup_delay_s(self._peers, states, self._election_s)
             if stalled_s > timeout_s:
-                raise LogUnavailableError(f"the member had no leader for {stalled_s:.0f} s")
+                if not has_quorum or await membership.is_rejoin_useful(self._peers, states):
+                    raise LogUnavailableError(f"the member had no leader for {stalled_s:.0f} s")
+                stalled_s = 0.0
 
     async def _maintain_member(self, directory: Path) -> None:
         while True:
@@ -240,9 +262,9 @@ class MemberSupervisor:
         _logger.info("the etcd member is serving; the leader is %s", self._log.get_leader_name())
         self._failure_count = 0
         self._last_message = ""
-        self._peers.state.bootstrap = None
+        self._peers.state.creates_cluster = False
         for path in (directory / SERVED_MARKER, self._directory / SERVED_MARKER):
-            await asyncio.to_thread(write_atomically, path, b"")
+            await asyncio.to_thread(write_atomically, path, b"%x" % self._peers.state.cluster_id)
         (self._directory / DATA_LOSS_MARKER).unlink(missing_ok=True)
         await self._delete_directories(keep=directory)
         while True:
