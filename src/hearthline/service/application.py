@@ -1,13 +1,14 @@
 """The aiohttp application and server that every role starts from."""
 
+import asyncio
 import logging
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
-from functools import cache
+from functools import cache, partial
 
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 from prometheus_client import (
@@ -24,8 +25,9 @@ from hearthline.pool.config import TlsConfig
 from hearthline.pool.tls import check_validity_period
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
+from hearthline.service.http_protocol import READ_METHODS, BoundedHttpProtocol
 from hearthline.service.listening import listen_on_port
-from hearthline.service.requests import encode_response
+from hearthline.service.requests import SMALL_BODY_SIZE, encode_response
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
 
@@ -140,17 +142,20 @@ async def serve_application(
     public ones when descriptors run out.
     """
     raise_open_file_limit()
-    runner = web.AppRunner(
-        application,
+    runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    await runner.setup()
+    assert runner.server is not None
+    runner.server.request_handler = partial(_check_request_head, runner.server.request_handler)
+    create_protocol = partial(
+        BoundedHttpProtocol,
+        runner.server,
+        loop=asyncio.get_running_loop(),
         logger=_logger,
-        access_log=None,
+        access_log=None,  # type: ignore[arg-type]
         auto_decompress=False,
         read_bufsize=read_buffer_size,
         keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
-        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
     )
-    await runner.setup()
-    assert runner.server is not None
     async with AsyncExitStack() as stack:
         stack.push_async_callback(runner.cleanup)
         context = _create_server_context(tls) if tls else None
@@ -164,13 +169,28 @@ async def serve_application(
             port_name = "internal" if bound_ports else "public"
             counter = application[_ACCEPTED_CONNECTIONS].labels(port_name)
             listener = listen_on_port(
-                host, int(port), runner.server, context, priority, counter.inc
+                host, int(port), create_protocol, context, priority, counter.inc
             )
             try:
                 bound_ports.append(await stack.enter_async_context(listener))
             except OSError as error:
                 raise HearthlineError(f"cannot listen on {address}: {error}") from error
         yield bound_ports[0]
+
+
+async def _check_request_head(
+    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
+) -> web.StreamResponse:
+    """Refuse an invalid head, or call `handler`. aiohttp handles `Expect` before any middleware."""
+    if request.headers.get(hdrs.EXPECT, "").lower() not in ("", "100-continue"):
+        refusal = Refusal(ErrorCode.MALFORMED, "the header Expect must be 100-continue")
+    elif request.method in READ_METHODS and (
+        hdrs.TRANSFER_ENCODING in request.headers or (request.content_length or 0) > SMALL_BODY_SIZE
+    ):  # it would stay in memory for a whole long poll
+        refusal = Refusal(ErrorCode.TOO_LARGE, f"a {request.method} request must have no body")
+    else:
+        return await handler(request)
+    return encode_response(refusal, refusal.code.http_status)
 
 
 def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:
