@@ -23,6 +23,7 @@ MAIN_CONFIG = """
 daemon off; master_process off; pid nginx.pid; events {}
 http {
     access_log off;
+    gzip on; gzip_types *;
     client_body_temp_path body; proxy_temp_path proxy;
     fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
     include hearthline.conf;
@@ -86,6 +87,13 @@ async def test_round_with_a_resumed_upload_passes_the_proxy(tmp_path, monkeypatc
         )
         assert statement.header == header and statement.result.reward > 0
         assert await cluster.client.fetch_blob(header.model, is_relayed=True)
+
+
+async def test_rows_pass_a_proxy_that_compresses_responses(tmp_path, monkeypatch):
+    async with run_behind_nginx(tmp_path, monkeypatch) as cluster:
+        blob = cluster.pool.genesis.initial_model
+        data = (cluster.pool.public_directory / blob.digest).read_bytes()
+        assert await cluster.client.fetch_items(blob, 0, 2048, [1]) == data[2048:4096]
 
 
 @pytest.mark.parametrize("omitted_line", [None, "proxy_set_header Upgrade $http_upgrade;"])

@@ -45,6 +45,7 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
             socket_factory=_create_socket,
             keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         ),
+        headers={"Accept-Encoding": "identity"},  # compression hides sizes, and breaks ranges
         cookie_jar=aiohttp.DummyCookieJar(),
         request_class=_create_request_class(urllib.request.getproxies()),
     )
