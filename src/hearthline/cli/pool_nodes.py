@@ -38,7 +38,7 @@ def add_storage_node(
     """Add a storage node to the pool and to pool.toml."""
     from msgspec.structs import replace
 
-    from hearthline.operations.administration import apply_storage_nodes
+    from hearthline.operations.administration import apply_storage_nodes, write_token_versions
     from hearthline.operations.storage_tokens import fetch_unused_token_version
     from hearthline.pool.config import get_configured_name
     from hearthline.pool.config_editing import add_node, build_storage_config, read_config_with_node
@@ -62,6 +62,7 @@ def add_storage_node(
                 nodes[node.name] = replace(nodes[node.name], host=node.host)
         changes = await apply_storage_nodes(connection, list(nodes.values()))
         add_node(pool.config_path, table)
+        await write_token_versions(connection, pool)
         return changes
 
     print_changes(change_config(pool_path, register_node), as_json)

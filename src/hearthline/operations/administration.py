@@ -10,7 +10,13 @@ import msgspec
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage import StorageClient
 from hearthline.operations.connection import PoolClients
-from hearthline.pool.config_editing import check_parameters, override_parameters, write_parameters
+from hearthline.pool.config import get_configured_name, read_config
+from hearthline.pool.config_editing import (
+    check_parameters,
+    override_parameters,
+    write_parameters,
+    write_token_version,
+)
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol import entries
@@ -132,6 +138,7 @@ async def apply_config(
         await _log_parameters(connection, pool, previous, config.parameters)
         for entry in storage_entries:
             await connection.append_entry(entry)
+        await write_token_versions(connection, pool)
     return changes + list_parameter_changes(previous, config.parameters)
 
 
@@ -172,15 +179,24 @@ async def apply_storage_nodes(
     return changes
 
 
+async def write_token_versions(connection: PoolClients, pool: PoolDirectory) -> None:
+    """Copy the pool's token versions to pool.toml, from which the nodes' tokens derive."""
+    written = {node.name: node.token_version for node in read_config(pool.config_path).storage}
+    for node in (await connection.coordinator.get_pool()).storage_nodes:
+        if written.get(node.name, node.token_version) < node.token_version:
+            write_token_version(pool.config_path, node.name, node.token_version)
+
+
 async def _plan_storage_nodes(
     connection: PoolClients, nodes: Sequence[StorageNode]
 ) -> tuple[list[Change], list[entries.SetStorageNodes]]:
     """Return how `nodes` differ from those in `connection.info`, and the entry to log, if any.
 
-    A token version never falls, so an outdated pool.toml cannot restore a revoked token.
+    No pool.toml can restore a revoked token: a token version never falls, and an added node gets
+    one that no removed node of its name has had.
     """
     coordinator, storage = connection.coordinator, connection.storage
-    await storage.follow_status(await coordinator.get_status(), coordinator)
+    await storage.follow_status(status := await coordinator.get_status(), coordinator)
     urls = {node.name: node.url for node in nodes}
     changes = list(list_changes("storage", storage.urls, urls))
     old_nodes = connection.info.storage_nodes
@@ -191,9 +207,15 @@ async def _plan_storage_nodes(
         )
         changes += list_changes(field_name, *values)
     old = {node.name: node.token_version for node in old_nodes}
-    versions = {node.name: max(node.token_version, old.get(node.name, 0)) for node in nodes}
+    requested = {node.name: node.token_version for node in nodes}
+    versions = {
+        node.name: max(
+            node.token_version, old.get(get_configured_name(node), status.storage_version)
+        )
+        for node in nodes
+    }
     nodes = [msgspec.structs.replace(node, token_version=versions[node.name]) for node in nodes]
-    changes += list_changes("token_version", versions | old, old | versions)
+    changes += list_changes("token_version", requested | old, old | versions)
     if removed_names := storage.urls.keys() - urls.keys():
         await _check_removal(storage, await coordinator.get_parameters(), old_nodes, removed_names)
     return changes, [entries.SetStorageNodes(tuple(nodes), previous=old_nodes)] if changes else []
