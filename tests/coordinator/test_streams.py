@@ -11,14 +11,21 @@ from yarl import URL
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.wire import CREDENTIAL_HEADER, STREAM_PATH, Call, CallFrame, ReplyFrame
-from hearthline.coordinator.streams import MAX_STREAMS_PER_KEY
+from hearthline.coordinator.log_reader import MAX_LONG_POLLS
+from hearthline.coordinator.pool_api import MAX_POLLS_PER_FEED
+from hearthline.coordinator.streams import MAX_STREAMS_PER_KEY, MAX_VALIDATOR_CALLS
 from hearthline.pool.config import find_free_ports
 from hearthline.protocol.committees.messages import FeedRequest
 from hearthline.protocol.crypto import get_public_key, sign_message
-from hearthline.protocol.entries import HeartbeatEntry
+from hearthline.protocol.entries import HeartbeatEntry, RetireValidator
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import wait_until
-from tests.support.synthetic_pool import VERSION_HEADERS, derive_key
+from tests.support.synthetic_pool import (
+    VERSION_HEADERS,
+    create_synthetic_pool,
+    derive_key,
+    start_cluster,
+)
 from tests.support.tcp_proxy import TcpProxy
 
 NODE = "storage-0"
@@ -138,6 +145,51 @@ async def test_stream_needs_a_staked_key_and_each_key_has_few(cluster):
                 await open_socket(cluster, key)
 
 
+async def send_calls(socket, paths, signature=""):
+    """Send a GET of each of `paths`, and return the first reply."""
+    calls = [Call(index, path, None, signature) for index, path in enumerate(paths)]
+    await socket.send_bytes(msgspec.msgpack.encode(CallFrame(calls, False)))
+    while True:
+        for reply in msgspec.msgpack.decode(await socket.receive_bytes(), type=ReplyFrame).replies:
+            return reply
+
+
+async def test_key_whose_stake_is_free_gets_no_stream(cluster):
+    await cluster.change_parameters(stake_delay_rounds=0, quorum_size=2)
+    key = cluster.validator_keys.pop()
+    await cluster.client.append_entries([RetireValidator(get_public_key(key))])
+    await cluster.run_round(1)
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="401,"):
+        await open_socket(cluster, key)
+
+
+async def test_long_polls_end_with_their_stream(cluster):
+    key = cluster.validator_keys[0]
+    signature = sign_message(key, cluster.pool.pool_id, FeedRequest(1)).signature
+    path = f"/v1/rounds/1/feeds/{get_public_key(key)}"
+    for _ in range(3):
+        async with open_socket(cluster, key) as socket:
+            paths = [f"{path}?wait_ms=30000"] * (MAX_POLLS_PER_FEED - 1) + [path]
+            assert (await send_calls(socket, paths, signature)).refusal is None
+        await cluster.client.get_status()  # the coordinator has then processed the close
+
+
+async def test_validators_cannot_use_up_the_long_polls_of_others(tmp_path):
+    paths = [f"/v1/status?after_version={2**53}&wait_ms=30000"] * (MAX_VALIDATOR_CALLS - 1)
+    key_count = MAX_LONG_POLLS // (MAX_STREAMS_PER_KEY * len(paths)) + 2
+    async with (
+        start_cluster(create_synthetic_pool(tmp_path), key_count) as cluster,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        honest_key, *other_keys = cluster.validator_keys
+        for key in other_keys * MAX_STREAMS_PER_KEY:
+            socket = await stack.enter_async_context(open_socket(cluster, key))
+            await send_calls(socket, [*paths, "/v1/unknown"])
+        async with open_socket(cluster, honest_key) as socket:
+            reply = await send_calls(socket, [f"/v1/status?after_version={2**53}&wait_ms=100"])
+        assert reply.refusal is None
+
+
 async def test_validator_stream_grants_nothing_else_and_closes_on_a_malformed_frame(cluster):
     own_key, other_key = cluster.validator_keys[:2]
     signature = sign_message(own_key, cluster.pool.pool_id, FeedRequest(1)).signature
@@ -148,6 +200,7 @@ async def test_validator_stream_grants_nothing_else_and_closes_on_a_malformed_fr
         ("/v1/status?wait_ms=x", None, "malformed"),
         ("/v1/leave-requests", b" " * 5000, "too_large"),
         ("/v1/status", b"{}", "not_found"),
+        ("/v1/commits", b"{}", "malformed"),
     ]
     async with open_socket(cluster, own_key) as socket:
         for path, body, expected_code in cases:

@@ -48,7 +48,7 @@ class Call(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id: int
     path: Annotated[str, msgspec.Meta(max_length=1024)]  # with its query
     body: bytes | None
-    signature: str  # the value of SIGNATURE_HEADER
+    signature: Annotated[str, msgspec.Meta(max_length=128)]  # the value of SIGNATURE_HEADER
 
 
 class Reply(msgspec.Struct, frozen=True, array_like=True, gc=False):

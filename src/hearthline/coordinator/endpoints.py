@@ -98,7 +98,7 @@ class Endpoint:
         )
         if "parameters" in (types := self.argument_types):
             arguments["parameters"] = convert_parameters(values, types["parameters"])
-        if call.body is not None:
+        if call.body is not None and "message" in types:
             check_size(len(call.body), self.max_size)
             arguments["message"] = decode_message(call.body, types["message"])
         result = await self.function(coordinator, **arguments)
@@ -151,7 +151,7 @@ class Endpoint:
 async def _stream_response(
     request: web.Request, chunks: AsyncIterator[bytes], headers: dict[str, str]
 ) -> web.StreamResponse:
-    """Hold one chunk per client, so that slow readers need no limit."""
+    """Hold one chunk per client, which counts toward the server's `MAX_UNREAD_SIZE`."""
     response = web.StreamResponse(headers={**headers, "Content-Type": "application/json"})
     with suppress(ConnectionError, RefusedError):
         await response.prepare(request)

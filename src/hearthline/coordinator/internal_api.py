@@ -115,11 +115,9 @@ async def check_commit(coordinator: Coordinator, message: Signed[Commit]) -> Out
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/commits", Signed[Receipt], caller="storage")
-async def log_commit(
-    coordinator: Coordinator, message: CommitEntry, principal: str
-) -> Signed[Receipt]:
+async def log_commit(coordinator: Coordinator, message: CommitEntry) -> Signed[Receipt]:
     """Log a commit whose declarations are durable. A repetition returns the same receipt."""
-    return await coordinator.submissions.submit_worker_entry(message, principal)
+    return await coordinator.submissions.submit_worker_entry(message)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/sum-checks", Outcome, caller="storage")

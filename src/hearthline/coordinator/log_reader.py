@@ -93,7 +93,8 @@ class LogReader:
             self.require_available()
             if (remaining_s := deadline - time.monotonic()) <= 0:
                 return False
-            if waiters.waiter_count >= MAX_LONG_POLLS:
+            is_public = waiters is self._replica.public_waiters  # the others have limits per key
+            if is_public and waiters.waiter_count >= MAX_LONG_POLLS:
                 raise RefusedError(ErrorCode.OVERLOADED, f"{MAX_LONG_POLLS} long polls are waiting")
             await waiters.wait_for_topic(topic, remaining_s)
         return True

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
@@ -121,7 +122,9 @@ class StreamServer:
         check_feed_signature(
             self._coordinator.pool.pool_id, round_number, key, credential.signature
         )
-        if key not in self._coordinator.replica.machine.pool.stakes:
+        pool = self._coordinator.replica.machine.pool
+        stake = pool.stakes.get(key)
+        if stake is None or (stake.release_round or math.inf) <= pool.final_round_number:
             self._coordinator.reader.require_available()
             raise RefusedError(ErrorCode.UNAUTHORIZED, f"key {key} has no stake")
         if self._stream_counts[key] >= MAX_STREAMS_PER_KEY:
@@ -138,7 +141,7 @@ class StreamServer:
 
 
 class _StreamSession:
-    """One stream. Its calls run concurrently, and finish even if the stream closes."""
+    """One stream. Its calls run concurrently. Only its writes finish after it has closed."""
 
     def __init__(
         self,
@@ -155,7 +158,7 @@ class _StreamSession:
         self._principal = principal
         max_calls = MAX_VALIDATOR_CALLS if principal is None else MAX_TOKEN_CALLS
         self._slots = asyncio.Semaphore(max_calls)  # held until the reply is written
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: dict[asyncio.Task[None], Call] = {}
         self._replies: list[Reply] = []
         self._has_ping = False
         self._sent_s = 0.0
@@ -180,8 +183,8 @@ class _StreamSession:
                     self._is_frame_due.set()
                 for call in frame.calls:
                     await self._slots.acquire()
-                    self._tasks.add(task := asyncio.create_task(self._answer_call(call)))
-                    task.add_done_callback(self._tasks.discard)
+                    self._tasks[task := asyncio.create_task(self._answer_call(call))] = call
+                    task.add_done_callback(self._tasks.pop)
                     if self._principal is None:  # round-robin, so no validator delays the rest
                         await asyncio.sleep(0)
                 if not frame.calls:
@@ -189,6 +192,9 @@ class _StreamSession:
         finally:
             self._server.sessions.remove(self)
             sender.cancel()
+            for task, call in self._tasks.items():
+                if call.body is None:
+                    task.cancel()
 
     async def _answer_call(self, call: Call) -> None:
         reply = await self._server.answer_call(self.handshake, call)

@@ -31,10 +31,10 @@ ENDPOINTS = EndpointTable()
 
 @ENDPOINTS.add_endpoint("POST", "/v1/reservations", Signed[Slot])
 async def submit_reservation(
-    coordinator: Coordinator, message: Signed[Reservation], principal: str | None
+    coordinator: Coordinator, message: Signed[Reservation]
 ) -> Signed[Slot]:
     """Ask for a slot. While `shard_seed` is null, repeat the request after the draw."""
-    return await coordinator.submissions.submit_worker_entry(ReservationEntry(message), principal)
+    return await coordinator.submissions.submit_worker_entry(ReservationEntry(message))
 
 
 @ENDPOINTS.add_endpoint("POST", "/v1/commits", Signed[Receipt])

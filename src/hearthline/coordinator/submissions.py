@@ -10,7 +10,6 @@ from hearthline.coordinator import ledger_tables
 from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
-from hearthline.coordinator.tokens import OPERATOR
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
@@ -48,10 +47,7 @@ _SubmittedEntry = _WorkerEntry | ReportEntry | LeaveEntry | RevealEntry | SumEnt
 
 
 class SubmissionHandler:
-    """The write path. Only a message that would change the state is appended to the log.
-
-    A storage node has already verified the signature of each message that it relays.
-    """
+    """The write path. Only a message that would change the state is appended to the log."""
 
     def __init__(
         self, pool: PoolDirectory, replica: Replica, reader: LogReader, writer: Writer
@@ -67,11 +63,10 @@ class SubmissionHandler:
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
         self._new_key_limiter = RateLimiter("payout addresses of keys without a reward", 2, 200)
 
-    async def submit_worker_entry(self, entry: _WorkerEntry, principal: str | None) -> Signed[Any]:
+    async def submit_worker_entry(self, entry: _WorkerEntry) -> Signed[Any]:
         """Return the `Slot` of a reservation or the `Receipt` of a commit, once the log has it."""
-        if principal in (None, OPERATOR):
-            self._require_signature(entry.message)
         await self._worker_queue.wait_for_admission()
+        self._require_signature(entry.message)  # no token may read or act for a worker
         outcome = await self._submit_entry(entry)
         if isinstance(outcome, Refusal) and outcome.code is ErrorCode.COMMIT_LATE:
             outcome = await self._find_archived_receipt(entry.message, outcome)
