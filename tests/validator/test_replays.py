@@ -3,8 +3,10 @@
 import asyncio
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
+from msgspec.structs import replace
 
 from hearthline.client.assets import link_base_directory
 from hearthline.model.network import Network
@@ -14,6 +16,7 @@ from hearthline.protocol.shards import Shard
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.threads import ModelThreads
 from tests.support.pools import create_tiny_pool
+from tests.support.simulation import open_machine
 
 
 async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_result(tmp_path):
@@ -57,6 +60,9 @@ class GatedAuditor(AuditRunner):
         super().__init__(None)
         self.started_counts, self.may_finish = [], asyncio.Event()
 
+    async def fetch_inputs(self, round_number, shard):
+        return shard
+
     async def compute_replay(self, round_number, shard):
         self.started_counts.append(shard.sequence_count)
         await self.may_finish.wait()
@@ -80,3 +86,30 @@ async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat():
     assert await auditor.run_round(3, [1, 2, 3, 4]) == [1, 2, 3]
     assert await auditor.run_round(4, [4]) == [4]
     assert auditor.started_counts == [1, 2, 3, 4]
+
+
+async def test_endless_download_of_a_lost_model_blocks_no_other_audit_and_ends():
+    opening, context, is_requested = open_machine().get_opening(), AsyncMock(), asyncio.Event()
+    lost_model = asyncio.get_running_loop().create_future()
+
+    async def fetch_adapter(round_number):
+        is_requested.set()
+        return await lost_model if round_number == 1 else "adapter"
+
+    context.coordinator.get_worker_opening.side_effect = lambda number: replace(
+        opening, model=number
+    )
+    context.assets.fetch_adapter, context.assets.build_row_reader = fetch_adapter, Mock()
+    context.threads.run_replay.return_value = "row"
+    auditor, shard = AuditRunner(context), Shard("a" * 64, "a" * 64, 1)
+    auditor.start_round(replace(opening, round_number=3))
+    blocked = asyncio.create_task(auditor.replay_shard(AuditTask(0, 1, shard)))
+    await is_requested.wait()
+    answer = asyncio.create_task(auditor.replay_shard(AuditTask(1, 2, shard)))
+    for _ in range(100):
+        await asyncio.sleep(0)
+    assert answer.result() == "row" and blocked.cancel()
+    auditor.start_round(replace(opening, round_number=4))
+    assert not lost_model.done()  # the next round may continue the audit
+    auditor.start_round(replace(opening, round_number=5))
+    assert lost_model.cancelled()

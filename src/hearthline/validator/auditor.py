@@ -2,12 +2,18 @@
 
 import asyncio
 from collections import OrderedDict
+from typing import Any, NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
+from hearthline.client.failover import cancel_task
 from hearthline.model.network import Network
 from hearthline.model.training import Trainer
 from hearthline.protocol.arithmetic.sketch import compute_sketch
 from hearthline.protocol.committees.tasks import AuditTask
 from hearthline.protocol.committees.votes import Row, join_sketches
+from hearthline.protocol.crypto import Seed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.records import RoundOpening
@@ -15,6 +21,19 @@ from hearthline.protocol.shards import Shard, compute_shard_indexes
 from hearthline.validator.context import ValidatorContext
 
 MAX_KEPT_REPLAY_COUNT = 64  # for audits whose report missed the end of a round
+
+
+class ReplayInputs(NamedTuple):
+    """What the replay of one shard downloads."""
+
+    opening: RoundOpening
+    sketch_seed: Seed
+    tokens: NDArray[np.int32]
+    adapter: NDArray[np.float32]
+
+
+def _has_failed(task: asyncio.Task[Any]) -> bool:
+    return task.done() and (task.cancelled() or task.exception() is not None)
 
 
 class AuditRunner:
@@ -28,25 +47,32 @@ class AuditRunner:
         self._budget = asyncio.Semaphore(0)
         self._round_number = 0
         self._trainers: dict[int, Trainer] = {}  # of the last replay's round
+        self._adapters: dict[int, asyncio.Task[NDArray[np.float32]]] = {}  # by round
+        self._audited_rounds: set[int] = set()  # by the tasks of this round
 
     def start_round(self, opening: RoundOpening) -> None:
         """Renew the budget, unless the round is only being restarted."""
         if opening.round_number != self._round_number:
             self._round_number = opening.round_number
             self._budget = asyncio.Semaphore(opening.parameters.replays_per_validator)
+            for number in self._adapters.keys() - self._audited_rounds:
+                cancel_task(self._adapters.pop(number))
+            self._audited_rounds.clear()
 
     async def replay_shard(self, task: AuditTask) -> Row:
         """Return the answer to `task`. Cancelling this call leaves a started replay running."""
         key = (task.round_number, task.shard)
         replay = self._replays.get(key)
-        if replay is None or (replay.done() and (replay.cancelled() or replay.exception())):
+        if replay is None or _has_failed(replay):
+            inputs = await self.fetch_inputs(*key)  # without the lock: a lost blob never arrives
             await self._lock.acquire()
             try:
                 await self._budget.acquire()
             except asyncio.CancelledError:
                 self._lock.release()
                 raise
-            replay = self._replays[key] = asyncio.create_task(self.compute_replay(*key))
+            replay = asyncio.create_task(self.compute_replay(task.round_number, inputs))
+            self._replays[key] = replay
             replay.add_done_callback(lambda _: self._lock.release())
             if len(self._replays) > MAX_KEPT_REPLAY_COUNT:
                 self._replays.popitem(last=False)
@@ -58,22 +84,34 @@ class AuditRunner:
             replay.cancel()
 
     async def close(self) -> None:
-        """Stop the running replay."""
-        for replay in self._replays.values():
-            replay.cancel()
-        await asyncio.gather(*self._replays.values(), return_exceptions=True)
+        """Stop the running replay and all downloads."""
+        tasks = [*self._replays.values(), *self._adapters.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def compute_replay(self, round_number: int, shard: Shard) -> Row:
-        """Train `shard` with the model and procedure of `round_number`, and sketch the result."""
+    async def fetch_inputs(self, round_number: int, shard: Shard) -> ReplayInputs:
+        """Download the inputs of a replay. The model's download outlasts a cancellation."""
         coordinator, assets = self._context.coordinator, self._context.assets
+        self._audited_rounds.add(round_number)
         opening = await coordinator.get_worker_opening(round_number)
         seed = (await coordinator.get_challenge(round_number)).seed
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
         tokens = await assets.fetch_rows(opening.data, indexes)
+        if round_number not in self._adapters or _has_failed(self._adapters[round_number]):
+            self._adapters[round_number] = asyncio.create_task(assets.fetch_adapter(opening.model))
+        adapter = await asyncio.shield(self._adapters[round_number])
+        return ReplayInputs(opening, seed, tokens, adapter)
+
+    async def compute_replay(self, round_number: int, inputs: ReplayInputs) -> Row:
+        """Train with the model and procedure of `round_number`, and sketch the result."""
+        opening, seed, tokens, adapter = inputs
         if round_number not in self._trainers:
+            for number in self._trainers.keys() & self._adapters.keys():
+                if self._adapters[number].done():
+                    cancel_task(self._adapters.pop(number))
             self._trainers.clear()
-            adapter = await assets.fetch_adapter(opening.model)
-            read_rows = assets.build_row_reader(opening.data)
+            read_rows = self._context.assets.build_row_reader(opening.data)
             self._trainers[round_number] = await self._context.threads.run_replay(
                 lambda network: Trainer(network, opening, adapter, read_rows)
             )
