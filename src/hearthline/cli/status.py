@@ -158,6 +158,7 @@ def show_status(
     pool, status, headers, opening, health, storage_health, total_budget, warnings = state
     header = headers[-1] if headers else None
     warnings += list_scoring_warnings(pool.genesis.model, opening) if opening else []
+    warnings += filter(None, [status.audit_warning])
     if as_json:
         print_json(
             {

@@ -106,5 +106,7 @@ def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:
         yield f"Training has stopped: {status.stop_reason}."
     elif status.remaining_round_count < _MIN_REMAINING_ROUND_COUNT:
         yield f"Data for {status.remaining_round_count} rounds is left: `hearthline pool add-data`."
+    if status.audit_warning:
+        yield f"Pay is waiting: {status.audit_warning}."
     if opening := machine.get_opening():
         yield from (f"Scoring: {text}." for text in list_scoring_warnings(machine.spec, opening))

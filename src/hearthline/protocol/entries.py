@@ -132,7 +132,7 @@ class WithdrawData(LogEntry, frozen=True):
 
 
 class RecordSettlement(LogEntry, frozen=True):
-    """Close settlement `number`, counted from 1, at `last_round`. A repetition changes nothing."""
+    """Close settlement `number`, counted from 1, at `last_round`. A repetition is refused."""
 
     number: Count
     last_round: Count

@@ -212,6 +212,7 @@ class StateMachine:
             stop_reason=None if is_training else pool.get_stop_reason(),
             spent_amount=pool.progress.spent_amount,
             pending_amount=pool.vesting.pending_amount,
+            audit_warning=pool.audit_warning,
             lost_rounds=pool.lost_rounds,
             remaining_round_count=pool.remaining_round_count,
             waiting_for=round_.describe_delay() if round_ else pool.get_opening_blocker(),

@@ -63,6 +63,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     departed_key_count: int = 0  # with pending pay, and no update in the last trained round
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
     vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
+    audit_warning: str | None = None  # as of the last final round
     settled_rounds: list[int] = []  # the last round of each recorded settlement
 
     @property
@@ -250,6 +251,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return Refusal(ErrorCode.MALFORMED, "a version 1 pool needs `UpgradeProtocol`")
             self._convert_version_1(entry)
         if self.protocol_version < writer_version:
+            if not get_rules(self.protocol_version).waives_by_round:
+                self.vesting.convert_version_3(self.final_round_number)
             self.protocol_version, self.is_paused = writer_version, True
         return None
 

@@ -191,6 +191,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     is_overdue: bool = False  # the operator may abandon the round
     mean: BlobRef | None = None  # of the open round once it is summed; it may change until finality
     gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
+    audit_warning: str | None = None  # names stalled audits and their remedy
 
     @property
     def final_round_number(self) -> int:

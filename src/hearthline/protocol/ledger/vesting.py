@@ -19,10 +19,11 @@ from hearthline.protocol.committees.records import (
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
+from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche, TranchePart
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.sampling import draw_integers
-from hearthline.protocol.version import ProtocolRules
+from hearthline.protocol.version import PROTOCOL_VERSION, ProtocolRules, get_rules
 
 SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
@@ -32,15 +33,8 @@ MAX_COLLATERAL_RATIO = 4
 # 40% as long. With more, keys that always fail delay the others further (journal/audit-order.md).
 FIRST_AUDIT_PRIORITY_FACTOR = 16
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
-
-
-class Tranche(msgspec.Struct, array_like=True, gc=False):
-    """A pending amount, with independent samples of the updates that earned it."""
-
-    amount: int
-    first_round: int
-    award_count: int
-    samples: list[AuditTarget]
+MAX_RETRY_DELAY = 27  # rounds
+_CURRENT_RULES = get_rules(PROTOCOL_VERSION)
 
 
 class PendingAccount(msgspec.Struct, array_like=True, gc=False):
@@ -57,7 +51,12 @@ class PendingAccount(msgspec.Struct, array_like=True, gc=False):
     @property
     def amount(self) -> int:
         """The key's pending amount."""
-        return sum(item.amount for item in (self.unaudited, self.in_audit, self.held) if item)
+        return sum(tranche.amount for tranche in self.tranches)
+
+    @property
+    def tranches(self) -> Iterator[Tranche]:
+        """The tranches that exist."""
+        return filter(None, (self.unaudited, self.in_audit, self.held))
 
     @property
     def next_tranche(self) -> Tranche:
@@ -67,9 +66,14 @@ class PendingAccount(msgspec.Struct, array_like=True, gc=False):
         return tranche
 
     @property
+    def sampled_tranche(self) -> Tranche:
+        """The tranche whose sample the key's current or next audit replays."""
+        return self.held if self.held and self.is_held_sampled else self.next_tranche
+
+    @property
     def audit_target(self) -> AuditTarget:
         """The update that the key's current or next audit replays."""
-        return (self.held if self.held and self.is_held_sampled else self.next_tranche).samples[0]
+        return self.sampled_tranche.samples[0]
 
     def reset_audit(self) -> None:
         """Discard the state of the current audit."""
@@ -143,6 +147,7 @@ class VestingLedger(msgspec.Struct):
         awards: Sequence[Award],
         audits: Sequence[AuditResult],
         unfinished_audits: Sequence[AuditRequest],
+        rules: ProtocolRules = _CURRENT_RULES,
     ) -> list[Transfer]:
         """Add a round's `awards`, apply its `audits`, and return the transfers.
 
@@ -153,7 +158,10 @@ class VestingLedger(msgspec.Struct):
             account.progress = request.progress
             if request.is_stalled and account.retry_round <= round_number:
                 account.stall_count += 1
-                account.retry_round = round_number + RETRY_BACKOFF_FACTOR**account.stall_count
+                delay = RETRY_BACKOFF_FACTOR**account.stall_count
+                if rules.limits_audit_backoff:
+                    delay = min(delay, MAX_RETRY_DELAY)
+                account.retry_round = round_number + delay
         replayed_keys = {
             audit.target.shard.worker
             for audit in audits
@@ -166,7 +174,7 @@ class VestingLedger(msgspec.Struct):
                 transfers.append(_build_vesting(award.target, award.amount))
             else:
                 self._add_award(round_number, award, draws, 1)
-        claim_draws = draw_integers(sample_seed, len(awards), 2**63, "claims").tolist()
+        claim_draws = draw_integers(sample_seed, len(awards), DRAW_LIMIT, "claims").tolist()
         self.refunds.add_claims(round_number, awards, claim_draws)
         # Failures come first, so that they also forfeit what another audit of the key would vest.
         for audit in sorted(audits, key=lambda audit: audit.is_passed):
@@ -181,16 +189,21 @@ class VestingLedger(msgspec.Struct):
         self.pending_amount -= sum(item.vested + item.forfeited for item in transfers)
         return transfers
 
-    def waive_audits(self, last_round: int) -> list[Transfer]:
-        """Vest each open audit's amount whose target is from `last_round` or earlier."""
+    def waive_audits(
+        self, last_round: int, rules: ProtocolRules = _CURRENT_RULES
+    ) -> list[Transfer]:
+        """Vest the pay of rounds up to `last_round` in each open audit of one of those rounds."""
         transfers = []
         for key, account in list(self.accounts.items()) if last_round else ():
             if account.in_audit and (number := account.audit_target.round_number) <= last_round:
-                previous_amount = account.amount
+                previous_amount, tranche = account.amount, account.sampled_tranche
+                later = tranche.select_later_rounds(last_round) if rules.waives_by_round else None
+                if later is tranche:
+                    continue
                 if account.is_held_sampled:
-                    account.held = None
+                    account.held = later
                 else:
-                    account.in_audit = None
+                    account.in_audit = later
                 account.reset_audit()
                 amount = previous_amount - account.amount
                 transfers.append(Transfer(key, amount, 0, TransferReason.AUDIT_WAIVED, number))
@@ -198,6 +211,29 @@ class VestingLedger(msgspec.Struct):
                 if not account.amount:
                     del self.accounts[key]
         return transfers
+
+    def convert_version_3(self, final_round: int) -> None:
+        """Convert the accounts of version 3, which do not know the rounds of their awards."""
+        for account in self.accounts.values():
+            account.retry_round = min(account.retry_round, final_round + MAX_RETRY_DELAY)
+            for tranche in account.tranches:
+                sample = tranche.samples[-1]
+                last_round = sample.round_number if tranche.award_count == 1 else final_round
+                tranche.parts = [TranchePart(last_round, max(1, tranche.amount), sample)]
+
+    def describe_stalled_audits(self) -> str | None:
+        """Return the remedy for the oldest audit that has stalled repeatedly, if there is one."""
+        stalled = [item.sampled_tranche for item in self.accounts.values() if item.stall_count > 1]
+        if not stalled:
+            return None
+        tranche = min(stalled, key=lambda item: item.samples[0].round_number)
+        number = tranche.samples[0].round_number
+        last_round = max([number, *(part.round_number for part in tranche.parts[:1])])
+        return (
+            f"the audits of {len(stalled)} keys are stalled; the oldest replays round {number}. If "
+            "its starting model is lost, run `hearthline pool rebuild --round N` for the round "
+            f"before, or else set last_waived_round={last_round}"
+        )
 
     def build_refund_inputs(self, max_amount: int) -> RefundInputs:
         """Return the inputs of the refunds that are due, up to `max_amount`."""
@@ -222,7 +258,7 @@ class VestingLedger(msgspec.Struct):
         """Return every update that an audit may still replay."""
         samples = [claim.sample for item in self.refunds.periods for claim in item.claims.values()]
         for account in self.accounts.values():
-            for tranche in filter(None, (account.unaudited, account.in_audit, account.held)):
+            for tranche in account.tranches:
                 samples += tranche.samples
         return samples
 
@@ -241,11 +277,11 @@ class VestingLedger(msgspec.Struct):
         if (account := self.accounts.get(target.shard.worker)) is None:
             account = self.accounts[target.shard.worker] = PendingAccount()
         if (tranche := account.unaudited) is None:
-            account.unaudited = Tranche(amount, round_number, award_count, [target] * SAMPLE_COUNT)
-            return
+            tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
+        tranche.add_part(target, amount, draws[SAMPLE_COUNT])
         tranche.amount += amount
         tranche.award_count += award_count
-        for index, draw in enumerate(draws):
+        for index, draw in enumerate(draws[:SAMPLE_COUNT]):
             if draw % tranche.amount < amount:
                 tranche.samples[index] = target
 
@@ -258,7 +294,11 @@ class VestingLedger(msgspec.Struct):
         account.reset_audit()
         if has_unreplayed_award and len(tranche.samples) > 1:
             account.held = Tranche(
-                tranche.amount // 2, round_number, tranche.award_count, tranche.samples[1:]
+                tranche.amount // 2,
+                round_number,
+                tranche.award_count,
+                tranche.samples[1:],
+                tranche.parts,
             )
         if not account.amount:
             del self.accounts[key]
@@ -268,8 +308,9 @@ class VestingLedger(msgspec.Struct):
 def _attach_draws(
     awards: Sequence[Award], seed: Seed, *labels: str
 ) -> Iterator[tuple[Award, Sequence[int]]]:
-    draws = draw_integers(seed, SAMPLE_COUNT * len(awards), 2**63, *labels)
+    draws = draw_integers(seed, SAMPLE_COUNT * len(awards), DRAW_LIMIT, *labels)
     columns = draws.reshape(-1, SAMPLE_COUNT).T.tolist()
+    columns.append(draw_integers(seed, len(awards), DRAW_LIMIT, "parts", *labels).tolist())
     return zip(awards, zip(*columns, strict=True), strict=True)
 
 

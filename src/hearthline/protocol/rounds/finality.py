@@ -204,12 +204,14 @@ def _settle_awards(
             Transfer(award.target.shard.worker, award.amount, 0, reason, number) for award in awards
         ]
         awards = []
+    rules, waived_round = opening.protocol_rules, opening.parameters.last_waived_round
     transfers += vesting.settle_round(
-        number, sample_seed, awards, results.audits, results.unfinished_audits
+        number, sample_seed, awards, results.audits, results.unfinished_audits, rules
     )
-    transfers += vesting.waive_audits(opening.parameters.last_waived_round)
+    if round_.abandon_reason is None or not rules.waives_by_round:
+        transfers += vesting.waive_audits(waived_round, rules)
     pool.progress.add_transfers(transfers)
-    if opening.protocol_rules.refunds_diluted_awards and round_.abandon_reason is None:
+    if rules.refunds_diluted_awards and round_.abandon_reason is None:
         limit = pool.progress.limit_to_budget(opening.parameters, vesting.refunds.reserved_amount)
         inputs = vesting.build_refund_inputs(limit)
         refunds = vesting.issue_refunds(number, sample_seed, inputs)
@@ -263,6 +265,7 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     accepted_counts = count_accepted_sequences(body)
     pool.established.add_round(body, header, accepted_counts)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
+    pool.audit_warning = pool.vesting.describe_stalled_audits()
     pool.last_reveal_count = header.reveal_count
     departed_count = len(pool.vesting.accounts.keys() - accepted_counts)
     if accepted_counts or departed_count < pool.departed_key_count:

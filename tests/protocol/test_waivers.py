@@ -1,0 +1,108 @@
+"""A waiver vests only the pay that it covers, and a stalled audit is retried and named."""
+
+import itertools
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.recorded_logs import read_log
+from hearthline.protocol import entries
+from hearthline.protocol.committees.records import AuditProgress
+from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.transfers import TransferReason
+from hearthline.protocol.ledger.vesting import VestingLedger
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.version import PROTOCOL_VERSION
+from tests.protocol.test_vesting import (
+    KEY,
+    SEED,
+    WORKERS,
+    add_awards,
+    build_target,
+    run_audit,
+    start_audit,
+)
+from tests.support.simulation import advance_time, apply_entry, create_pool
+
+AMOUNTS = {1: 4000, 2: 4000, 3: 100, 4: 600, 5: 300}
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_later_rounds_stay_pending_and_are_audited_in_proportion(is_held):
+    counts, rng, divisor = Counter(), random.Random(0), 2 if is_held else 1
+    for trial in range(2000):
+        ledger = VestingLedger()
+        for number in rng.sample(list(AMOUNTS), len(AMOUNTS)):  # refunds arrive in any order
+            award = Award(build_target(number), AMOUNTS[number])
+            ledger.settle_round(5, hash_tagged("test", trial, number), [award], [], [])
+        if is_held:
+            run_audit(ledger, 6)
+        if start_audit(ledger).target.round_number <= 2:
+            assert [transfer.vested for transfer in ledger.waive_audits(2)] == [8000 // divisor]
+            counts[start_audit(ledger).target.round_number] += 1
+            assert run_audit(ledger, 7, is_passed=False) == (6, 0, 1000 // divisor)
+    shares = {number: count / counts.total() for number, count in counts.items()}
+    assert shares == pytest.approx({3: 0.1, 4: 0.6, 5: 0.3}, abs=0.04)
+
+
+def test_waiver_after_an_upgrade_vests_no_later_round_and_finally_everything():
+    log = read_log(3, "collusion")
+    machine = StateMachine(log.genesis_json, log.secret)
+    records = list(filter(None, (machine.apply_batch(batch).record for batch in log.batches)))
+    assert apply_entry(machine, entries.SetProtocolVersion(PROTOCOL_VERSION)) is None
+    ledger, covered_amounts = machine.pool.vesting, Counter()
+    assert ledger.pending_amount
+    for record in records:
+        covered_amounts.update({item.commit.key: item.reward for item in record.body.updates})
+        for _ in range(3):  # once for each tranche
+            ledger.start_audits(list(ledger.accounts))
+            for transfer in ledger.waive_audits(record.header.round_number):
+                covered_amounts[transfer.key] -= transfer.vested
+        assert min(covered_amounts.values()) >= 0
+    assert not ledger.pending_amount
+
+
+def create_pool_with_pending_pay():
+    pool = create_pool(7)
+    pool.start_round(WORKERS)
+    pool.run_until_final()
+    assert pool.machine.get_status().pending_amount
+    return pool
+
+
+def test_abandoned_round_leaves_waived_pay_to_the_next_round():
+    pool = create_pool_with_pending_pay()
+    machine = pool.machine
+    pool.propose_entry(entries.SetParameters(replace(machine.parameters, last_waived_round=1)))
+    pool.offline = set(pool.validator_keys)
+    pool.start_round(WORKERS[:2])
+    while not machine.get_status().is_overdue:
+        pool.run_batch()
+    pool.propose_entry(entries.AbandonRound(2, "test"))
+    assert pool.run_until_final().body.transfers == []
+    apply_entry(machine, entries.SetPaused(False))
+    record = advance_time(machine, machine.time_ms + 20_000)[0]
+    assert {item.reason for item in record.body.transfers} == {TransferReason.AUDIT_WAIVED}
+
+
+def test_stalled_audit_is_deferred_for_at_most_27_rounds():
+    ledger, numbers = VestingLedger(), [2]
+    add_awards(ledger, {1: 100})
+    for _ in range(6):
+        request = replace(start_audit(ledger), progress=AuditProgress(), is_stalled=True)
+        ledger.settle_round(numbers[-1], SEED, [], [], [request])
+        numbers.append(ledger.accounts[KEY].retry_round)
+    assert [last - first for first, last in itertools.pairwise(numbers)] == [3, 9, 27, 27, 27, 27]
+
+
+def test_status_names_the_round_of_stalled_audits_until_they_are_waived():
+    machine = create_pool_with_pending_pay().machine
+    advance_time(machine, machine.time_ms + 10 * 15_000)  # no validator answers
+    assert machine.get_status().audit_warning.endswith("last_waived_round=1")
+    apply_entry(machine, entries.SetParameters(replace(machine.parameters, last_waived_round=1)))
+    advance_time(machine, machine.time_ms + 10 * 15_000)
+    status = machine.get_status()
+    assert (status.audit_warning, status.pending_amount) == (None, 0)
