@@ -12,9 +12,11 @@ class ObjectStoreConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     bucket: Annotated[str, Meta(description="Name of an existing bucket.", pattern=r"^[\w.-]+\Z")]
     endpoint: Annotated[
         str,
-        Meta(description="URL of the server; empty for Amazon S3.", pattern=r"^(https?://.+)?\Z"),
+        Meta(description="URL of the server; empty for Amazon S3.", pattern=r"^(https?://\S+)?\Z"),
     ] = ""
-    region: Annotated[str, Meta(description="Region of the bucket.")] = "us-east-1"
+    region: Annotated[str, Meta(description="Region of the bucket.", pattern=r"^\S*\Z")] = (
+        "us-east-1"
+    )
     use_instance_role: Annotated[
         bool,
         Meta(description="Use the machine's cloud role instead of AWS_ACCESS_KEY_ID."),

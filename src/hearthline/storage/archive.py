@@ -1,20 +1,21 @@
 """Moves the updates of final rounds to a bucket, and keeps a copy of permanent blobs there."""
 
 import asyncio
+import contextlib
 import logging
 import random
 
 from hearthline.client.concurrency import run_concurrently
 from hearthline.client.retries import compute_backoff_s
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import PERMANENT, BlobKind, Location
-from hearthline.timing import CHECK_INTERVAL_S
+from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
 
 _CONCURRENT_UPLOADS = 4
 
@@ -22,7 +23,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Archiver:
-    """Deletes a local update only after the bucket has acknowledged it."""
+    """Deletes a local update only after it has read the update back from the bucket."""
 
     def __init__(self, context: NodeContext, bucket: Bucket, repairer: Repairer) -> None:
         self.failure_count = 0  # of consecutive passes
@@ -31,10 +32,10 @@ class Archiver:
         self._repairer = repairer
         self._permanent_digests: set[Digest] = set()  # that the bucket is known to hold
         self._expiry_round_number = 0  # the final round when retention was last applied
-        repairer.set_archiving(True)
+        repairer.is_archived = self._is_archived
 
     async def archive_blobs(self) -> None:
-        """Run until cancelled. While the bucket fails, the nodes repair their own copies."""
+        """Run until cancelled. The nodes repair whatever the bucket does not hold."""
         while True:
             await asyncio.sleep(
                 CHECK_INTERVAL_S + compute_backoff_s(self.failure_count, timing.SCRUB_INTERVAL_S)
@@ -47,24 +48,40 @@ class Archiver:
             except RefusedError as error:
                 _logger.error("cannot move blobs to the object store: %s", error.__cause__ or error)
                 self.failure_count += 1
-            self._repairer.set_archiving(not self.failure_count)
+                if self.failure_count == 1:  # repairs may have relied on the bucket
+                    self._repairer.pending_locations.update(
+                        filter(self._is_final_update, self._context.store.list_locations())
+                    )
+
+    def _is_final_update(self, location: Location) -> bool:
+        is_final = location.round_number <= self._context.status.final_round_number
+        return is_final and location.kind is BlobKind.UPDATE
+
+    async def _is_archived(self, blob: BlobRef, location: Location) -> bool:
+        if self._is_final_update(location) and not self.failure_count:
+            with contextlib.suppress(RefusedError, TimeoutError):
+                async with asyncio.timeout(NODE_TIMEOUT_S):
+                    return await self._bucket.has_blob(blob, location.round_number)
+        return False
 
     async def _run_pass(self) -> None:
         context, final_round_number = self._context, self._context.status.final_round_number
         for location in context.store.list_locations():
-            is_final = location.round_number <= final_round_number
-            is_archived = location.kind in (BlobKind.UPDATE, BlobKind.PERMANENT)
-            if is_final and is_archived and not context.is_expired(location):
+            is_due = location == PERMANENT or self._is_final_update(location)
+            if is_due and not context.is_expired(location):
                 await self._archive_location(location)
-        is_first_node = context.peers.rank_live_nodes(context.pool_id)[:1] == [context.name]
-        if is_first_node and self._expiry_round_number < final_round_number:
+        names = context.peers.rank_live_nodes(context.pool_id)
+        if context.name in names and self._expiry_round_number < final_round_number:
+            # Each host waits a round longer than its predecessor, so it deletes only if that fails.
+            delay_rounds = names.index(context.name)
             for number in await self._bucket.list_round_numbers():
-                if context.is_expired(Location(BlobKind.UPDATE, number)):
+                if context.is_expired(Location(BlobKind.UPDATE, number), delay_rounds):
                     await self._bucket.delete_round(number)
             self._expiry_round_number = final_round_number
 
     async def _archive_location(self, location: Location) -> None:
         context, store, number = self._context, self._context.store, location.round_number
+        is_in_bucket = self._bucket.has_blob if location == PERMANENT else self._bucket.verify_blob
 
         def is_first_holder(blob: BlobRef) -> bool:
             holders = self._repairer.list_holders(blob, location, context.peers.health.down_names)
@@ -73,13 +90,15 @@ class Archiver:
         async def archive_blob(blob: BlobRef) -> bool:
             if not self._repairer.is_pool_idle():
                 return False
-            # The first holder always uploads, so a restored update replaces a corrupt object.
-            if (number and is_first_holder(blob)) or not await self._bucket.has_blob(blob, number):
+            if not await is_in_bucket(blob, number):
                 if not await store.verify_blob(blob.digest):
                     return False
                 await self._bucket.upload_blob(
                     store.get_whole_file(blob.digest), blob.digest, number
                 )
+                if not await is_in_bucket(blob, number):
+                    message = f"the object store accepted {blob.digest}, but does not return it"
+                    raise RefusedError(ErrorCode.UNAVAILABLE, message)
             if location == PERMANENT:
                 self._permanent_digests.add(blob.digest)
             else:

@@ -8,13 +8,14 @@ two rounds are separate objects, so deleting one round never affects another. Th
 import asyncio
 import contextlib
 import os
+import re
 from collections.abc import AsyncGenerator, Iterator
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import obstore
-from obstore.exceptions import BaseError
+from blake3 import blake3
 from obstore.store import S3Store
 
 from hearthline.pool.object_store import ObjectStoreConfig
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
 
 _ENDPOINT_VARIABLES = ("AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
 _CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+_SIGNING_VARIABLES = (*_CREDENTIAL_VARIABLES, "AWS_SESSION_TOKEN")
 _REQUEST_TIMEOUT = timedelta(minutes=10)  # includes the body, which a slow reader paces
 _RESPONSE_TIMEOUT = timedelta(seconds=30)  # without a byte of the response; includes sending a part
 _READ_SIZE = 2**18
@@ -45,6 +47,9 @@ class Bucket:
                 f"[object_store] needs {' and '.join(missing_names)} in the environment, "
                 "or use_instance_role = true"
             )
+        for name in _SIGNING_VARIABLES:
+            if match := re.search(r"[\x00-\x1f\x7f]", os.environ.get(name, "")):
+                raise HearthlineError(f"{name} contains the character {match[0]!r}; remove it")
         self._store = S3Store(
             config.bucket,
             prefix=pool_id,
@@ -64,23 +69,30 @@ class Bucket:
                 await self._store.put_async(f"rounds/{round_number}/{digest}", b"")
             part_size = max(_MIN_PART_SIZE, path.stat().st_size // _MAX_PART_COUNT + 1)
             await self._store.put_async(
-                f"blobs/{digest}/{round_number}", path, chunk_size=part_size, max_concurrency=2
+                _build_key(digest, round_number), path, chunk_size=part_size, max_concurrency=2
             )
 
     async def has_blob(self, blob: BlobRef, round_number: int) -> bool:
-        """Return whether the bucket holds `blob` for `round_number`."""
-        with _convert_errors(), contextlib.suppress(FileNotFoundError):
-            metadata = await self._store.head_async(f"blobs/{blob.digest}/{round_number}")
-            return metadata["size"] == blob.size
-        return False
+        """Return whether a reader's search finds an object of `blob` for `round_number`."""
+        sizes = await self._list_objects(blob.digest)
+        return sizes.get(_build_key(blob.digest, round_number)) == blob.size
+
+    async def verify_blob(self, blob: BlobRef, round_number: int) -> bool:
+        """Return whether a reader gets the bytes of `blob` until `round_number` is deleted."""
+        sizes, key = await self._list_objects(blob.digest), _build_key(blob.digest, round_number)
+        for item in {key, next(iter(sizes), key)}:
+            if sizes.get(item) != blob.size:
+                return False
+            hasher = blake3()
+            async for chunk in self.read_object(item, 0, blob.size):
+                hasher.update(chunk)
+            if hasher.hexdigest() != blob.digest:
+                return False
+        return True
 
     async def find_object(self, digest: Digest) -> tuple[str, int] | None:
         """Return the key and size of the latest object that holds `digest`, if there is one."""
-        with _convert_errors():
-            items = await obstore.list(self._store, f"blobs/{digest}").collect_async()
-        items = [item for item in items if _parse_round_number(item["path"]) is not None]
-        latest = max(items, key=lambda item: item["last_modified"], default=None)
-        return (latest["path"], latest["size"]) if latest else None
+        return next(iter((await self._list_objects(digest)).items()), None)
 
     async def read_object(self, key: str, offset: int, end: int) -> AsyncGenerator[bytes, None]:
         """Yield the bytes from `offset` to `end` of the object `key`."""
@@ -100,7 +112,7 @@ class Bucket:
         """Delete the updates of `round_number`."""
 
         async def delete_update(marker: str) -> None:
-            for key in (f"blobs/{marker.rpartition('/')[2]}/{round_number}", marker):
+            for key in (_build_key(marker.rpartition("/")[2], round_number), marker):
                 with contextlib.suppress(FileNotFoundError):  # Amazon answers 204, others 404
                     await self._store.delete_async(key)
 
@@ -108,6 +120,18 @@ class Bucket:
             prefix = f"rounds/{round_number}"
             async for page in obstore.list(self._store, prefix, chunk_size=_CONCURRENT_DELETIONS):
                 await asyncio.gather(*(delete_update(item["path"]) for item in page))
+
+    async def _list_objects(self, digest: Digest) -> dict[str, int]:
+        """Return the size of each object of `digest` by its key, the latest object first."""
+        with _convert_errors():
+            items = await obstore.list(self._store, f"blobs/{digest}").collect_async()
+        items = [item for item in items if _parse_round_number(item["path"]) is not None]
+        items.sort(key=lambda item: item["last_modified"], reverse=True)
+        return {item["path"]: item["size"] for item in items}
+
+
+def _build_key(digest: Digest, round_number: int) -> str:
+    return f"blobs/{digest}/{round_number}"
 
 
 def _build_store_config(config: ObjectStoreConfig) -> "S3Config":
@@ -141,6 +165,6 @@ def _convert_errors() -> Iterator[None]:
     """The message omits the server's text, which may name the access key; the cause has it."""
     try:
         yield
-    except (BaseError, OSError) as error:
+    except Exception as error:  # a panic of obstore has no importable type
         message = f"the object store failed with {type(error).__name__}"
         raise RefusedError(ErrorCode.UNAVAILABLE, message) from error

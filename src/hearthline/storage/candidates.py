@@ -34,12 +34,13 @@ class CandidateCollector:
         if headers and headers[0].round_number == number:
             blobs = list(filter(None, (headers[0].model, headers[0].velocity)))
         else:  # a restore skipped the round, so any of its candidates may have been published
-            blobs = store.list_blobs(location)
+            blobs = store.list_blobs(location, include_damaged=True)
         for blob in blobs:
-            is_holder = (current := store.get_location(blob.digest)) and current >= location
-            if is_holder and await store.retain_blob(blob.digest, PERMANENT):
-                await store.sync_blob(blob.digest)
-            elif current == location:
-                self._repairer.announce_loss(PERMANENT)
+            await store.make_permanent(blob.digest, location)
+        remaining_digests = {
+            item.digest for item in store.list_blobs(location, include_damaged=True)
+        }
+        if any(blob.digest in remaining_digests for blob in blobs):  # its file is missing
+            self._repairer.announce_loss(PERMANENT)
         await store.remove_location(location)
         self._repairer.pending_locations.add(PERMANENT)

@@ -16,7 +16,7 @@ from hearthline.protocol.entries import RevealEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Commit, Reveal
-from hearthline.protocol.parameters import compute_write_quorum
+from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Phase, RoundOpening, Status, StorageKeys
 from hearthline.protocol.rounds.submissions import match_reveal
 from hearthline.storage.store import BlobKind, BlobStore, Location
@@ -51,6 +51,8 @@ class NodeContext:
         self.coordinator = coordinator
         self.peers = peers
         self.parameters = pool.config.parameters
+        # Only these permit a deletion: between rounds, `parameters` are those of the next one.
+        self.opened_parameters: Parameters | None = None  # of the latest round, unless it is lost
         self.opening: RoundOpening | None = None  # of the latest round that the node saw open
         self.velocity: BlobRef | None = None  # with which the latest round opened
         self.build_lock = asyncio.Lock()  # held while the node builds a model
@@ -80,11 +82,15 @@ class NodeContext:
         """The least number of fsynced copies that an acknowledgement needs."""
         return compute_write_quorum(self.parameters.replica_count, self.peers.placement.host_count)
 
-    def is_expired(self, location: Location) -> bool:
-        """Return whether the blobs of `location` are due for deletion."""
-        age = self.status.final_round_number - location.round_number
+    def is_expired(self, location: Location, delay_rounds: int = 0) -> bool:
+        """Return whether the blobs of `location` have been due for deletion for `delay_rounds`."""
+        age = self.status.final_round_number - location.round_number - delay_rounds
         if location.kind is BlobKind.UPDATE:
-            return 0 < self.parameters.retention_rounds <= age
+            for first, last in self.status.lost_rounds:
+                end = min(last, self.status.final_round_number) + 1
+                age -= len(range(max(first, location.round_number + 1), end))
+            parameters = self.opened_parameters
+            return parameters is not None and 0 < parameters.retention_rounds <= age
         return location.kind < BlobKind.UPDATE and age >= (location.kind > BlobKind.SUM)
 
     def compute_transfer_s(self, size: int) -> float:
@@ -183,6 +189,8 @@ class NodeContext:
             await self._fetch_keys()
         if status.phase is Phase.FINAL:
             self.parameters = await self.coordinator.get_parameters()
+            if is_new_round:
+                self.opened_parameters = await self._fetch_opened_parameters(number)
             return
         if is_new_round:
             self.unrevealed_commits = {
@@ -192,10 +200,19 @@ class NodeContext:
             }
             self.opening = opening = await self.coordinator.get_opening(number)
             self.parameters, self.velocity = opening.parameters, opening.velocity
+            self.opened_parameters = opening.parameters
         needs_seeds = status.phase is not Phase.COMMIT and number not in self._seeds
         if needs_seeds and self._keys and self._keys.round_number == number:
             challenge = await self.coordinator.get_challenge(number)
             self._seeds = {number: RoundSeeds(self._keys.checksum_seed, challenge.seed)}
+
+    async def _fetch_opened_parameters(self, round_number: int) -> Parameters | None:
+        try:
+            return (await self.coordinator.get_opening(round_number)).parameters
+        except RefusedError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            return None
 
     async def _fetch_keys(self) -> None:
         try:

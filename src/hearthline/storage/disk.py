@@ -25,6 +25,7 @@ ResultT = TypeVar("ResultT")
 
 WRITE_BUFFER_SIZE = 2**20
 
+_WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
 _MAX_BUFFERED_CHUNKS = 512  # at most IOV_MAX
 _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to write them
 # Uploads wait for a write slot, which bounds the bytes hashed per iteration of the event loop. A
@@ -32,6 +33,7 @@ _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to w
 _WRITE_SLOT_COUNT = 8
 _WRITE_THREAD_COUNT = 4
 _SYNC_THREAD_COUNT = 32  # concurrent fsync calls share one journal commit
+_READ_THREAD_COUNT = 4  # for clients' reads, which must not delay an fsync
 _COMPUTE_THREAD_COUNT = 1  # more contend for the GIL; further cores get their own processes
 
 _logger = logging.getLogger(__name__)
@@ -52,12 +54,14 @@ class Disk:
         self._file_numbers = itertools.count()
         self._write_executor = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "write")
         self._sync_executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
+        self._read_executor = ThreadPoolExecutor(_READ_THREAD_COUNT, "read")
         self._compute_executor = ThreadPoolExecutor(_COMPUTE_THREAD_COUNT, "compute")
 
     def close(self) -> None:
         """Let the threads exit once their operations have finished."""
         self._write_executor.shutdown(wait=False)
         self._sync_executor.shutdown(wait=False)
+        self._read_executor.shutdown(wait=False)
         self._compute_executor.shutdown(wait=False)
 
     def check_writable(self, size: int = 0) -> None:
@@ -79,6 +83,19 @@ class Disk:
         """Run `operation` in a thread. Set `is_slow` if it waits for the device."""
         executor = self._sync_executor if is_slow else self._write_executor
         return await _run_in_executor(executor, operation)
+
+    async def run_sync(self, operation: Callable[[], None]) -> None:
+        """Run `operation`, which calls fsync. After an I/O error, the disk must pass a probe."""
+        try:
+            await self.run_operation(operation, is_slow=True)
+        except RefusedError as error:
+            if isinstance(cause := error.__cause__, OSError) and cause.errno in _WRITEBACK_ERRORS:
+                self._set_error(cause)
+            raise
+
+    async def run_read(self, operation: Callable[[], ResultT]) -> ResultT:
+        """Run `operation`, a short read for a client, in a thread that no write needs."""
+        return await _run_in_executor(self._read_executor, operation)
 
     async def run_computation(self, operation: Callable[[], ResultT]) -> ResultT:
         """Run `operation`, which reads files and then needs the processor, in a thread."""
@@ -103,10 +120,13 @@ class Disk:
                 probe.result()
                 self.error = None
             except OSError as error:
-                if self.error is None:
-                    _logger.error("the disk refuses writes: %s", error)
-                self.error = error
+                self._set_error(error)
             await asyncio.sleep(CHECK_INTERVAL_S)
+
+    def _set_error(self, error: OSError) -> None:
+        if self.error is None:
+            _logger.error("the disk refuses writes: %s", error)
+        self.error = error
 
     def _probe_disk(self) -> None:
         self._partial_directory.mkdir(parents=True, exist_ok=True)
@@ -115,8 +135,12 @@ class Disk:
             message = f"{self.free_size} bytes are free, below the reserve of {self._reserved_size}"
             raise OSError(errno.ENOSPC, message)
         path = self._partial_directory / "probe"
-        path.write_bytes(b"probe")
-        path.unlink()
+        try:
+            with path.open("wb", buffering=0) as file:
+                file.write(b"probe")
+                os.fsync(file.fileno())  # the page cache accepts writes while the device hangs
+        finally:
+            path.unlink(missing_ok=True)
 
 
 class PartialFile:

@@ -7,12 +7,14 @@ from functools import partial
 from http import HTTPStatus
 
 from aiohttp import web
+from blake3 import blake3
 
 from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
@@ -24,6 +26,7 @@ RangeReader = Callable[[int, int], AsyncGenerator[Buffer, None]]  # takes offset
 MAX_BUCKET_SEARCHES = 64
 
 _HEADERS = {"Content-Type": "application/octet-stream"}
+_MAX_PAGE_ITEM_COUNT = 64  # each costs a system call; requests take turns after each page
 _BLOB_HEADERS = {"Accept-Ranges": "bytes", "Cache-Control": "public, max-age=31536000, immutable"}
 
 
@@ -60,26 +63,32 @@ class BlobSender:
                 return web.Response(status=status, headers={"Content-Range": f"bytes */{size}"})
             response.set_status(HTTPStatus.PARTIAL_CONTENT)
             response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{size}"
-        return await self.send_chunks(
-            request, response, read_range(offset, end), end - offset, kind
-        )
+        chunks = read_range(offset, end)
+        if end - offset == size:
+            chunks = self._verify_chunks(chunks, BlobRef(digest, size))
+        else:  # no digest covers a range
+            response.headers["Cache-Control"] = "no-store"
+        return await self.send_chunks(request, response, chunks, end - offset, kind)
 
     async def send_items(
         self, request: web.Request, digest: Digest, items: ItemsRequest
     ) -> web.StreamResponse:
         """Answer `request` with the concatenated `items` of the local blob `digest`."""
         store, item_size, indexes = self._store, items.item_size, items.indexes
+        end = items.offset + item_size * (max(indexes, default=-1) + 1)
+        if end > store.get_size(digest):  # clients verify items, so other requests need not wait
+            await store.verify_blob_once(digest)
         path, size = store.get_whole_file(digest), item_size * len(indexes)
         if size > MAX_ITEMS_SIZE:
             message = f"the items have {size} bytes, above the limit of {MAX_ITEMS_SIZE}"
             raise RefusedError(ErrorCode.TOO_LARGE, message)
-        end = items.offset + item_size * (max(indexes, default=-1) + 1)
         if end > store.get_size(digest):
             message = f"an item ends at byte {end}, but the blob has {store.get_size(digest)}"
             raise RefusedError(ErrorCode.MALFORMED, message)
+        page_size = min(CHUNK_SIZE, _MAX_PAGE_ITEM_COUNT * item_size)
 
         def read_page(start: int) -> bytes:
-            parts, page_end = [], min(start + CHUNK_SIZE, size)
+            parts, page_end = [], min(start + page_size, size)
             with path.open("rb", buffering=0) as file:
                 while start < page_end:
                     position, offset = divmod(start, item_size)
@@ -90,8 +99,8 @@ class BlobSender:
             return b"".join(parts)
 
         async def read_pages() -> AsyncGenerator[Buffer, None]:
-            for start in range(0, size, CHUNK_SIZE):
-                yield await store.disk.run_operation(partial(read_page, start), is_slow=True)
+            for start in range(0, size, page_size):
+                yield await store.disk.run_read(partial(read_page, start))
 
         return await self.send_chunks(request, web.StreamResponse(), read_pages(), size)
 
@@ -126,8 +135,32 @@ class BlobSender:
             transport.abort()
         return response
 
+    async def _verify_chunks(
+        self, chunks: AsyncGenerator[Buffer, None], blob: BlobRef
+    ) -> AsyncGenerator[Buffer, None]:
+        """Yield `chunks`, but the last one only if they match `blob`."""
+        hasher, size = blake3(), 0
+
+        def check_chunk(chunk: Buffer | None) -> Buffer:
+            nonlocal size
+            if chunk is not None:
+                hasher.update(chunk)
+                size += len(chunk)
+                if size < blob.size or hasher.hexdigest() == blob.digest:
+                    return chunk
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"the copy of {blob.digest} is corrupt")
+
+        try:
+            async with contextlib.aclosing(chunks):
+                while size < blob.size:
+                    yield check_chunk(await anext(chunks, None))  # no variable keeps it in memory
+        except (OSError, RefusedError):
+            self._store.add_suspect(blob.digest)
+            raise
+
     async def _open_blob(self, digest: Digest, claimed_size: int | None) -> tuple[int, RangeReader]:
         store = self._store
+        await store.verify_blob_once(digest)
         if (
             claimed_size
             and not store.get_path(digest)
@@ -136,7 +169,7 @@ class BlobSender:
             return blob.size, partial(self._relay.read_blob, blob)
         if self._bucket is not None and not store.get_path(digest):
             with self._search_limit.acquire_slot():
-                if found := await self._bucket.find_object(digest):
+                if (found := await self._bucket.find_object(digest)) and found[1]:
                     return found[1], partial(self._bucket.read_object, found[0])
         path = store.get_whole_file(digest)
         return store.get_size(digest), partial(read_file, path)

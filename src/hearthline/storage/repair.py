@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import random
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import aiohttp
 import msgspec
@@ -60,19 +61,28 @@ class Repairer:
 
     def __init__(self, context: NodeContext, replicator: Replicator) -> None:
         self.pending_locations: set[Location] = set()
+        # Whether a bucket holds an update, so that a node which lacks it needs no new copy.
+        self.is_archived: Callable[[BlobRef, Location], Awaitable[bool]] | None = None
         self._context = context
         self._replicator = replicator
         self._handover = Handover(context)
         self._faulty_names: set[str] = set()  # since all copies were last complete
         self._is_repairing = False
-        self._is_archiving = False
+        self._full_round_number: int | None = None  # the latest in which the disk was full
         self._idle_from_s = 0.0
         self._notice_slots = asyncio.Semaphore(MAX_CONNECTED_NODE_COUNT)
         self._unsent_notices: set[tuple[str, LossNotice]] = set()
 
     def count_pending_repairs(self) -> int:
-        """Return how many locations may still lack copies."""
-        return self._is_repairing + len(self.pending_locations)
+        """Return how many locations may lack copies, plus 1 if a loss may be unannounced."""
+        context, down_names = self._context, self._context.peers.health.down_names
+        has_unannounced_losses = (
+            context.store.has_unverified_files
+            or any(name not in down_names for name, _ in self._unsent_notices)
+            or (context.name in down_names and context.store.disk.error is None)
+        )
+        locations = self.pending_locations | self._replicator.incomplete_locations
+        return self._is_repairing + len(locations) + has_unannounced_losses
 
     def list_holders(
         self, blob: BlobRef, location: Location, down_names: frozenset[str] = frozenset()
@@ -84,18 +94,8 @@ class Repairer:
 
     def list_missing_digests(self, request: InventoryRequest) -> list[Digest]:
         """Answer another node's inventory `request`."""
-        locations = map(self._context.store.get_location, request.digests)
-        return [
-            digest
-            for digest, location in zip(request.digests, locations, strict=True)
-            if location is None or location < request.location
-        ]
-
-    def set_archiving(self, is_archiving: bool) -> None:
-        """Set whether the updates of final rounds move to a bucket, and so need no repair."""
-        if self._is_archiving and not is_archiving:
-            self._schedule_repairs()
-        self._is_archiving = is_archiving
+        store, location = self._context.store, request.location
+        return [item for item in request.digests if not store.has_durable_copy(item, location)]
 
     def process_loss(self, notice: LossNotice) -> None:
         """Schedule the repair of what another node may have lost."""
@@ -111,9 +111,9 @@ class Repairer:
                 self._context.start_task(self._deliver_notice(name, notice))
 
     async def follow_pool(self) -> None:
-        """Schedule repairs when a round ends or the set of live nodes changes, until cancelled."""
+        """Schedule repairs when a round ends or the placement of blobs changes, until cancelled."""
         context, previous = self._context, self._context.status
-        previous_names = set(context.peers.urls)
+        previous_names, previous_counts = set(context.peers.urls), self._get_replica_counts()
         self.announce_loss()
         while True:
             await context.wait_for_change(previous.version)
@@ -123,6 +123,8 @@ class Repairer:
                 self._faulty_names |= {*status.down_storage_nodes, *previous.down_storage_nodes}
                 self._faulty_names |= previous_names - context.peers.urls.keys()
                 self._schedule_repairs()
+            if (counts := self._get_replica_counts()) != previous_counts:
+                self._schedule_repairs()
             if status.final_round_number != previous.final_round_number:
                 self._schedule_repairs(
                     Location(BlobKind.UPDATE, previous.final_round_number + 1).__le__
@@ -130,7 +132,7 @@ class Repairer:
                 # Background work waits while the workers download the model.
                 delay_s = min(BULK_TIMEOUT_S, context.parameters.commit_window_ms / 10_000)
                 self._idle_from_s = time.monotonic() + delay_s
-            previous, previous_names = status, set(context.peers.urls)
+            previous, previous_names, previous_counts = status, set(context.peers.urls), counts
 
     async def schedule_full_passes(self) -> None:
         """Compare all locations periodically, in case a loss went unannounced."""
@@ -161,9 +163,21 @@ class Repairer:
         status = self._context.status
         if status.phase in (Phase.COMMIT, Phase.FINAL):
             return time.monotonic() >= self._idle_from_s
+        # The round may wait for the space that background work frees. That work continues to the
+        # end of the round, since the next uploads would fill a disk just above its reserve again.
+        error = self._context.store.disk.error
+        if error is not None and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            self._full_round_number = status.round_number
+        if self._full_round_number == status.round_number:
+            return True
         now_ms = self._context.coordinator.get_pool_time_ms()
         # A round that takes a second reveal window is stalled, and may be waiting for a repair.
         return now_ms > status.reveal_deadline_ms + self._context.parameters.reveal_window_ms
+
+    def _get_replica_counts(self) -> tuple[int, int | None]:
+        """Return the current `replica_count`, and that with which the latest round opened."""
+        opened = self._context.opened_parameters
+        return self._context.parameters.replica_count, opened.replica_count if opened else None
 
     def _may_copy(self) -> bool:
         hosts = self._context.peers.placement.hosts
@@ -191,14 +205,11 @@ class Repairer:
 
     async def _repair_location(self, location: Location) -> bool:
         """Return whether all copies exist. `location` stays pending while surplus ones do too."""
-        is_final = 0 < location.round_number <= self._context.status.final_round_number
         self.pending_locations.discard(location)  # a fault during the repair adds it again
         self._is_repairing, is_copied, is_complete = True, False, False
         try:
             if not self._context.is_member:
                 is_complete = await self._handover.upload_location(location, self._may_copy)
-            elif self._is_archiving and is_final:
-                is_complete = True
             elif is_copied := await self._copy_location(location):
                 is_complete = await self._remove_surplus(location)
         except RefusedError as error:
@@ -226,7 +237,8 @@ class Repairer:
             async def copy_blob(blob: BlobRef) -> bool:
                 if not self._may_copy() or peers.health.down_names != down_names:
                     return False
-                if context.store.get_path(blob.digest) is not None:
+                is_archived = self.is_archived and await self.is_archived(blob, location)
+                if not is_archived and context.store.get_path(blob.digest) is not None:
                     await self._replicator.copy_blob(blob, location, [name])
                 return True
 
@@ -273,6 +285,9 @@ class Repairer:
 
         async def remove_if_surplus(blob: BlobRef) -> bool:
             await asyncio.sleep(0)
+            replica_count, opened_count = self._get_replica_counts()
+            if opened_count is None or replica_count < opened_count:
+                return True
             names = self.list_holders(blob, location)
             if context.name in names or peers.health.down_names.intersection(names):
                 return True

@@ -1,29 +1,34 @@
 """Content-addressed files on one node: `blobs-v1/<kind>-<round number>[-<copyset>]/<digest>`.
 
 The directory tree is the only durable state. The index in memory is rebuilt from it at start.
+A file that fails a verification counts as absent but stays on the disk, because the fault may be
+temporary and the file may be the last copy. An intact copy replaces it.
 """
 
 import asyncio
 import contextlib
-import errno
+import functools
 import os
 import re
 import shutil
 from collections import defaultdict
-from enum import IntEnum
+from collections.abc import Callable
+from enum import Enum, IntEnum
 from pathlib import Path
 from typing import Annotated
 from weakref import WeakValueDictionary
 
 import msgspec
 
-from hearthline.pool.files import compute_file_digest, sync_path
+from hearthline.pool.files import compute_blob_ref, sync_path
 from hearthline.protocol.crypto import Count, Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage.disk import Disk, PartialFile
 
-_WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
+BLOBS_DIRECTORY = "blobs-v1"
+
+_CONCURRENT_VERIFICATIONS = 4  # that readers cause; they share their threads with fsync
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _LOCATION_PATTERN = re.compile("(sum|relayed|update|candidate|permanent)-([0-9]+)-?(.*)")
 
@@ -55,71 +60,105 @@ class Location(msgspec.Struct, frozen=True, order=True):
 PERMANENT = Location(BlobKind.PERMANENT)
 
 
+class FileState(Enum):
+    """The result of the latest verification of a file."""
+
+    UNVERIFIED = "unverified"  # since the start; a power loss may have truncated it
+    INTACT = "intact"
+    UNREADABLE = "unreadable"
+    CORRUPT = "corrupt or missing"
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the file counts as absent."""
+        return self in (FileState.UNREADABLE, FileState.CORRUPT)
+
+
+class _File(msgspec.Struct, eq=False, gc=False):
+    digest: Digest
+    size: int
+    location: Location
+    state: FileState = FileState.UNVERIFIED
+    is_unsynced: bool = False  # this process wrote it, and has confirmed it to nobody
+    public_ctime_ns: int | None = None  # set for a file of the public directory
+
+
 class BlobStore:
     """The blobs in `directory`, and the read-only files in `public_directory`."""
 
     def __init__(self, directory: Path, public_directory: Path, reserved_size: int) -> None:
         self.disk = Disk(directory / "partial", reserved_size)
-        self._root = directory / "blobs-v1"
+        # Called when a verification finds a file damaged, or a damaged file intact.
+        self.report_state: Callable[[Path, Location, FileState], None] = lambda *_: None
+        self._root = directory / BLOBS_DIRECTORY
         self._root.mkdir(exist_ok=True)
         sync_path(directory)
         sync_path(directory.parent)
         self._public_directory = public_directory
-        self._public_sizes = _scan_directory(public_directory)
-        self._corrupt_public_files: set[tuple[Digest, int]] = set()  # with the time of change
-        self._locations: dict[Digest, Location] = {}
-        self._sizes: dict[Location, dict[Digest, int]] = defaultdict(dict)
+        self._public_files: dict[Digest, _File] = {}
+        self._files: dict[Digest, _File] = {}
+        self._files_by_location: dict[Location, dict[Digest, _File]] = defaultdict(dict)
+        self._unverified_files: set[_File] = set()  # including unreadable ones
         self._synced_locations: set[Location] = set()
         self._suspects: dict[Digest, None] = {}
         self._has_suspects = asyncio.Event()
         self._locks: WeakValueDictionary[Digest, asyncio.Lock] = WeakValueDictionary()
+        self._verifications: dict[Digest, asyncio.Task[None]] = {}
+        self._verification_slots = asyncio.Semaphore(_CONCURRENT_VERIFICATIONS)
+        for digest in _scan_directory(public_directory):
+            self._index_public_file(digest)
         for path in self._root.iterdir():
             if match := _LOCATION_PATTERN.fullmatch(path.name):
-                location = Location(BlobKind[match[1].upper()], int(match[2]), match[3])
-                self._sizes.setdefault(location, {})
-                for digest, size in _scan_directory(path).items():
-                    # A power loss can truncate a cached copy, and the periodic scrub skips those.
-                    if location.kind is BlobKind.RELAYED and not _is_intact(path / digest):
-                        (path / digest).unlink(missing_ok=True)
-                    else:
-                        self._index_blob(BlobRef(digest, size), location)
+                self._index_location(Location(BlobKind[match[1].upper()], int(match[2]), match[3]))
 
     @property
     def blob_count(self) -> int:
         """The number of stored blobs, without the public directory."""
-        return len(self._locations)
+        return len(self._files)
+
+    @property
+    def has_unverified_files(self) -> bool:
+        """Whether a file has not been read since the start, or could not be read last time."""
+        return bool(self._unverified_files)
+
+    def list_unverified_digests(self) -> list[Digest]:
+        """Return the blobs that `has_unverified_files` refers to, the longest-lived first."""
+        files = sorted(self._unverified_files, key=lambda file: file.location, reverse=True)
+        return [file.digest for file in files]
 
     def list_locations(self) -> list[Location]:
         """Return all locations, the longest-lived first."""
-        return sorted({PERMANENT, *self._sizes}, reverse=True)
+        return sorted({PERMANENT, *self._files_by_location}, reverse=True)
 
-    def list_blobs(self, location: Location) -> list[BlobRef]:
+    def list_blobs(self, location: Location, *, include_damaged: bool = False) -> list[BlobRef]:
         """Return the blobs that expire with `location`. Public files count as permanent."""
-        sizes = (self._public_sizes if location == PERMANENT else {}) | self._sizes.get(
-            location, {}
-        )
+        files = [*self._public_files.values()] if location == PERMANENT else []
+        files += self._files_by_location.get(location, {}).values()
+        sizes = {
+            file.digest: file.size for file in files if include_damaged or not file.state.is_damaged
+        }
         return [BlobRef(*item) for item in sizes.items()]
 
     def get_location(self, digest: Digest) -> Location | None:
         """Return the location of `digest`, or None if it is absent."""
-        location = self._locations.get(digest)
-        return location or (PERMANENT if digest in self._public_sizes else None)
+        return file.location if (file := self._find_file(digest)) else None
 
     def get_size(self, digest: Digest) -> int:
         """Return the size of `digest`, or 0 if it is absent."""
-        location = self._locations.get(digest)
-        return self._sizes[location][digest] if location else self._public_sizes.get(digest, 0)
+        return file.size if (file := self._find_file(digest)) else 0
 
     def get_path(self, digest: Digest) -> Path | None:
         """Return the file of `digest`, or None if it is absent."""
-        if location := self._locations.get(digest):
-            return self._get_directory(location) / digest
-        return self._public_directory / digest if digest in self._public_sizes else None
+        return self._get_file_path(file) if (file := self._find_file(digest)) else None
+
+    def has_durable_copy(self, digest: Digest, location: Location) -> bool:
+        """Return whether `digest` awaits no fsync, and stays for at least as long as `location`."""
+        file = self._find_file(digest)
+        return file is not None and file.location >= location and not file.is_unsynced
 
     def get_whole_file(self, digest: Digest) -> Path:
         """Return the file of `digest`, or raise `not_found` unless it has its original size."""
-        if digest not in self._locations:
-            self._index_public_file(digest)
+        self._index_public_file(digest)
         if (path := self.get_path(digest)) is not None:
             with contextlib.suppress(OSError):
                 if path.stat().st_size == self.get_size(digest):
@@ -142,58 +181,106 @@ class BlobStore:
         return digest
 
     async def add_file(self, file: PartialFile, location: Location) -> BlobRef:
-        """Make the content of `file` readable at `location`, without fsync."""
+        """Make the content of `file` readable at `location`, without fsync.
+
+        An intact file of the same blob is used instead, since it may be the fsynced copy.
+        """
         await file.flush()
         blob = file.get_blob()
         async with self._get_lock(blob.digest):
-            await self._link_blob(file.path, blob, location)
+            previous = self._files.get(blob.digest)
+            is_intact = previous is not None and await self._verify_file(previous)
+            if not (is_intact and await self._extend_lifetime(blob.digest, location)):
+                location = max(location, previous.location) if previous else location
+                target = self._get_directory(location) / blob.digest
+                store_file = _replace_file if previous else _link_file
+                await self.disk.run_operation(
+                    lambda: store_file(file.path, target), is_slow=previous is not None
+                )
+                self._index_file(
+                    _File(blob.digest, blob.size, location, FileState.INTACT, previous is None)
+                )
         return blob
 
     async def retain_blob(self, digest: Digest, location: Location) -> bool:
         """Keep an intact copy of `digest` as long as `location`; return False if there is none."""
         async with self._get_lock(digest):
-            if digest not in self._locations or not (path := await self._find_intact_file(digest)):
-                return False
-            await self._link_blob(path, BlobRef(digest, self.get_size(digest)), location)
-            return True
+            file = self._files.get(digest)
+            is_intact = file is not None and await self._verify_file(file)
+            return is_intact and await self._extend_lifetime(digest, location)
+
+    async def make_permanent(self, digest: Digest, location: Location) -> None:
+        """Keep and fsync the file of `digest`, even if damaged, if it is at `location` or later."""
+        async with self._get_lock(digest):
+            file = self._files.get(digest)
+            if file is None or file.location < location:
+                return
+            is_linked = await self._extend_lifetime(digest, PERMANENT)
+        if await self.verify_blob(digest) and is_linked:
+            await self.sync_blob(digest)
+        elif is_linked:
+            await self.disk.run_sync(lambda: self._sync_location(PERMANENT))
 
     async def sync_blob(self, digest: Digest) -> None:
         """Fsync the file of `digest` and the directories that lead to it."""
-        location = self._locations.get(digest)
-        if location is None:
-            raise RefusedError(ErrorCode.UNAVAILABLE, f"blob {digest} was deleted before its fsync")
-        directory = self._get_directory(location)
 
-        def sync_paths() -> None:
-            sync_path(directory / digest)
-            sync_path(directory)
-            if location not in self._synced_locations:
-                sync_path(self._root)
-                self._synced_locations.add(location)
+        def sync_paths(file: _File) -> None:
+            try:
+                sync_path(path := self._get_file_path(file))
+            except OSError:
+                # After a failed writeback the cached pages still verify, and a second fsync
+                # succeeds. A file that was fsynced before has no such pages.
+                if file.is_unsynced:
+                    file.state = FileState.CORRUPT
+                    path.unlink(missing_ok=True)
+                raise
+            file.is_unsynced = False
+            self._sync_location(file.location)
 
-        try:
-            await self.disk.run_operation(sync_paths, is_slow=True)
-        except RefusedError as error:
-            # After a failed writeback the cached pages still verify, and a second fsync succeeds.
-            if isinstance(error.__cause__, OSError) and error.__cause__.errno in _WRITEBACK_ERRORS:
-                await self.remove_blob(digest, location)
-            raise
+        async with self._get_lock(digest):
+            if (file := self._files.get(digest)) is None or file.state.is_damaged:
+                message = f"blob {digest} was deleted or damaged before its fsync"
+                raise RefusedError(ErrorCode.UNAVAILABLE, message)
+            await self.disk.run_sync(functools.partial(sync_paths, file))
 
     async def verify_blob(self, digest: Digest) -> bool:
-        """Return whether the file of `digest` is intact. A corrupt one is removed."""
+        """Hash the files of `digest`, and return whether one is intact."""
         async with self._get_lock(digest):
-            return await self._find_intact_file(digest) is not None
+            return any([await self._verify_file(file) for file in self._list_files(digest)])
+
+    async def verify_blob_once(self, digest: Digest) -> None:
+        """Hash the unverified files of `digest`. Cancelling the call does not waste the work."""
+
+        def list_unverified_files() -> list[_File]:
+            return [file for file in self._list_files(digest) if file in self._unverified_files]
+
+        async def verify_files() -> None:
+            try:
+                async with self._verification_slots, self._get_lock(digest):
+                    for file in list_unverified_files():
+                        await self._verify_file(file)
+            finally:
+                del self._verifications[digest]
+
+        self._index_public_file(digest)
+        if list_unverified_files():
+            if digest not in self._verifications:
+                self._verifications[digest] = asyncio.create_task(verify_files())
+            await asyncio.shield(self._verifications[digest])
 
     async def remove_blob(self, digest: Digest, location: Location) -> None:
         """Delete `digest`, unless it has meanwhile moved from `location` to a later one."""
         async with self._get_lock(digest):
-            if self._locations.get(digest) == location:
-                await self._unlink_blob(digest)
+            if (file := self._files.get(digest)) and file.location == location:
+                self._unindex_file(file)
+                path = self._get_file_path(file)
+                await self.disk.run_operation(lambda: path.unlink(missing_ok=True))
 
     async def remove_location(self, location: Location) -> None:
         """Delete all blobs of `location`."""
-        for digest in self._sizes.pop(location, {}):
-            del self._locations[digest]
+        for file in list(self._files_by_location[location].values()):
+            self._unindex_file(file)
+        del self._files_by_location[location]
         self._synced_locations.discard(location)
         directory = self._get_directory(location)
         await self.disk.run_operation(
@@ -203,62 +290,110 @@ class BlobStore:
     def _get_directory(self, location: Location) -> Path:
         return self._root / str(location)
 
+    def _get_file_path(self, file: _File) -> Path:
+        if file.public_ctime_ns is not None:
+            return self._public_directory / file.digest
+        return self._get_directory(file.location) / file.digest
+
     def _get_lock(self, digest: Digest) -> asyncio.Lock:
         return self._locks.setdefault(digest, asyncio.Lock())
 
-    async def _find_intact_file(self, digest: Digest) -> Path | None:
-        path = self.get_path(digest)
-        if path is None or await self.disk.run_operation(lambda: _is_intact(path), is_slow=True):
-            return path
-        await self._unlink_blob(digest)
-        return None
+    def _sync_location(self, location: Location) -> None:
+        sync_path(self._get_directory(location))
+        if location not in self._synced_locations:
+            sync_path(self._root)
+            self._synced_locations.add(location)
 
-    async def _unlink_blob(self, digest: Digest) -> None:
-        """Delete the file of `digest`. A public file is only withdrawn from service."""
-        if location := self._locations.pop(digest, None):
-            del self._sizes[location][digest]
-            path = self._get_directory(location) / digest
-            await self.disk.run_operation(lambda: path.unlink(missing_ok=True))
+    def _list_files(self, digest: Digest) -> list[_File]:
+        return [files[digest] for files in (self._files, self._public_files) if digest in files]
+
+    def _find_file(self, digest: Digest) -> _File | None:
+        return next((file for file in self._list_files(digest) if not file.state.is_damaged), None)
+
+    async def _verify_file(self, file: _File) -> bool:
+        path, was_damaged = self._get_file_path(file), file.state.is_damaged
+        state, size = await self.disk.run_operation(lambda: inspect_file(path), is_slow=True)
+        if file not in self._list_files(file.digest):  # its location has expired meanwhile
+            return False
+        file.size = file.size if state.is_damaged else size
+        self._set_state(file, state)
+        if state.is_damaged != was_damaged:
+            self.report_state(path, file.location, state)
+        return not state.is_damaged
+
+    def _set_state(self, file: _File, state: FileState) -> None:
+        file.state = state
+        if state in (FileState.UNVERIFIED, FileState.UNREADABLE):
+            self._unverified_files.add(file)
         else:
-            self._public_sizes.pop(digest, None)
-            with contextlib.suppress(OSError):
-                status = (self._public_directory / digest).stat()
-                self._corrupt_public_files.add((digest, status.st_ctime_ns))
+            self._unverified_files.discard(file)
+
+    async def _extend_lifetime(self, digest: Digest, location: Location) -> bool:
+        """Link the file of `digest` at `location` if that is later; return False if it is gone."""
+        file = self._files[digest]
+        source, target = self._get_file_path(file), self._get_directory(location) / digest
+
+        def link_source() -> bool:
+            with contextlib.suppress(FileNotFoundError):
+                _link_file(source, target)
+                return True
+            return False
+
+        if location > file.location:
+            if not await self.disk.run_operation(link_source):
+                return False
+            self._index_file(msgspec.structs.replace(file, location=location))
+        return True
+
+    def _index_location(self, location: Location) -> None:
+        directory = self._get_directory(location)
+        self._files_by_location.setdefault(location, {})
+        for digest, size in _scan_directory(directory).items():
+            if digest not in self._files or self._files[digest].location < location:
+                file = _File(digest, size, location)
+                if location.kind is BlobKind.RELAYED:  # the relay sends these without a check
+                    file.state, _ = inspect_file(directory / digest)
+                self._index_file(file)
 
     def _index_public_file(self, digest: Digest) -> None:
-        """Serve a public file that was added or replaced after the start."""
+        """Serve a public file, also one that was added or replaced after the start."""
+        if digest in self._files and not self._files[digest].state.is_damaged:
+            return
         with contextlib.suppress(OSError):
             status = (self._public_directory / digest).stat()
-            if (digest, status.st_ctime_ns) not in self._corrupt_public_files:
-                self._public_sizes[digest] = status.st_size
+            file = self._public_files.setdefault(digest, _File(digest, 0, PERMANENT))
+            if file.public_ctime_ns != status.st_ctime_ns:
+                file.size, file.public_ctime_ns = status.st_size, status.st_ctime_ns
+                self._set_state(file, FileState.UNVERIFIED)
 
-    async def _link_blob(self, source: Path, blob: BlobRef, location: Location) -> None:
-        location = max(location, self._locations.get(blob.digest, location))
-        target = self._get_directory(location) / blob.digest
-        if source != target:
-            await self.disk.run_operation(lambda: _link_file(source, target))
-            self._index_blob(blob, location)
+    def _index_file(self, file: _File) -> None:
+        if previous := self._files.get(file.digest):
+            self._unindex_file(previous)
+        self._files[file.digest] = self._files_by_location[file.location][file.digest] = file
+        self._set_state(file, file.state)
 
-    def _index_blob(self, blob: BlobRef, location: Location) -> None:
-        previous_location = self._locations.get(blob.digest, location)
-        if location >= previous_location:
-            self._sizes[previous_location].pop(blob.digest, None)
-            self._sizes[location][blob.digest] = blob.size
-            self._locations[blob.digest] = location
+    def _unindex_file(self, file: _File) -> None:
+        del self._files[file.digest], self._files_by_location[file.location][file.digest]
+        self._unverified_files.discard(file)
+
+
+def inspect_file(path: Path) -> tuple[FileState, int]:
+    """Hash the file at `path`, whose name is its digest, and return its state and size."""
+    try:
+        blob = compute_blob_ref(path)
+    except FileNotFoundError:
+        return FileState.CORRUPT, 0
+    except OSError:
+        return FileState.UNREADABLE, 0
+    return FileState.INTACT if blob.digest == path.name else FileState.CORRUPT, blob.size
 
 
 def _scan_directory(directory: Path) -> dict[Digest, int]:
-    paths = (path for path in directory.glob("*") if _DIGEST_PATTERN.fullmatch(path.name))
-    return {path.name: path.stat().st_size for path in paths}
-
-
-def _is_intact(path: Path) -> bool:
-    try:
-        return compute_file_digest(path) == path.name
-    except OSError as error:
-        if error.errno in (errno.ENOENT, errno.EIO):
-            return False
-        raise
+    sizes = {path.name: 0 for path in directory.glob("*") if _DIGEST_PATTERN.fullmatch(path.name)}
+    for digest in sizes:
+        with contextlib.suppress(OSError):  # the verification reports it
+            sizes[digest] = (directory / digest).stat().st_size
+    return sizes
 
 
 def _link_file(source: Path, target: Path) -> None:
@@ -266,7 +401,17 @@ def _link_file(source: Path, target: Path) -> None:
     with contextlib.suppress(FileExistsError, FileNotFoundError):
         return os.link(source, target)
     target.parent.mkdir(parents=True, exist_ok=True)
-    if target.exists() and not _is_intact(target):
-        target.unlink()
-    if not target.exists():
+    if inspect_file(target)[0].is_damaged:
+        target.unlink(missing_ok=True)
         target.hardlink_to(source)
+
+
+def _replace_file(source: Path, target: Path) -> None:
+    """Link `source` to `target` after an fsync: the damaged file may have been the durable copy."""
+    sync_path(source)
+    target.parent.mkdir(parents=True, exist_ok=True)
+    (link := source.with_suffix(".link")).hardlink_to(source)
+    try:
+        link.replace(target)
+    finally:
+        link.unlink(missing_ok=True)

@@ -1,0 +1,176 @@
+"""Storage nodes whose bucket is slow, or confirms uploads that it cannot return."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
+
+from hearthline.local.storage import run_storage_process
+from hearthline.pool.config import build_local_config
+from hearthline.pool.object_store import ObjectStoreConfig
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.storage.bucket import Bucket
+from tests.support.object_store import CREDENTIALS
+from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
+
+HEADERS = {"ETag": "0", "Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
+ENTRY = (
+    "<Contents><Key>{}</Key><Size>{}</Size>"
+    "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+)
+
+
+class FaultyS3Server(RawTestServer):
+    def __init__(self):
+        super().__init__(self.handle_request, host="127.0.0.1")
+        self.objects, self.fault, self.refused_access_key = {}, None, None
+
+    async def handle_request(self, request):
+        key, body = request.path.removeprefix("/bucket/"), await request.content.read()
+        if request.path == "/maintenance":
+            return web.Response(text="<html></html>", headers=HEADERS)
+        if self.fault == "redirect":
+            return web.Response(status=303, headers={"Location": "/maintenance"})
+        operation = "list" if "prefix" in request.query else request.method.lower()
+        is_refused = f"={self.refused_access_key}/" in request.headers["Authorization"]
+        if is_refused or self.fault == f"deny-{operation}":
+            return web.Response(status=403)
+        if operation == "list":
+            keys = [item for item in self.objects if item.startswith(request.query["prefix"])]
+            text = "".join(ENTRY.format(item, len(self.objects[item])) for item in keys)
+            for prefix in {
+                item.rpartition("/")[0] for item in keys if "delimiter" in request.query
+            }:
+                text += f"<CommonPrefixes><Prefix>{prefix}/</Prefix></CommonPrefixes>"
+            return web.Response(text=f"<ListBucketResult>{text}</ListBucketResult>")
+        return await self.access_object(operation, key, body)
+
+    async def access_object(self, operation, key, body):
+        if operation == "put":
+            while self.fault == "block-put":
+                await asyncio.sleep(0.02)
+            self.objects[key] = bytes(len(body)) if self.fault == "corrupt" else body
+            return web.Response(headers=HEADERS)
+        if (data := self.objects.get(key)) is None:
+            return web.Response(status=404)
+        if operation == "delete":
+            del self.objects[key]
+            return web.Response(status=204)
+        headers = HEADERS | {"Content-Range": f"bytes 0-{len(data) - 1}/{len(data)}"}
+        return web.Response(status=206 if operation == "get" else 200, body=data, headers=headers)
+
+    def build_config(self, storage_count):
+        object_store = ObjectStoreConfig("bucket", f"http://127.0.0.1:{self.port}")
+        return replace(build_local_config(1, storage_count, PARAMETERS), object_store=object_store)
+
+
+@pytest.fixture
+async def server(monkeypatch):
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
+    async with FaultyS3Server() as server:
+        yield server
+        server.fault = None
+
+
+def start_storage(processes, name):
+    processes.start_node(name, f"{__name__}:run_storage", {"pool": processes.pool, "name": name})
+
+
+def run_storage(pool, name):
+    """Use the node's name as its access key. Its disk is full while the file `full` exists."""
+    get_usage, patch = shutil.disk_usage, pytest.MonkeyPatch()
+
+    def get_reduced_usage(path):
+        usage = get_usage(path)
+        return usage._replace(free=0) if (pool.path / "full").exists() else usage
+
+    patch.setattr(shutil, "disk_usage", get_reduced_usage)
+    patch.setenv("AWS_ACCESS_KEY_ID", name)
+    run_storage_process(pool, name)
+
+
+@pytest.mark.parametrize("fault", ["redirect", "deny-list", "deny-get", "corrupt"])
+async def test_update_stays_until_the_bucket_returns_it(tmp_path, server, fault):
+    server.fault = fault
+    async with run_cluster(tmp_path, config=server.build_config(1)) as cluster:
+        (submission,) = await cluster.reveal_before_seal(1)
+        await cluster.finish_round()
+        metric = "hearthline_storage_archive_failures"
+        initial_count = await cluster.read_metric("storage-0", metric)
+
+        async def has_finished_pass():
+            has_failed = await cluster.read_metric("storage-0", metric) > initial_count
+            return has_failed or not cluster.list_holders(submission.blob)
+
+        await wait_until(has_finished_pass)
+        assert cluster.list_holders(submission.blob)
+        server.fault = None
+        await wait_until(lambda: not cluster.list_holders(submission.blob))
+        assert await cluster.client.fetch_blob(submission.blob) == submission.data
+
+
+async def test_update_that_waits_for_the_bucket_is_repaired(tmp_path, server):
+    server.fault = "block-put"
+    async with run_cluster(tmp_path, config=server.build_config(3)) as cluster:
+        (submission,) = await cluster.reveal_before_seal(1)
+        await cluster.finish_round()
+        cluster.processes.kill_node("storage-0")
+        shutil.rmtree(cluster.pool.get_node_directory("storage-0"))
+        cluster.processes.restart_node("storage-0")
+        await cluster.wait_until_healthy("storage-0")
+
+        async def is_repaired():
+            for name in 2 * cluster.names:  # the nodes learn of the restart at different times
+                if await cluster.read_metric(name, "hearthline_storage_repairs"):
+                    return False
+                await asyncio.sleep(0.2)
+            return True
+
+        await wait_until(is_repaired)
+        assert len(cluster.list_holders(submission.blob)) == 3
+
+
+async def test_full_disk_is_archived_in_the_reveal_window(tmp_path, server):
+    server.fault, config = "deny-put", server.build_config(1)
+    async with run_cluster(tmp_path, config=config, start_storage=start_storage) as cluster:
+        (submission,) = await cluster.reveal_before_seal(1)
+        await cluster.finish_round()
+        await cluster.open_reveal_window()
+        (tmp_path / "full").touch()
+        await cluster.wait_for_status(lambda status: status.down_storage_nodes)
+        server.fault = None
+        await wait_until(lambda: not cluster.list_holders(submission.blob))
+        assert await cluster.client.fetch_blob(submission.blob) == submission.data
+
+
+async def test_retention_covers_the_bucket_while_the_first_node_cannot_use_it(tmp_path, server):
+    config = server.build_config(2)
+    async with run_cluster(tmp_path, config=config, start_storage=start_storage) as cluster:
+        server.refused_access_key = cluster.client.rank_live_nodes(cluster.pool.pool_id)[0]
+        (submission,) = await cluster.reveal_before_seal(1)
+        number = (await cluster.finish_round()).round_number
+        key = f"{cluster.pool.pool_id}/blobs/{submission.blob.digest}/{number}"
+        await wait_until(lambda: key in server.objects)
+        assert server.objects[key] == submission.data
+        for _ in range(2):
+            await cluster.reveal_before_seal(1, retention_rounds=1)
+            await cluster.finish_round()
+        await wait_until(lambda: key not in server.objects)
+
+
+@pytest.mark.parametrize("name", [*CREDENTIALS, "AWS_SESSION_TOKEN"])
+async def test_line_ending_in_a_credential_is_named(server, monkeypatch, name):
+    monkeypatch.setenv(name, "secret\n")
+    with pytest.raises(HearthlineError, match=rf"^{name} contains the character '\\n'"):
+        Bucket(server.build_config(1).object_store, "pool")
+
+
+async def test_panic_of_the_s3_library_is_a_refusal(server):
+    bucket = Bucket(ObjectStoreConfig("bucket", f"http://127.0.0.1:{server.port}/<"), "pool")
+    with pytest.raises(RefusedError, match="the object store failed"):
+        await bucket.upload_blob(Path(__file__), "a", 0)
