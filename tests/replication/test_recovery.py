@@ -4,12 +4,14 @@ import asyncio
 import tempfile
 import time
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.inspection import SERVED_MARKER, inspect_directory
+from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import EtcdConfig, build_local_config
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET
@@ -151,3 +153,31 @@ async def test_directory_is_inspected_with_a_long_tmpdir(cluster, tmp_path, monk
             await inspect_directory(launcher, path) for path in tmp_path.glob(f"{own.name}/etcd-*")
         ]
     assert any(disks)
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_interrupted_rejoins_do_not_let_a_minority_acknowledge_writes(cluster):
+    names = cluster.sort_leader_first()
+    cluster.kill_members(names[3:])
+    for name in names[3:]:
+        start_learner(cluster, name)
+        cluster.wait_for_message(name, "running as a learner")
+        cluster.kill_node(name)
+    cluster.wait_for_appends(names[:3])
+    cluster.start_members([names[3]])  # it rejoins although the other one stays down
+    cluster.wait_for_appends(names[:4])
+    cluster.kill_node(names[3])
+    cluster.get_log_path(names[3]).write_text("")
+    start_learner(cluster, names[3])
+    cluster.wait_for_message(names[3], "running as a learner")
+    members = psutil.Process(cluster.get_pid(names[2])).children()
+    cluster.kill_members(names[2:4])
+    wait_until(lambda: not any(map(is_process_alive, members)))
+    crash_s = time.monotonic()
+    time.sleep(3)
+    assert not any(cluster.list_appends(name, crash_s) for name in names)
+    cluster.kill_members(names[:2])
+    for name in names[:2]:
+        cluster.erase_disk(name)
+    cluster.start_members(names)
+    cluster.wait_for_appends(names)

@@ -178,6 +178,10 @@ class EtcdClient:
         body: Request = {"peerURLs": [peer_url], "isLearner": True}
         return (await self._call_method("cluster/member/add", body, _MemberList)).members
 
+    async def add_voter(self, peer_url: str) -> None:
+        """Add a member that counts toward the quorum size at once."""
+        await self._call_method("cluster/member/add", {"peerURLs": [peer_url]}, object)
+
     async def promote_learner(self, member_id: int) -> None:
         """Make a learner a voter. Fails until it has caught up."""
         await self._call_method("cluster/member/promote", {"ID": member_id}, object)

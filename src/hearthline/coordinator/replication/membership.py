@@ -6,13 +6,16 @@ import random
 
 from yarl import URL
 
-from hearthline.coordinator.replication.etcd_client import Member
+from hearthline.coordinator.replication.etcd_client import EtcdClient, Member
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
 from hearthline.timing import POLL_INTERVAL_S
 
 _logger = logging.getLogger(__name__)
 _LEARNER_CHECK_COUNT = 4
+
+# A voter that never runs. It keeps the quorum size while a coordinator has no voter of its own.
+INACTIVE_VOTER_URL = "https://127.0.0.1:0"
 
 
 def get_peer_urls(peers: PeerGroup, members: list[Member]) -> dict[str, str]:
@@ -34,20 +37,42 @@ def choose_contact(peers: PeerGroup, states: dict[str, PeerState]) -> str | None
 
 
 async def register_learner(peers: PeerGroup, serving_name: str) -> list[Member]:
-    """Replace this coordinator's stopped member with a learner, through `serving_name`."""
+    """Replace this coordinator's stopped member with a learner, through `serving_name`.
+
+    etcd allows one learner at a time, so the learner is the lock for the removal of a voter.
+    """
     client = peers.get_client(serving_name)
-    members = {peers.get_member_name(member): member for member in await client.list_members()}
-    previous = members.pop(peers.own.name, None)
-    for name, member in members.items():
-        if member.is_learner:  # etcd allows one learner at a time
+    members = await client.list_members()
+    for learner in (member for member in members if member.is_learner):
+        if (name := peers.get_member_name(learner)) != peers.own.name:
             await _check_learner_stopped(peers, name)
-            await client.remove_member(member.id)
-    if previous is not None:
-        await client.remove_member(previous.id)
+            await _remove_voter(peers, client, members, name)  # which it might still do otherwise
+        await client.remove_member(learner.id)
     # An empty member takes its ID from the first peer that answers, by matching peer URLs. With a
     # unique URL, a lagging peer cannot assign it the ID of the removed voter.
     peer_url = URL(peers.own.etcd_peer_url).with_user(peers.state.attempt_id)
-    return await client.add_learner(str(peer_url))
+    members = await client.add_learner(str(peer_url))
+    await _remove_voter(peers, client, members, peers.own.name)
+    members = await client.list_members()
+    if get_peer_urls(peers, members).get(peers.own.name) != str(peer_url):
+        raise LogUnavailableError("another coordinator has removed this coordinator's learner")
+    return members
+
+
+async def _remove_voter(
+    peers: PeerGroup, client: EtcdClient, members: list[Member], name: str
+) -> None:
+    """Remove the voter that the learner of `name` replaces, but keep the quorum a majority."""
+    voters = [member for member in members if not member.is_learner]
+    own_ids = [member.id for member in voters if peers.get_member_name(member) == name]
+    inactive_ids = [member.id for member in voters if member.urls == [INACTIVE_VOTER_URL]]
+    lowers_quorum = len(voters) % 2 == 0
+    if own_ids:
+        if lowers_quorum and len(voters) < len(peers.coordinators):
+            await client.add_voter(INACTIVE_VOTER_URL)
+        await client.remove_member(own_ids[0])
+    elif inactive_ids and not lowers_quorum:
+        await client.remove_member(inactive_ids[0])
 
 
 async def _check_learner_stopped(peers: PeerGroup, name: str) -> None:

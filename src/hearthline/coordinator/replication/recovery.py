@@ -10,6 +10,7 @@ from collections import Counter
 
 from hearthline.coordinator.replication.inspection import VoterDisk
 from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.membership import INACTIVE_VOTER_URL
 from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
 
 BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
@@ -62,7 +63,8 @@ def describe_data_loss(
         )
     voter_names = list_voter_names(peers, disk)
     unlisted_names = sorted(voter_names - states.keys())
-    if unlisted_names and len(voter_names - intact_names) > len(voter_names) // 2:
+    voter_count = sum(not member.is_learner for member in disk.members)
+    if unlisted_names and len(voter_names - intact_names) > voter_count // 2:
         return (
             f"acknowledged writes may exist only on {', '.join(unlisted_names)}; "
             "list those coordinators in pool.toml again"
@@ -75,7 +77,7 @@ def list_voter_names(peers: PeerGroup, disk: VoterDisk) -> set[str]:
     return {
         peers.own.name if member.id == disk.state.member_id else peers.get_member_name(member)
         for member in disk.members
-        if not member.is_learner
+        if not member.is_learner and member.urls != [INACTIVE_VOTER_URL]
     }
 
 
