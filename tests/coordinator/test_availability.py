@@ -8,6 +8,7 @@ import pytest
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Reservation
+from tests.coordinator.test_faults import wait_for_trim
 from tests.support.synthetic_pool import VERSION_HEADERS, count_useful_updates, derive_key
 
 
@@ -42,3 +43,12 @@ async def test_coordinator_that_cannot_append_is_unavailable_until_it_can(cluste
     header = await cluster.run_round()
     assert header.accepted_count == count_useful_updates(header)
     cluster.processes.get_log_path(name).write_text("")  # logging has reported its failed writes
+
+
+async def test_tree_of_the_final_round_survives_a_restart(cluster):
+    await cluster.run_round()
+    expected = await cluster.client.get_tree()
+    await cluster.change_parameters()  # the checkpoint follows the round's confirmation
+    await wait_for_trim(cluster)
+    cluster.processes.restart_node("coordinator-0")
+    assert await cluster.client.get_tree() == expected

@@ -6,6 +6,7 @@ from typing import Annotated, Generic, Literal, TypeVar
 import msgspec
 
 from hearthline.coordinator.replication.log import LogPosition, LogRecord
+from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import HearthlineError, Refusal
@@ -67,6 +68,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     machine_state: bytes
     stored_outcomes: dict[str, list[StoredOutcome]]  # by idempotency key, oldest first
     may_lack_settlements: bool = False  # from a restore until the next settlement
+    final_tree_view: TreeView | None = None  # of round `final_round_number`
     format_version: Literal[1, 2] = 2
 
 

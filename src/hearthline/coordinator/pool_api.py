@@ -183,7 +183,7 @@ async def get_tree(coordinator: Coordinator) -> Raw:
     await coordinator.reader.wait_for_barrier()
 
     async def encode_view() -> Raw:
-        if (view := coordinator.replica.machine.get_tree_view()) is None:
+        if (view := coordinator.replica.get_tree_view()) is None:
             raise RefusedError(ErrorCode.NOT_FOUND, "there is no task tree until commits close")
         return Raw(msgspec.json.encode(view))
 

@@ -32,6 +32,7 @@ from hearthline.coordinator.replication.log import (
     LogRecord,
     LogTrimmedError,
 )
+from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
 from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
 from hearthline.protocol.errors import Refusal
@@ -96,6 +97,7 @@ class Replica:
         self._genesis_json = genesis_json
         self._secret = secret
         self._checkpoint_index = 0
+        self._checkpoint_tree_view: TreeView | None = None
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
         self._status: Status | None = None
         self._unconfirmed: RoundRecord | None = None
@@ -126,6 +128,10 @@ class Replica:
             self._status = self.machine.get_status()
         return msgspec.structs.replace(self._status, now_ms=self.clock.get_time_ms())
 
+    def get_tree_view(self) -> TreeView | None:
+        """Return the latest task tree, even if its round ended before the last restart."""
+        return self.machine.get_tree_view() or self._checkpoint_tree_view
+
     def is_status_confirmed(self, status: Status) -> bool:
         """Return whether the log has confirmed the model and the passed deadlines of `status`.
 
@@ -154,6 +160,7 @@ class Replica:
             state = version_1.load_state(checkpoint.machine_state)
             self.machine = StateMachine(self._genesis_json, self._secret, state)
             self.position = checkpoint.position
+            self._checkpoint_tree_view = checkpoint.final_tree_view
             self.may_lack_settlements = checkpoint.may_lack_settlements
             self._stored_outcomes = dict(checkpoint.stored_outcomes)
             self._status, self._unconfirmed, self.has_open_version_1_round = None, None, False
@@ -322,7 +329,14 @@ class Replica:
         if (state := self.machine.get_checkpoint()) is None:
             return None
         round_number, outcomes = self.machine.pool.final_round_number, dict(self._stored_outcomes)
-        return Checkpoint(self.position, round_number, state, outcomes, self.may_lack_settlements)
+        return Checkpoint(
+            self.position,
+            round_number,
+            state,
+            outcomes,
+            self.may_lack_settlements,
+            final_tree_view=self.get_tree_view(),
+        )
 
     def _save_checkpoint(self, checkpoint: Checkpoint | None) -> None:
         if checkpoint is not None:
