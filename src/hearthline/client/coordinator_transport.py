@@ -71,6 +71,7 @@ class CoordinatorTransport:
         self._owns_session = session is None
         self._timeout_s = timeout_s
         self._next_warning_s = 0.0
+        self._request_failure_count = 0
         self.streams: StreamGroup | None = None
         self.add_urls(urls)
         if not self.urls:
@@ -82,6 +83,10 @@ class CoordinatorTransport:
             await self.streams.close()
         if self._owns_session and self._session is not None:
             await self._session.close()
+
+    def count_connection_failures(self) -> int:
+        """Return how many streams have closed, plus how many plain HTTP requests have failed."""
+        return self._request_failure_count + (self.streams.close_count if self.streams else 0)
 
     def add_urls(self, urls: Iterable[str], internal_urls: Sequence[str] = ()) -> None:
         """Add unknown URLs in random order, which spreads the clients; `internal_urls` first."""
@@ -139,6 +144,7 @@ class CoordinatorTransport:
             except REQUEST_ERRORS as error:
                 if isinstance(error, RefusedError) and not error.code.is_retryable:
                     raise
+                self._request_failure_count += target != "stream"
                 if has_timed_out := isinstance(error, TimeoutError):
                     timeout_s = min(2 * timeout_s, SILENCE_TIMEOUT_S)
                 failures[target] = "no response" if has_timed_out else describe_error(error)

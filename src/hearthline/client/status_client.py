@@ -42,6 +42,7 @@ class StatusClient:
         self._transport = CoordinatorTransport(urls, operator_token, session, timeout_s)
         self._role = role or ("operator" if operator_token else None)
         self._pool: PoolInfo | None = None
+        self._failure_count = 0  # of connections, at the last `refresh_pool`
         self._clock = PoolTimeEstimate()
         if pool is not None:
             self._adopt_pool(pool)
@@ -90,6 +91,12 @@ class StatusClient:
         if self._role == "storage" or self._transport.streams is not None:
             self._transport.open_streams(pool, {})
         return pool
+
+    async def refresh_pool(self) -> None:
+        """Learn of new coordinators if a connection was lost: their list changes in a restart."""
+        if (count := self._transport.count_connection_failures()) != self._failure_count:
+            await self.get_pool()
+            self._failure_count = count
 
     def _adopt_pool(self, pool: PoolInfo) -> None:
         self._pool, self._transport.pool_id = pool, pool.pool_id

@@ -122,6 +122,7 @@ class StreamGroup:
     def __init__(self, session: aiohttp.ClientSession, headers: Mapping[str, str]) -> None:
         # False until a stream opens, and while a proxy or the coordinators refuse the handshake.
         self.is_accepted = False
+        self.close_count = 0  # of streams that were open
         self._session = session
         self._headers = headers
         self._streams: dict[str, _Stream] = {}
@@ -210,6 +211,7 @@ class StreamGroup:
                 reason = describe_error(error)
                 is_refused = isinstance(error, aiohttp.ClientResponseError) and error.status < 502
             was_open = stream.is_open
+            self.close_count += was_open
             self._release_calls(stream, f"{stream.urls[0]}: {reason}")
             self.is_accepted &= self._active.is_open or not is_refused
             failure_count = 0 if was_open else failure_count + 1
