@@ -1,6 +1,7 @@
 """Storage nodes whose bucket is slow, or confirms uploads that it cannot return."""
 
 import asyncio
+import os
 import shutil
 from pathlib import Path
 
@@ -9,11 +10,11 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
-from hearthline.local.storage import run_storage_process
 from hearthline.pool.config import build_local_config
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.bucket import Bucket
+from tests.support.disk_faults import inject_fault, run_faulty_storage
 from tests.support.object_store import CREDENTIALS
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
@@ -82,16 +83,8 @@ def start_storage(processes, name):
 
 
 def run_storage(pool, name):
-    """Use the node's name as its access key. Its disk is full while the file `full` exists."""
-    get_usage, patch = shutil.disk_usage, pytest.MonkeyPatch()
-
-    def get_reduced_usage(path):
-        usage = get_usage(path)
-        return usage._replace(free=0) if (pool.path / "full").exists() else usage
-
-    patch.setattr(shutil, "disk_usage", get_reduced_usage)
-    patch.setenv("AWS_ACCESS_KEY_ID", name)
-    run_storage_process(pool, name)
+    os.environ["AWS_ACCESS_KEY_ID"] = name
+    run_faulty_storage(pool, name)
 
 
 @pytest.mark.parametrize("fault", ["redirect", "deny-list", "deny-get", "corrupt"])
@@ -141,7 +134,7 @@ async def test_full_disk_is_archived_in_the_reveal_window(tmp_path, server):
         (submission,) = await cluster.reveal_before_seal(1)
         await cluster.finish_round()
         await cluster.open_reveal_window()
-        (tmp_path / "full").touch()
+        inject_fault(cluster, "storage-0", "full")
         await cluster.wait_for_status(lambda status: status.down_storage_nodes)
         server.fault = None
         await wait_until(lambda: not cluster.list_holders(submission.blob))

@@ -1,7 +1,8 @@
-"""Storage processes whose reads and fsync calls fail or block while a control file exists."""
+"""Storage processes whose disks fail, block or are full while a control file exists."""
 
 import errno
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -21,7 +22,7 @@ def inject_fault(cluster, name, fault, pattern="/"):
 
 
 def run_faulty_storage(pool, name):
-    fsync, pread, open_path = os.fsync, os.pread, Path.open
+    fsync, pread, open_path, disk_usage = os.fsync, os.pread, Path.open, shutil.disk_usage
 
     def has_fault(fault, path):
         try:
@@ -52,5 +53,9 @@ def run_faulty_storage(pool, name):
             raise OSError(errno.EACCES, os.strerror(errno.EACCES))
         return open_path(path, mode, *arguments, **options)
 
+    def get_disk_usage(path):
+        return disk_usage(path)._replace(free=0) if has_fault("full", path) else disk_usage(path)
+
+    shutil.disk_usage = get_disk_usage
     os.fsync, os.pread, Path.open = run_fsync, run_pread, open_file
     run_storage_process(pool, name)

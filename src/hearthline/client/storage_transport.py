@@ -28,6 +28,8 @@ from hearthline.timing import RESEND_TIMEOUT_S
 ResultT = TypeVar("ResultT")
 
 MESSAGE_HEADER = "Hearthline-Message"
+NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer token is meant
+HEALTH_DETAILS_PATH = "/healthz/details"  # the fields of `/healthz`, even if the disk is faulty
 CHUNK_SIZE = 2**19
 
 
@@ -109,6 +111,8 @@ class StorageTransport:
             self._session = create_session()
         options.setdefault("timeout", aiohttp.ClientTimeout())
         headers = build_authorization_headers(self.peer_token) | (headers or {})
+        if self.peer_token is not None:
+            headers[NODE_HEADER] = name
         async with self._session.request(
             method, url + path, headers=headers, **options
         ) as response:

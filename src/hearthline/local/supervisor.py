@@ -13,7 +13,8 @@ from hearthline.client.sessions import create_session
 from hearthline.local.health import check_health
 from hearthline.local.pool import LocalPool
 from hearthline.local.timing import STABLE_UPTIME_S
-from hearthline.protocol.errors import RefusedError
+from hearthline.pool.config import read_config
+from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import Status
 from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
 
@@ -29,7 +30,7 @@ class PoolHealth(msgspec.Struct, frozen=True):
 
 
 class Supervisor:
-    """Restarts the nodes of `local_pool` that exit."""
+    """Restarts the nodes of `local_pool` that exit, unless pool.toml no longer lists them."""
 
     def __init__(self, local_pool: LocalPool) -> None:
         self._local_pool = local_pool
@@ -54,9 +55,24 @@ class Supervisor:
                 yield PoolHealth(nodes | self._restart_exited_nodes(), status)
                 await asyncio.sleep(CHECK_INTERVAL_S)
 
+    def _list_removed_names(self) -> set[str]:
+        pool = self._local_pool.pool
+        try:
+            initial_names, names = (
+                {node.name for node in config.coordinators}
+                | {node.name for node in config.storage_processes}
+                for config in (pool.config, read_config(pool.config_path))
+            )
+        except HearthlineError:  # the restarted node reports it
+            return set()
+        return initial_names - names
+
     def _restart_exited_nodes(self) -> dict[str, str]:
         states = {}
         for name, exit_code in self._local_pool.get_exit_codes().items():
+            if name in self._list_removed_names():
+                states[name] = "stopped, and removed from pool.toml"
+                continue
             if time.monotonic() - self._start_times_s[name] > STABLE_UPTIME_S:
                 self._failure_counts[name] = 0
             self._failure_counts[name] += exit_code > 0

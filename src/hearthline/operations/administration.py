@@ -9,6 +9,7 @@ import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage import StorageClient
+from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.config import get_configured_name, read_config
 from hearthline.pool.config_editing import (
@@ -238,6 +239,9 @@ async def _check_removal(
 ) -> None:
     """Raise if running nodes among `removed_names` may hold the only copies of a blob."""
     reports = await fetch_storage_reports(storage, storage.urls)
+    # A node with a full or failing disk is unhealthy, but it runs and serves reads.
+    unhealthy_names = removed_names - reports.keys()
+    reports |= await fetch_storage_reports(storage, unhealthy_names, HEALTH_DETAILS_PATH)
     if removed_names.isdisjoint(reports):
         return
     hosts = {node.name: node.host or node.name for node in nodes}
@@ -252,13 +256,13 @@ async def _check_removal(
         if report.pending_repair_count if report else name not in removed_names:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
-                f"{name} {'has pending repairs' if report else 'does not answer'}; a running node "
+                f"{name} {'has pending repairs' if report else 'is not healthy'}; a running node "
                 "can be removed only when the other nodes have their copies",
             )
 
 
 async def fetch_storage_reports(
-    storage: StorageClient, names: Iterable[str]
+    storage: StorageClient, names: Iterable[str], path: str = "/healthz"
 ) -> dict[str, StorageReport]:
     """Return the health of each of the storage nodes `names` that answers."""
     reports = {}
@@ -266,7 +270,7 @@ async def fetch_storage_reports(
     async def fetch_report(name: str) -> None:
         with suppress(*REQUEST_ERRORS):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                reports[name] = await storage.send_request(name, "GET", "/healthz", StorageReport)
+                reports[name] = await storage.send_request(name, "GET", path, StorageReport)
 
     await asyncio.gather(*map(fetch_report, names))
     return reports

@@ -30,22 +30,27 @@ class LossDetector:
         number, gradient = committees.registry.opening.round_number, attempt.gradients.total
         if gradient is None:
             return []
-        if gradient.is_open and not attempt.is_scored:
+        restart = RestartAttempt(number, committees.attempt_index)
+        if needs_gradient := gradient.is_open and not attempt.is_scored:
             opened_ms = min(attempt.gradients.votes[0].assigned_ms.values())
             is_lost = any(self._has_failed(item.blob, opened_ms) for item in gradient.task.inputs)
             if is_lost and self._is_stalled(attempt, [gradient], 1):
-                return [RestartAttempt(number, committees.attempt_index)]
+                return [restart]
             if not gradient.entry and self._is_stalled(attempt, [gradient], STALL_TIMEOUT_COUNT**2):
-                return [RestartAttempt(number, committees.attempt_index)]
+                return [restart]
         lost = self._list_lost_sums(attempt, merge) + self._list_stalled_sums(attempt, merge)
-        return [ReissueTask(number, task.task_id) for task in dict.fromkeys(lost)]
+        reissues = [ReissueTask(number, task.task_id) for task in dict.fromkeys(lost)]
+        # If a reissue has not helped, an input of the pooled gradient is lost.
+        is_input_lost = needs_gradient and gradient in lost and self._stall_count > 1
+        return [*reissues, restart] if is_input_lost else [*reissues]
 
     def _record_failures(self, machine: StateMachine, clock_ms: int) -> None:
         health = machine.pool.storage_health
         counts = Counter({name: node.lost_upload_count for name, node in health.nodes.items()})
         restarted = counts - (self._lost_upload_counts or counts)
+        removed = (self._lost_upload_counts or counts).keys() - counts.keys()
         silent = health.get_silent_nodes(machine.parameters.storage_timeout_ms)
-        self._failure_ms |= dict.fromkeys(silent.union(restarted), clock_ms)
+        self._failure_ms |= dict.fromkeys(silent.union(restarted, removed), clock_ms)
         self._lost_upload_counts = counts
 
     def _has_failed(self, blob: BlobRef, since_ms: int) -> bool:

@@ -16,7 +16,12 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.retries import retry_refusals
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
-from hearthline.client.storage_transport import CHUNK_SIZE, MESSAGE_HEADER
+from hearthline.client.storage_transport import (
+    CHUNK_SIZE,
+    HEALTH_DETAILS_PATH,
+    MESSAGE_HEADER,
+    NODE_HEADER,
+)
 from hearthline.client.uplink import PROBE_PATH
 from hearthline.client.warmup import PEER_WARMUP_PATH, WARMUP_PATH
 from hearthline.pool.directory import PoolDirectory
@@ -32,6 +37,7 @@ from hearthline.storage.archive import Archiver
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import NodeContext
+from hearthline.storage.former_processes import merge_former_stores
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import Ingress
@@ -122,6 +128,7 @@ class StorageServer:
         application = service.create_application("storage", self._get_health, self._get_priority)
         application.add_routes(
             [
+                web.get(HEALTH_DETAILS_PATH, self._get_health_details),
                 web.put("/v1/reveals", self._put_reveal),
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
                 web.put(PROBE_PATH, ProbeReceiver().discard_probe),
@@ -193,6 +200,10 @@ class StorageServer:
             raise RefusedError(
                 ErrorCode.UNAUTHORIZED, "this endpoint requires the current peer token"
             )
+        # While addresses change, a node must not confirm a copy in the name of another.
+        if (name := request.headers.get(NODE_HEADER, self._context.name)) != self._context.name:
+            message = f"the URL of {name} leads to {self._context.name}"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
 
     def _get_priority(self, request: web.Request) -> service.Priority:
         if self._is_peer(request):
@@ -201,8 +212,15 @@ class StorageServer:
         return service.Priority.ROUND if is_upload else service.Priority.PUBLIC
 
     def _get_health(self) -> dict[str, object]:
+        if self._context.is_member:  # a handover only reads
+            self._context.store.disk.check_writable()
+        return self._describe_node()
+
+    async def _get_health_details(self, request: web.Request) -> web.Response:
+        return service.encode_response(self._describe_node())
+
+    def _describe_node(self) -> dict[str, object]:
         store = self._context.store
-        store.disk.check_writable()
         return {
             "name": self._context.name,
             "round_number": self._context.status.round_number,
@@ -333,6 +351,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
     async with contextlib.AsyncExitStack() as stack:
         directory = data_directory or pool.get_node_directory(name)
         stack.enter_context(lock_directory(directory))
+        merge_former_stores(config, name, directory, data_directory or directory.parent)
         reserved_size = RESERVED_MODEL_COUNT * pool.genesis.initial_model.size
         store = BlobStore(directory, pool.public_directory, reserved_size)
         stack.callback(store.disk.close)
