@@ -40,6 +40,8 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     refuses_repeated_settlements: bool  # so that only one command reports a settlement as new
     waives_by_round: bool  # a waiver vests no later round's pay, and nothing in an abandoned round
     limits_audit_backoff: bool  # a stalled audit is deferred for at most `MAX_RETRY_DELAY` rounds
+    bounds_leaves: bool  # a wave has further leaves for a committee whose report would be too large
+    checks_addresses_before_logging: bool  # the state machine runs no regular expression
 
 
 @functools.cache

@@ -29,6 +29,7 @@ from hearthline.protocol.committees.records import (
     RepeatEvidence,
 )
 from hearthline.protocol.committees.tasks import MeasureTask, RowTask, ScoreTask, UpdateTask
+from hearthline.protocol.committees.waves import MAX_LEAF_UPDATE_COUNT
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundRecord
@@ -382,7 +383,8 @@ class _EvidenceChecker:
         for _, indexes in sorted(self._leaves) if self._opening.protocol_rules.has_baseline else ():
             if (committee := self._draws.committee_indexes[indexes[0]]) in committees:
                 break
-            committees.add(committee)
+            if len(indexes) != MAX_LEAF_UPDATE_COUNT:  # else its wave may have another
+                committees.add(committee)
             references = (index for index in indexes if updates[index].commit.key in keys)
             expected += [index for index in references if not updates[index].has_false_row]
             if len(expected) >= len(recorded):

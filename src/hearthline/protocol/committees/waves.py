@@ -16,6 +16,7 @@ from hearthline.protocol.committees.records import LeafEvidence, LeafView, Repea
 
 MAX_WAVE_COUNT = 10  # bounds the record's size, and how often a committee's locks can be observed
 VERSION_2_MAX_WAVE_COUNT = 8
+MAX_LEAF_UPDATE_COUNT = 6000  # with values of 8 bytes, a report has 448 kB; a request has 512 KiB
 
 
 class Waves:
@@ -31,6 +32,7 @@ class Waves:
         self._progress = self._closed_progress = Progress(context.registry.opening)
         self._deadline_progress: Progress | None = None  # of the first wave after the deadline
         self._filling_leaves: dict[int, Leaf] = {}  # by committee index
+        self._first_open_index = 0  # of the first leaf of the wave that takes reveals
         self._unlocked_leaves: dict[Progress, dict[int, Leaf]] = {}  # by closed wave and index
         self._checked_states: dict[Progress | Leaf, tuple[float | None, ...]] = {}
         self._suspended = self._penalized = frozenset[int]()  # when the leaves last advanced
@@ -50,7 +52,7 @@ class Waves:
     def add_update(self, update: RevealedUpdate) -> Leaf:
         """Add `update` to its committee's leaf in the open wave, and return that leaf."""
         index = self._context.draws.committee_indexes[update.update_index]
-        if index not in self._filling_leaves:
+        if index not in self._filling_leaves or self._is_full(self._filling_leaves[index]):
             leaf = Leaf(self._context, self.disputes, self._progress, len(self.leaves), index)
             self._filling_leaves[index] = leaf
             self.leaves.append(leaf)
@@ -67,7 +69,7 @@ class Waves:
         progress.start_wave(self.closed_ms, context.backlog.mean_work_ms, self._deadline_progress)
         if is_after_deadline:
             self._deadline_progress = self._deadline_progress or progress
-        leaves = self._filling_leaves.values()
+        leaves, self._first_open_index = self.leaves[self._first_open_index :], len(self.leaves)
         self._unlocked_leaves[progress] = {leaf.leaf_index: leaf for leaf in leaves}
         for leaf in leaves:
             leaf.request_reports()
@@ -146,6 +148,10 @@ class Waves:
             for item in leaf.confirmations
             if item.counted
         )
+
+    def _is_full(self, leaf: Leaf) -> bool:
+        is_bounded = self._context.registry.opening.protocol_rules.bounds_leaves
+        return is_bounded and len(leaf.updates) == MAX_LEAF_UPDATE_COUNT
 
     def _pop_changed_indexes(self) -> set[int]:
         context = self._context
