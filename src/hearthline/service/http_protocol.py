@@ -10,6 +10,7 @@ from aiohttp.streams import EMPTY_PAYLOAD, StreamReader
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.service.connections import Priority, find_connection
 from hearthline.service.requests import MAX_ERROR_LENGTH, encode_response
+from hearthline.service.timing import BODY_TIMEOUT_S
 
 MAX_HEAD_SIZE = 2**14  # of a request line with its headers, and of all pipelined requests
 MAX_UNREAD_SIZE = 2**27  # of the responses of a process that wait for their clients
@@ -59,7 +60,7 @@ class BoundedHttpProtocol(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         """Parse `data`, and close the connection if it exceeds `MAX_HEAD_SIZE`."""
-        if self._upgraded or self._payload_parser is not None:  # a WebSocket has its own limits
+        if self._close or self._upgraded or self._payload_parser:  # a WebSocket has its own limits
             return super().data_received(data)
         if self._has_complete_head and not self._messages:
             self._head_size, self._has_complete_head = 0, False
@@ -73,10 +74,8 @@ class BoundedHttpProtocol(web.RequestHandler):
         self._has_complete_head |= len(bodies) > 1
         self._latest_body = bodies[-1]
         pipelined_size = sum(body.total_bytes for _, body in islice(self._messages, 1, None))
-        if self._head_size + pipelined_size > MAX_HEAD_SIZE and self.transport is not None:
-            if not self._request_in_progress:
-                self.transport.write(_HEAD_RESPONSE)
-            self.force_close()
+        if self._head_size + pipelined_size > MAX_HEAD_SIZE:
+            self._refuse_head()
         return None
 
     def connection_lost(self, exc: BaseException | None) -> None:
@@ -128,3 +127,16 @@ class BoundedHttpProtocol(web.RequestHandler):
         response = encode_response(Refusal(ErrorCode.MALFORMED, text), status)
         response.force_close()
         return response
+
+    def _refuse_head(self) -> None:
+        """Discard further bytes for a while, since a reset could overtake the refusal."""
+        if self._request_in_progress or self.transport is None:
+            self.force_close()
+            return
+        self.transport.write(_HEAD_RESPONSE)
+        self.close()
+        self._messages.clear()
+        self._parser, self._latest_body = None, EMPTY_PAYLOAD
+        if self._task_handler is not None:  # it may already be woken for one of the messages
+            self._task_handler.cancel()
+        self._loop.call_later(BODY_TIMEOUT_S, self.force_close)
