@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from peft import AutoPeftModelForCausalLM, PeftModel
+from peft import AutoPeftModelForCausalLM, PeftConfig, PeftModel
 from transformers import (
     AutoConfig,
     AutoModelForCausalLM,
@@ -23,7 +23,7 @@ from hearthline.operations.init import create_pool
 from hearthline.pool.config import build_local_config
 from hearthline.pool.files import compute_blob_ref, write_to_store
 from hearthline.protocol.arithmetic.tensors import encode_model
-from tests.support.corpus import generate_texts, write_json_lines
+from tests.support.corpus import CHAT_TEMPLATE, generate_texts, write_json_lines
 
 TOKENS = torch.arange(10, 30)[None]
 SIZES = {"hidden_size": 32, "intermediate_size": 64}
@@ -52,7 +52,7 @@ MULTIMODAL_CONFIGS = {
 class ServedPool:
     """A pool of `model` whose every round has the same random adapter."""
 
-    def __init__(self, path, model):
+    def __init__(self, path, model, chat_template=None):
         data = write_json_lines(
             path / "data.jsonl", [{"text": text} for text in generate_texts(200)]
         )
@@ -62,6 +62,7 @@ class ServedPool:
             model=str(model),
             config=build_local_config(),
             data=[data],
+            chat_template=chat_template,
             model_options=options,
         )
         self.info = SimpleNamespace(genesis=self.pool.genesis)
@@ -110,12 +111,22 @@ async def test_exports_have_the_tokenizer_and_can_be_moved(tmp_path):
 
     genesis = served.info.genesis
     served.info.genesis = replace(genesis, model=replace(genesis.model, name="a/b@" + "0" * 40))
-    assert {path.name for path in (await served.export_round(tmp_path / "hub")).iterdir()} == {
-        "adapter_config.json",
-        "adapter_model.safetensors",
-        "tokenizer.json",
-        "tokenizer_config.json",
-    }
+    config = PeftConfig.from_pretrained(await served.export_round(tmp_path / "hub"))
+    assert (config.base_model_name_or_path, config.revision) == ("a/b", "0" * 40)
+
+
+async def test_exports_of_a_hub_model_have_the_weights_tokens_and_template_of_the_pool(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    served = ServedPool(tmp_path, "tiny", CHAT_TEMPLATE)
+    genesis = served.info.genesis
+    served.info.genesis = replace(genesis, model=replace(genesis.model, name="a/b@" + "0" * 40))
+    for is_merged in (False, True):
+        directory = await served.export_round(tmp_path / str(is_merged), is_merged=is_merged)
+        assert (directory / "config.json").exists()  # it implies GPT-2's special tokens
+        assert served.has_same_logits(load_model(AutoModelForCausalLM, directory))
+        assert AutoTokenizer.from_pretrained(directory).chat_template == CHAT_TEMPLATE
 
 
 @pytest.mark.filterwarnings("error:.*missing adapter keys")

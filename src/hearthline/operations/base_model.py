@@ -11,7 +11,7 @@ from hearthline.client.assets import BASE_FILE_PATTERN
 from hearthline.model.corpus.sources import check_not_pointer
 from hearthline.model.hub import access_hub
 from hearthline.model.presets import PRESETS, get_preset_directory
-from hearthline.pool.files import create_temporary_file, move_to_store
+from hearthline.pool.files import create_temporary_file, move_to_store, write_to_store
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 
@@ -43,8 +43,13 @@ def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
     return f"{model}@{Path(directory).name}", Path(directory)
 
 
-def store_base_files(directory: Path, public_directory: Path) -> dict[str, BlobRef]:
-    """Copy the configuration, weights and tokenizer in `directory` to `public_directory`."""
+def store_base_files(
+    directory: Path, public_directory: Path, chat_template: str | None = None
+) -> dict[str, BlobRef]:
+    """Copy the configuration, weights and tokenizer in `directory` to `public_directory`.
+
+    `chat_template` replaces the tokenizer's own, so that exports have it too.
+    """
     if not (directory / "config.json").is_file():
         raise HearthlineError(
             f"{directory} has no config.json; give a whole Hugging Face model, not an adapter"
@@ -61,6 +66,9 @@ def store_base_files(directory: Path, public_directory: Path) -> dict[str, BlobR
             with create_temporary_file(public_directory) as temporary_path:
                 shutil.copyfile(path, temporary_path)
                 base_files[path.name] = move_to_store(temporary_path, public_directory)
+    if chat_template:
+        base_files.pop("chat_template.json", None)
+        base_files["chat_template.jinja"] = write_to_store(chat_template.encode(), public_directory)
     return base_files
 
 

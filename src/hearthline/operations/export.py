@@ -37,8 +37,7 @@ async def export_model(
 ) -> ExportResult:
     """Write the model of `round_number` (default: the latest) to the new `output_directory`.
 
-    Both forms include the tokenizer. An adapter whose base model is not on the Hugging Face Hub
-    gets a copy of it in `base/`.
+    Both forms include the tokenizer. An adapter gets a copy of its base model in `base/`.
     """
     genesis = connection.info.genesis
     if round_number is None:
@@ -49,7 +48,7 @@ async def export_model(
     assets = AssetCache(connection.storage, genesis, cache_directory)
     spec, hub_name = genesis.model, _HUB_NAME_PATTERN.fullmatch(genesis.model.name)
     with fill_empty_directory(output_directory):
-        base_directory = await assets.fetch_base_directory(with_weights=is_merged or not hub_name)
+        base_directory = await assets.fetch_base_directory()
         if is_merged:
             base_model = None
             with TemporaryDirectory(dir=output_directory) as name:
@@ -57,15 +56,12 @@ async def export_model(
                     connection, model, Path(name), base_directory, str(base_directory)
                 )
                 _write_merged_model(base_directory, Path(name), output_directory)
-        elif hub_name:
-            base_model = spec.name
-            await _write_adapter(
-                connection, model, output_directory, base_directory, hub_name[1], hub_name[2]
-            )
         else:
-            base_model = str(output_directory.absolute() / BASE_SUBDIRECTORY)
+            copy_path = output_directory.absolute() / BASE_SUBDIRECTORY
+            base_model = spec.name if hub_name else str(copy_path)
+            source = hub_name.groups() if hub_name else [base_model]
             _embed_base_model(base_directory, output_directory)
-            await _write_adapter(connection, model, output_directory, base_directory, base_model)
+            await _write_adapter(connection, model, output_directory, base_directory, *source)
         for name in spec.base_files:
             if not _is_model_file(name):
                 shutil.copyfile(base_directory / name, output_directory / name)
@@ -80,8 +76,8 @@ def _is_model_file(name: str) -> bool:
 def _embed_base_model(base_directory: Path, directory: Path) -> None:
     """Copy the base model to `base/`, and link its files beside the adapter.
 
-    transformers prefers such files to the absolute path in adapter_config.json, so it loads
-    `directory` after a move. PEFT resolves that path against the working directory only.
+    transformers prefers such files to the name in adapter_config.json, whose revision it ignores,
+    and so loads `directory` after a move. PEFT resolves a path against the working directory only.
     """
     shutil.copytree(base_directory, directory / BASE_SUBDIRECTORY, copy_function=shutil.copyfile)
     for path in base_directory.iterdir():

@@ -104,7 +104,9 @@ def create_pool(
         defaults = get_default_options(model, count_parameters(model_directory))
         options = ModelOptions(**{**asdict(defaults), **(model_options or {})})
         options = _merge_training_options(options, parameters, fixed_parameters)
-        builder = _GenesisBuilder(path, secret, name, model_directory, report_progress)
+        builder = _GenesisBuilder(
+            path, secret, name, model_directory, chat_template, report_progress
+        )
 
         report_progress(f"Tokenizing {len(sources):,} data file(s)")
         round_count = parameters.max_rounds or FORECAST_ROUND_COUNT
@@ -115,7 +117,7 @@ def create_pool(
             forecast_batch_count=round_count * (parameters.scoring.gradient_batch_count + 1),
             evaluation_batch_count=1,
         )
-        built = builder.build_data(sources, corpus_options, chat_template, plan, report)
+        built = builder.build_data(sources, corpus_options, plan, report)
         if "gradient_batch_count" not in fixed_names:
             batch_count = built.segment.held_out_batch_count
             parameters = fit_gradient_batch_count(
@@ -216,12 +218,13 @@ class _GenesisBuilder:
         secret: bytes,
         name: str,
         model_directory: Path,
+        chat_template: str | None,
         report_progress: Callable[[str], None],
     ) -> None:
         self._report_progress = report_progress
         self._path, self._secret, self._name = path, secret, name
         self._public_directory = path / layout.PUBLIC_DIRECTORY
-        self._base_files = store_base_files(model_directory, self._public_directory)
+        self._base_files = store_base_files(model_directory, self._public_directory, chat_template)
         # Loading from the stored copies shows that they are all that a client needs.
         self._base_directory = link_base_files(self._base_files, self._public_directory)
 
@@ -229,12 +232,11 @@ class _GenesisBuilder:
         self,
         sources: Sequence[Source],
         options: CorpusOptions,
-        chat_template: str | None,
         plan: SegmentPlan,
         report: DataReport,
     ) -> BuiltSegment:
         """Write the first data segment."""
-        tokenizer = CorpusTokenizer(self._base_directory, chat_template)
+        tokenizer = CorpusTokenizer(self._base_directory)
         report_share = ProgressReporter("Tokenizing", self._report_progress).report_share
         builder = SegmentBuilder(
             self._path, self._secret, tokenizer, plan, report, report_progress=report_share
