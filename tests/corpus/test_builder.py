@@ -168,10 +168,31 @@ def test_held_out_text_is_protected_without_a_matching_fingerprint(store):
 
 def test_withdrawn_documents_can_be_added_again_but_not_held_out(store):
     first = store.add_texts([*TEXTS, "bad"], held_out_percent=30).segment
-    mark_segment_withdrawn(store.path, first)
+    mark_segment_withdrawn(store.path, first, first.held_out_batch_count)
     second = store.add_texts(TEXTS).segment
     assert store.report.document_count == len(TEXTS)
     assert not find_markers(store.read_held_out(second)) & find_markers(store.read_training(first))
+
+
+def test_disclosed_text_of_a_withdrawn_segment_is_not_held_out_again(store):
+    first = store.add_texts(TEXTS, held_out_percent=30).segment
+    mark_segment_withdrawn(store.path, first)
+    with pytest.raises(HearthlineError, match="never public"):
+        store.add_texts(TEXTS)
+    mark_segment_withdrawn(store.path, first, first.held_out_batch_count - 10)
+    second = store.add_texts(TEXTS).segment
+    held_out = store.read_held_out(second).tobytes()
+    for row in store.read_held_out(first)[:40]:
+        assert not any(row[start : start + 48].tobytes() in held_out for start in range(17))
+
+
+def test_short_held_out_answer_is_not_published_inside_a_long_text(tmp_path):
+    store, prompts = SegmentStore(tmp_path, sequence_length=512), generate_texts(300, 2, 70)
+    records = [{"prompt": a, "completion": b} for a, b in zip(prompts, TEXTS, strict=True)]
+    first = store.add_records(records).segment
+    texts = ["\n".join(TEXTS[start::10]) for start in range(10)]
+    second = store.add_texts([*texts, *NEW_TEXTS]).segment
+    assert not find_markers(store.read_held_out(first)) & find_markers(store.read_training(second))
 
 
 def test_modified_batch_is_rejected(store):

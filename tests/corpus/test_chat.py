@@ -1,3 +1,4 @@
+import datetime
 import json
 
 import pyarrow.parquet
@@ -139,3 +140,74 @@ def test_conversation_that_would_lose_its_meaning_is_unusable(render_record, rec
 def test_special_token_text_stays_text_in_plain_documents():
     text = "a<|endoftext|>"
     assert load_tokenizer().encode_documents([Document(text)])[0].tolist() == [*text.encode(), 255]
+
+
+def build_call(arguments):
+    call = {"function": {"name": "f", "arguments": arguments}}
+    return {"role": "assistant", "content": "", "tool_calls": [call]}
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"prompt": [*build_chat("Q", "wrong"), QUESTION], "completion": [ANSWER]},
+        {"history": [["Q", "wrong"]], "instruction": "Q", "output": "A"},
+    ],
+)
+def test_answers_inside_the_prompt_are_not_scored(render_record, record):
+    assert render_record(record) == "[user]Q$[assistant]wrong$[user]Q$[assistant]«A$»"
+
+
+def test_tool_results_are_not_scored_if_later_turns_change_earlier_ones(render_record):
+    reasoning = (
+        "{{ '<think>' if message.role == 'assistant' "
+        "and 'user' not in messages[loop.index:] | map(attribute='role') }}"
+    )
+    template = CHAT_TEMPLATE.replace("{{ message.content }}", reasoning + "{{ message.content }}")
+    step = [build_call({"x": 1}), {"role": "tool", "content": "result"}]
+    messages = [QUESTION, *step, *step, ANSWER, QUESTION, ANSWER]
+    text = render_record({"messages": messages}, template)
+    assert text.count('[assistant]«f({"x": 1})$»[tool]result$') == 2
+
+
+@pytest.mark.parametrize(("field", "answer"), [("input", "response"), ("context", "output")])
+def test_detection_drops_no_part_of_the_task(tmp_path, field, answer):
+    records = [{"instruction": "Q", field: text, answer: "A"} for text in ("", "passage")]
+    path = write_json_lines(tmp_path / "data.jsonl", records)
+    with pytest.raises(HearthlineError, match=f"line 2: field '{field}' may belong to the prompt"):
+        render_file(path)
+    assert "passage" in render_file(path, fields=tuple(records[0]))[1]
+
+
+def test_answer_that_resembles_messages_stays_text(render_record):
+    text = json.dumps([QUESTION, ANSWER])
+    assert render_record({"instruction": "Q", "output": text}) == f"[user]Q$[assistant]«{text}$»"
+
+
+def test_only_rendered_values_distinguish_conversations(tmp_path):
+    template = CHAT_TEMPLATE.replace(
+        "{{ message.content }}", "{{ message.plan }}{{ message.content }}"
+    )
+    records = [
+        {"messages": [QUESTION, ANSWER | {"plan": plan, "time": index}]}
+        for index, plan in enumerate("aab")
+    ]
+    documents, _ = load_documents(write_json_lines(tmp_path / "data.jsonl", records), template)
+    assert documents[0].content == documents[1].content != documents[2].content
+
+
+def test_parquet_map_is_an_object(tmp_path):
+    text = pyarrow.string()
+    function = pyarrow.struct({"name": text, "arguments": pyarrow.map_(text, text)})
+    calls = pyarrow.list_(pyarrow.struct({"function": function}))
+    message = pyarrow.struct({"role": text, "content": text, "tool_calls": calls})
+    column = pyarrow.array([[QUESTION, build_call({"x": "y"})]], pyarrow.list_(message))
+    pyarrow.parquet.write_table(pyarrow.table({"messages": column}), tmp_path / "data.parquet")
+    assert render_file(tmp_path) == ['[user]Q$[assistant]«f({"x": "y"})$»']
+
+
+def test_parquet_date_in_a_tool_call_is_refused_with_its_row(tmp_path):
+    table = pyarrow.table({"messages": [[QUESTION, build_call({"x": datetime.date(2026, 5, 1)})]]})
+    pyarrow.parquet.write_table(table, tmp_path / "data.parquet")
+    with pytest.raises(HearthlineError, match=r"data\.parquet, row 1: a tool call.* date"):
+        render_file(tmp_path)

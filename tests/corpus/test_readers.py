@@ -277,7 +277,7 @@ def test_rejected_completions_are_dropped_and_reported(tmp_path, name):
 
 def test_class_labels_and_integer_answers_are_kept(tmp_path):
     write_json_lines(tmp_path / "a.jsonl", [{"text": "negative review", "label": False}])
-    write_json_lines(tmp_path / "b.jsonl", [{"prompt": "1 - 1", "completion": 0, "label": 0}])
+    write_json_lines(tmp_path / "b.jsonl", [{"prompt": "1 - 1", "completion": 0, "label": 2}])
     (text, conversation), report = load_documents(tmp_path)
     assert text.text == "negative review" and conversation.content == "1 - 1\n0"
     assert "'label' other than true" in report.notes[0]
@@ -289,5 +289,45 @@ def test_parquet_value_without_a_python_equivalent_drops_only_its_row(tmp_path):
     table = pyarrow.table({"text": texts, "history": times})
     pyarrow.parquet.write_table(table, tmp_path / "data.parquet")
     documents, report = load_documents(tmp_path)
-    assert [document.text for document in documents] == ["a", "b", "d"]
-    assert report.omissions[0].count == 2
+    assert [document.text for document in documents] == ["a", "b", "c", "d"]  # text has no history
+    assert report.omissions[0].count == 1
+
+
+@pytest.mark.parametrize("fields", [(), ("text",)])
+def test_table_with_a_text_suffix_is_refused_beside_records(tmp_path, fields):
+    write_json_lines(tmp_path / "a.jsonl", RECORDS)
+    (tmp_path / "table.txt").write_text(CSV)
+    with pytest.raises(HearthlineError, match=r"table\.txt, which would be published whole"):
+        read_texts(tmp_path, fields=fields)
+
+
+@pytest.mark.parametrize("delimiter", [",", ";"])
+def test_stray_quotes_publish_no_other_column(tmp_path, delimiter):
+    texts = ["text", "first", "second", '"opening', "middle", 'length of 5"', "last"]
+    (tmp_path / "data.csv").write_text("".join(f"{text}{delimiter}private\n" for text in texts))
+    assert read_texts(tmp_path) == ["first", "second", "last"]
+
+
+def test_non_finite_number_in_an_unselected_field_has_no_effect(tmp_path):
+    records = [record | {"scores": [float("nan"), -float("inf")]} for record in RECORDS]
+    (tmp_path / "data.json").write_text(json.dumps(records))
+    assert read_texts(tmp_path) == TEXTS
+    (tmp_path / "data.json").write_text(json.dumps(records)[:-1])
+    with pytest.raises(HearthlineError, match="expected an array"):
+        read_texts(tmp_path)
+
+
+def test_label_0_is_ambiguous_unless_it_is_the_answer(tmp_path):
+    write_json_lines(tmp_path / "a.jsonl", [{"prompt": "Q", "completion": "wrong", "label": 0}])
+    with pytest.raises(HearthlineError, match="line 1: field 'label' is 0"):
+        read_texts(tmp_path)
+    assert len(read_texts(tmp_path, fields=("prompt",), answer_field="label")) == 1
+
+
+@pytest.mark.parametrize("name", ["evaluation", "testing", "evaluation/a", "my Test", "other/a"])
+def test_every_name_of_a_test_split_is_skipped(tmp_path, name):
+    splits = [{"split": "train", "path": "latest.jsonl"}, {"split": "test", "path": "other/*"}]
+    write_card(tmp_path, configs=[{"config_name": "default", "data_files": splits}])
+    for stem in ("latest", name):
+        write_json_lines(tmp_path / f"{stem}.jsonl", [{"text": stem}])
+    assert read_texts(tmp_path) == ["latest"]

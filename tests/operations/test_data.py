@@ -11,8 +11,10 @@ import pytest
 from hearthline.client.assets import AssetCache
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.backup import read_manifest
+from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.operations import call_pool, invoke_json, run_training_round, wait_for_storage
 
 FILES = list_pool_files()
@@ -94,6 +96,44 @@ def test_known_files_are_split_as_before_and_so_add_nothing(nodes):
 
     path.write_text(json.dumps(json.loads(path.read_text()) | {"text_unit": "paragraph"}))
     assert invoke_json(*command, *FILES[20:60])["segments"] == []
+
+
+def test_selected_field_applies_to_later_files_also_after_a_withdrawal(nodes, tmp_path):
+    command = ("pool", "add-data", nodes.pool.path)
+    records = [{"text": f"private {text}", "body": text} for text in generate_texts(3000)]
+    path = write_json_lines(tmp_path / "data.jsonl", records)
+    invoke_json(*command, path, "--field=body")
+    lines = (f"{text}\tprivate\n" for text in generate_texts(3000, seed=1))
+    (tmp_path / "table.txt").write_text("body\temail\n" + "".join(lines))
+    with pytest.raises(HearthlineError, match="would be published whole"):
+        invoke_json(*command, tmp_path / "table.txt")
+    invoke_json("pool", "withdraw-data", nodes.pool.path, 1)
+    assert invoke_json(*command, path)["report"]["fields"] == ["body"]
+
+
+def test_batches_of_earlier_rounds_are_not_held_out_again(nodes, tmp_path):
+    pool, command = nodes.pool, ("pool", "add-data", nodes.pool.path)
+    records = [{"text": text[:62] + "."} for text in generate_texts(30_000)]  # one sequence each
+    path = write_json_lines(tmp_path / "data.jsonl", records)
+
+    def add_batches():
+        (segment,) = invoke_json(*command, path)["segments"]
+        batches = read_held_out_tokens(
+            pool.held_out_directory / segment["held_out_digest"],
+            segment["held_out_batch_count"],
+            (pool.genesis.model.batch_sequence_count, 64),
+        )
+        return [{row.tobytes() for row in batch} for batch in batches]
+
+    batches = add_batches()
+    invoke_json("pool", "withdraw-data", pool.path, 0)
+    nodes.start_validator("validator-0")
+    for name in pool.list_node_names("reference"):
+        nodes.start_worker(name)
+    disclosed = set().union(*batches[: run_training_round(pool).body.step_batch[1] + 1])
+    for _ in range(2):
+        invoke_json("pool", "withdraw-data", pool.path, 1)
+    assert not disclosed & set().union(*add_batches())
 
 
 def test_shard_costs_less_than_twice_its_size(nodes, tmp_path):

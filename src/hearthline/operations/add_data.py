@@ -79,9 +79,28 @@ async def withdraw_data(
             raise HearthlineError(
                 f"the pool has data segments 0 to {len(logged) - 1}, but no segment {segment_index}"
             )
-        mark_segment_withdrawn(pool.path, logged[segment_index])
-        await connection.append_entry(WithdrawData(segment_index))
+        if not logged[segment_index].is_withdrawn:
+            mark_segment_withdrawn(pool.path, logged[segment_index])
+            batch_count = await _log_withdrawal(connection, logged, segment_index)
+            mark_segment_withdrawn(pool.path, logged[segment_index], batch_count)
     return await fetch_forecast(connection)
+
+
+async def _log_withdrawal(
+    connection: PoolClients, logged: Sequence[DataSegment], segment_index: int
+) -> int:
+    """Return a lower bound on the batches at the segment's end that no round has used."""
+    coordinator = connection.coordinator
+    parameters, before = await coordinator.get_parameters(), await coordinator.get_status()
+    await connection.append_entry(WithdrawData(segment_index))
+    opened_count = (await coordinator.get_status()).round_number - before.round_number
+    configs = parameters.scoring, (await coordinator.get_parameters()).scoring
+    fewest, most = sorted(config.gradient_batch_count + 1 for config in configs)
+    unused_count = before.remaining_round_count * fewest - opened_count * most
+    # Rounds use the batches in order, so later segments have the last unused ones.
+    segment, *later = logged[segment_index:]
+    unused_count -= sum(item.held_out_batch_count for item in later if not item.is_withdrawn)
+    return min(max(0, unused_count), segment.held_out_batch_count)
 
 
 async def publish_row_trees(connection: PoolClients, pool: PoolDirectory) -> tuple[RowTree, ...]:
@@ -98,7 +117,6 @@ async def publish_row_trees(connection: PoolClients, pool: PoolDirectory) -> tup
 
 def _inherit_options(records: Sequence[SegmentRecord], options: CorpusOptions) -> CorpusOptions:
     """Read files as before, so that known documents are recognized and no other field is public."""
-    records = [record for record in records if not record.segment.is_withdrawn]
 
     def get_only_value(option: str, values: set[Any]) -> Any:
         if len(values) > 1:
@@ -133,7 +151,9 @@ def _build_segments(
     from hearthline.model.corpus.sources import list_sources
     from hearthline.model.corpus.tokenizer import CorpusTokenizer
 
-    sources = list_sources(paths, options, report)
+    inherited = _inherit_options(records, options)
+    # Only an explicit --text-unit confirms that a file may be published whole.
+    sources = list_sources(paths, replace(inherited, text_unit=options.text_unit), report)
     spec, template_path = pool.genesis.model, pool.path / CHAT_TEMPLATE_FILE
     if chat_template is None and template_path.exists():
         chat_template = template_path.read_text(encoding="utf-8")
@@ -151,7 +171,7 @@ def _build_segments(
         report_line=report_progress,
     )
     try:
-        return [builder.build_segment(sources, _inherit_options(records, options)).segment]
+        return [builder.build_segment(sources, inherited).segment]
     except NoNewDocumentsError:
         if not report.duplicate_count:
             raise

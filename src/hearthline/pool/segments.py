@@ -23,6 +23,7 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     text_unit: str
     answer_field: str | None = None
     format_version: Literal[1, 2] = 2  # 1: a conversation's fingerprint covers its rendered text
+    private_batch_count: int = 0  # of a withdrawn segment: its last batches, which no round used
 
 
 def _get_record_path(pool_path: Path, segment: DataSegment) -> Path:
@@ -42,11 +43,14 @@ def write_segment_record(pool_path: Path, record: SegmentRecord) -> None:
     write_atomically(path, msgspec.json.encode(record), mode=0o600)
 
 
-def mark_segment_withdrawn(pool_path: Path, segment: DataSegment) -> None:
+def mark_segment_withdrawn(
+    pool_path: Path, segment: DataSegment, private_batch_count: int = 0
+) -> None:
     """Record the withdrawal of `segment`, so that a restore repeats it."""
     if (path := _get_record_path(pool_path, segment)).exists():
         withdrawn = replace(segment, is_withdrawn=True)
-        write_segment_record(pool_path, replace(_read_record(path), segment=withdrawn))
+        record = replace(_read_record(path), private_batch_count=private_batch_count)
+        write_segment_record(pool_path, replace(record, segment=withdrawn))
 
 
 def read_segment_records(pool_path: Path, logged: Sequence[DataSegment]) -> list[SegmentRecord]:

@@ -5,6 +5,7 @@ import math
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 from hearthline.model.corpus.documents import Document, DocumentKind, compute_fingerprint
 from hearthline.model.corpus.loader import read_documents
 from hearthline.model.corpus.options import CorpusOptions, DataReport
-from hearthline.model.corpus.overlap import OverlapFinder
+from hearthline.model.corpus.overlap import BlockReader, OverlapFinder
 from hearthline.model.corpus.sources import Source, estimate_text_length
 from hearthline.model.corpus.spool import BLOCK_TOKEN_COUNT, Block, Mask, PendingDocument, Spool
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
@@ -228,9 +229,7 @@ class SegmentBuilder:
         The third result orders them for holding out: those that are clearly new come first.
         """
         finder = OverlapFinder(spool, self._tokenizer)
-        with tempfile.TemporaryFile(dir=self._pool_path) as file:
-            public = self._read_public()
-            exposing = finder.find_exposing_documents(kept, self._read_held_out, public, file)
+        exposing = self._find_repeating_documents(finder, kept, self._read_held_out)
         shares = finder.measure_public_shares(kept, self._read_public(), max_occurrence_count=1)
         is_public = shares >= _PUBLIC_SHARE
         for record in self._records:
@@ -248,7 +247,29 @@ class SegmentBuilder:
         kept = self._drop_documents(kept, exposing, "the document repeats held-out text")
         keys = spool.fingerprints >> np.uint64(1)
         keys[~(shares < _NEW_SHARE)] |= np.uint64(2**63)
-        return kept, kept & ~is_public, keys
+        eligible = kept & ~is_public
+        for record in self._records:
+            if record.segment.is_withdrawn:
+                eligible &= ~self._find_disclosed_documents(spool, finder, eligible, record)
+        return kept, eligible, keys
+
+    def _find_repeating_documents(
+        self, finder: OverlapFinder, mask: Mask, read_batches: BlockReader
+    ) -> Mask:
+        with tempfile.TemporaryFile(dir=self._pool_path) as file:
+            return finder.find_exposing_documents(mask, read_batches, self._read_public(), file)
+
+    def _find_disclosed_documents(
+        self, spool: Spool, finder: OverlapFinder, mask: Mask, record: SegmentRecord
+    ) -> Mask:
+        """Return the documents with text that rounds may have disclosed before a withdrawal."""
+        batch_count = record.segment.held_out_batch_count - record.private_batch_count
+        try:
+            check_stored_file(self._get_held_out_path(record.segment))
+        except (FileNotFoundError, HearthlineError):  # which may be why it was withdrawn
+            return np.isin(spool.fingerprints, np.frombuffer(record.fingerprints, "<u8"))
+        read_batches = partial(self._read_batches, record.segment, batch_count)
+        return self._find_repeating_documents(finder, mask, read_batches)
 
     def _read_public(self) -> Iterator[Block]:
         directory, length = self._pool_path / PUBLIC_DIRECTORY, self._plan.sequence_length
@@ -258,14 +279,19 @@ class SegmentBuilder:
                 yield _convert_rows(rows.reshape(1, -1))  # text continues in the next row
 
     def _read_held_out(self) -> Iterator[Block]:
-        shape = self._plan.batch_sequence_count, self._plan.sequence_length
         yield from map(_convert_rows, self._evaluation_batches)
         for segment in (record.segment for record in self._records):
             if not segment.is_withdrawn:
-                path = self._pool_path / HELD_OUT_DIRECTORY / segment.held_out_digest
-                check_stored_file(path)
-                batches = read_held_out_tokens(path, segment.held_out_batch_count, shape)
-                yield from map(_convert_rows, batches)
+                check_stored_file(self._get_held_out_path(segment))
+                yield from self._read_batches(segment, segment.held_out_batch_count)
+
+    def _get_held_out_path(self, segment: DataSegment) -> Path:
+        return self._pool_path / HELD_OUT_DIRECTORY / segment.held_out_digest
+
+    def _read_batches(self, segment: DataSegment, batch_count: int) -> Iterator[Block]:
+        shape = self._plan.batch_sequence_count, self._plan.sequence_length
+        batches = read_held_out_tokens(self._get_held_out_path(segment), batch_count, shape)
+        return map(_convert_rows, batches)
 
     def _choose_held_out(
         self,
@@ -288,7 +314,8 @@ class SegmentBuilder:
             raise HearthlineError(
                 f"too little data: {eligible.sum():,} distinct new documents with "
                 f"{spool.sizes[eligible].sum():,} tokens cannot be split into {size:,} held-out "
-                f"tokens and {batch_size:,} training tokens; add more documents"
+                f"tokens and {batch_size:,} training tokens; add more documents that were never "
+                "public"
             )
         return held_out
 

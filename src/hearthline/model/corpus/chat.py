@@ -4,8 +4,10 @@ Few chat templates mark the answers, and many render a turn differently once lat
 So an answer is located by rendering the conversation again with a placeholder in its place.
 """
 
+import itertools
 import json
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
 from typing import Any
@@ -19,7 +21,8 @@ from hearthline.protocol.errors import HearthlineError
 
 MAX_MESSAGE_COUNT = 512  # each answer costs one rendering of the whole conversation
 
-_PLACEHOLDER = "\ue000"  # a private-use character
+_PLACEHOLDER, _ANCHOR = "\ue000", "\ue001"  # private-use characters
+_BASIC_KEYS = {"role", "content", "weight", "tool_calls", "tool_call_id"}
 _CHECKED_LENGTH = 40  # characters of each message that must appear in the rendered text
 _MAX_CALL_SUFFIX_LENGTH = 80  # characters from a tool call's last argument to the end of its turn
 
@@ -68,11 +71,14 @@ class ChatRenderer:
         if has_template:
             text = self._render_messages(messages, conversation.tools)
             self._check_rendering(conversation, text)
+            content = "\n".join([content, *self._list_extra_texts(conversation, text)])
             verbatim = self._locate_verbatim_messages(conversation, indexes, text)
             spans = []
             for index in indexes:
                 start, end = verbatim.get(index) or self._locate_message(conversation, index, text)
                 spans.append((start, self._find_turn_end(messages[index : index + 2], text, end)))
+                if messages[index].get("tool_calls") and messages[index]["content"].strip():
+                    spans += self._locate_moved_content(conversation, index, text, end)
         elif conversation.needs_template:
             raise HearthlineError("the model has no chat template; give one with --chat-template")
         else:
@@ -133,6 +139,16 @@ class ChatRenderer:
                     f"the chat template omits a message whose role is {message['role']!r:.40}"
                 )
 
+    def _list_extra_texts(self, conversation: Conversation, text: str) -> Iterator[str]:
+        """Yield the messages' other values that the template uses, such as their reasoning."""
+        messages = conversation.messages
+        for key in sorted({key for message in messages for key in message} - _BASIC_KEYS):
+            reduced = [{name: item[name] for name in item if name != key} for item in messages]
+            with suppress(InvalidRecordError):
+                if self._render_messages(reduced, conversation.tools) == text:
+                    continue
+            yield from (str(message[key]) for message in messages if message.get(key))
+
     def _locate_verbatim_messages(
         self, conversation: Conversation, indexes: list[int], text: str
     ) -> dict[int, tuple[int, int]]:
@@ -163,8 +179,8 @@ class ChatRenderer:
         blank: Message = {key: message[key] for key in ("role", "name") if key in message}
         blank["content"] = _PLACEHOLDER
         if calls := message.get("tool_calls"):
+            start = self._find_call_start(conversation, index, blank, text)
             # The results that follow may need the calls, so only their arguments are replaced.
-            start = _count_common_prefix(text, self._render_messages([*before, blank], tools))
             function = calls[-1]["function"] | {"arguments": {_PLACEHOLDER: _PLACEHOLDER}}
             changed = message | {"tool_calls": [*calls[:-1], calls[-1] | {"function": function}]}
             other = self._render_messages([*before, changed, *after], tools)
@@ -175,6 +191,36 @@ class ChatRenderer:
         if end <= start:
             raise InvalidRecordError("the chat template omits an answer or a tool call")
         return start, end
+
+    def _find_call_start(
+        self, conversation: Conversation, index: int, blank: Message, text: str
+    ) -> int:
+        """Return where `text` departs from a rendering with `blank` in place of message `index`.
+
+        That rendering lacks the call's results, which can change any earlier turn. So only the
+        text after the previous message's content is compared.
+        """
+        messages, tools = conversation.messages, conversation.tools
+        before = [*messages[:index]]
+        before[-1:] = [message | {"content": _ANCHOR} for message in before[-1:]]
+        later = itertools.dropwhile(lambda message: message["role"] != "user", messages[index:])
+        actual = self._render_messages([*before, *messages[index:]], tools).rpartition(_ANCHOR)[2]
+        other = self._render_messages([*before, blank, *later], tools).rpartition(_ANCHOR)[2]
+        is_merged = index and "tool_calls" in before[-1] and other.lstrip().startswith(_PLACEHOLDER)
+        if is_merged or not text.endswith(actual):
+            raise InvalidRecordError("the chat template hides where a tool call starts")
+        return len(text) - len(actual) + _count_common_prefix(actual, other)
+
+    def _locate_moved_content(
+        self, conversation: Conversation, index: int, text: str, call_end: int
+    ) -> list[tuple[int, int]]:
+        """Return the range of the content of message `index`, if it follows the calls' results."""
+        messages = list(conversation.messages)
+        messages[index] = messages[index] | {"content": _PLACEHOLDER}
+        other = self._render_messages(messages, conversation.tools)
+        start = _count_common_prefix(text, other)
+        end = len(text) - _count_common_prefix(text[::-1], other[::-1])
+        return [(start, end)] if call_end <= start < end else []
 
     def _find_turn_end(self, messages: list[Message], text: str, end: int) -> int:
         """Move `end`, the end of the first of `messages`, past the token that closes its turn."""

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from hearthline.model.corpus.spool import BLOCK_TOKEN_COUNT, Block, Mask, Spool
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
-from hearthline.protocol.tokens import UNSCORED_FLAG
+from hearthline.protocol.tokens import UNSCORED_FLAG, split_tokens
 
 Hashes = NDArray[np.uint64]
 BlockReader = Callable[[], Iterator[Block]]
@@ -86,7 +86,7 @@ class OverlapFinder:
 
         Only n-grams that are not public are secret, which excludes templates and boilerplate.
         A document exposes text if a third of it is secret, or if it has a third of the secret
-        n-grams of a passage: the part of a held-out row between two end tokens. Sampling would
+        n-grams of a passage: a prompt, an answer, or text between two end tokens. Sampling would
         miss short documents, so large held-out data is indexed part by part. The empty temporary
         `file` keeps the few n-grams of `public` that those parts need, so `public` is read once.
         """
@@ -152,6 +152,7 @@ class OverlapFinder:
         for block in blocks:
             hashes, positions, _ = self._list_ngrams(block)
             is_start = (block.tokens & ~UNSCORED_FLAG) == self._end_token
+            is_start[1:] |= np.diff(split_tokens(block.tokens)[1])
             is_start[block.lengths.cumsum() - block.lengths] = True
             numbers = passage_count + is_start.cumsum(dtype=np.int32)
             hash_parts.append(hashes)

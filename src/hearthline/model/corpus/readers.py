@@ -3,21 +3,21 @@
 import codecs
 import csv
 import json
+import re
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import pyarrow
 
 from hearthline.model.corpus.documents import MAX_RECORD_LENGTH, InvalidRecordError
-from hearthline.model.corpus.sources import Source, get_suffix, open_text
+from hearthline.model.corpus.sources import CSV_DELIMITERS, Source, get_suffix, open_text
 from hearthline.model.hub import access_hub
 from hearthline.protocol.errors import HearthlineError
 
 MAX_JSON_FILE_SIZE = 2**30  # of an array; JSON Lines are streamed
 
-_CSV_DELIMITERS = ",;\t|"
+_JSON_SEPARATOR_PATTERN = re.compile(r"[ \t\r\n,]*")
 _UNQUOTED_DELIMITERS = "\t|"  # no standard says whether a quote in such a file is syntax or text
 _MAX_HUB_COLUMN_COUNT = 1024
 _ROWS_PER_BATCH = 256
@@ -35,7 +35,7 @@ def read_records(source: Source, is_column_needed: ColumnFilter) -> Records:
         case "json":
             return _read_json(source.path)
         case "csv":
-            return _read_csv(source.path)
+            return _read_csv(source.path, is_column_needed)
         case "parquet":
             return _number_rows(_read_parquet(source.path, is_column_needed))
         case "arrow":
@@ -76,7 +76,7 @@ def _read_json(path: Path) -> Records:
             yield f"line {number}", _parse_json(content)
 
 
-def _parse_json_file(path: Path, is_array: bool) -> Iterable[Any]:
+def _parse_json_file(path: Path, is_array: bool) -> Iterator[Any]:
     data = bytearray()
     with open_text(path) as file:
         while chunk := file.read(_READ_SIZE):
@@ -85,20 +85,25 @@ def _parse_json_file(path: Path, is_array: bool) -> Iterable[Any]:
                 raise HearthlineError(
                     f"{path} has over {MAX_JSON_FILE_SIZE:,} bytes; save it as JSON Lines"
                 )
+    # Latin-1 takes one byte per character, and serves only to find the end of each record.
+    text, decoder = data.decode("latin-1"), json.JSONDecoder(strict=False)
+    end = text.index("[") + 1 if is_array else 0
     try:
-        if is_array:
-            items = msgspec.json.decode(data, type=list[msgspec.Raw])
-        else:
-            items = msgspec.json.Decoder(msgspec.Raw).decode_lines(data)
-    except (msgspec.DecodeError, RecursionError) as error:
+        while (match := _JSON_SEPARATOR_PATTERN.match(text, end)) and match.end() < len(text):
+            if text[match.end()] == "]":
+                break
+            end = decoder.raw_decode(text, match.end())[1]
+            yield _parse_json(bytes(data[match.end() : end]))
+        if text[end:].strip() != "]" * is_array:
+            raise json.JSONDecodeError("Unexpected end", text, end)
+    except (ValueError, RecursionError) as error:
         raise HearthlineError(f"{path}: {error}; expected an array of JSON objects") from error
-    return (_parse_json(bytes(item)) for item in items)
 
 
-def _read_csv(path: Path) -> Records:
+def _read_csv(path: Path, is_column_needed: ColumnFilter) -> Records:
     csv.field_size_limit(MAX_RECORD_LENGTH)
     header_line = next((line for line in read_lines(path) if line.strip()), "")
-    delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + _CSV_DELIMITERS, key=header_line.count)
+    delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + CSV_DELIMITERS, key=header_line.count)
     has_padding = header_line.count(f"{delimiter} ") == header_line.count(delimiter) > 0
     delimiter_count = header_line.count(delimiter)
     may_be_unquoted = delimiter in _UNQUOTED_DELIMITERS and delimiter_count > 0
@@ -126,7 +131,8 @@ def _read_csv(path: Path) -> Records:
         for row in rows:
             location = f"line {reader.line_num}"
             complete_line_count = delimiter_counts.count(delimiter_count)
-            if may_be_unquoted and complete_line_count > max(1, len(delimiter_counts) / 2):
+            may_be_merged = complete_line_count > max(1, len(delimiter_counts) / 2)
+            if may_be_merged and (may_be_unquoted or not all(map(is_column_needed, names))):
                 yield location, InvalidRecordError("quotes enclose lines that may be separate rows")
             elif len(row) < len(names) or any(row[len(names) :]):
                 yield location, InvalidRecordError("not as many cells as columns")
@@ -227,17 +233,19 @@ def _list_rows(tables: Iterable[Any], is_column_needed: ColumnFilter) -> Rows:
 
 
 def _convert_batch(batch: Any, names: list[str]) -> Rows:
-    """Yield the rows of `batch`. A value without a Python equivalent invalidates only its row."""
+    """Yield the rows of `batch`. Those of `names` that it lacks are None."""
+    for values in zip(*map(_convert_column, batch.columns), strict=True):
+        yield dict.fromkeys(names) | dict(zip(batch.schema.names, values, strict=True))
+
+
+def _convert_column(column: Any) -> list[Any]:
+    """Return the values of `column`, with an error for each that has no Python equivalent."""
     try:
-        rows = batch.to_pylist()
-    except (ValueError, OverflowError):
-        if len(batch) == 1:
-            yield InvalidRecordError("a value is not UTF-8 text, or a date is out of range")
-        else:
-            for index in range(len(batch)):
-                yield from _convert_batch(batch.slice(index, 1), names)
-    else:
-        yield from (dict.fromkeys(names) | _remove_nulls(row) for row in rows)
+        return list(map(_remove_nulls, column.to_pylist(maps_as_pydicts="strict")))
+    except (ValueError, OverflowError, KeyError):
+        if len(column) == 1:
+            return [InvalidRecordError("not UTF-8 text, a date out of range, or a repeated key")]
+        return [_convert_column(column.slice(index, 1))[0] for index in range(len(column))]
 
 
 def _number_rows(rows: Rows) -> Records:

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from hearthline.model.corpus.documents import InvalidRecordError, RejectedAnswerError
 from hearthline.model.corpus.options import CorpusOptions
+from hearthline.protocol.errors import HearthlineError
 
 Message = dict[str, Any]
 
@@ -21,6 +22,7 @@ _CONVERSATION_LAYOUTS = (
     ("question", "context", "answer"),
     ("question", "response"),
 )
+DETECTED_FIELDS = sum(_CONVERSATION_LAYOUTS, ("text",))
 _OPTIONAL_FIELDS = frozenset({"input", "context"})
 _ANSWER_FIELDS = frozenset(layout[-1] for layout in _CONVERSATION_LAYOUTS if len(layout) > 1)
 _CONTEXT_FIELDS = ("system", "system_prompt", "history", "tools")
@@ -72,6 +74,7 @@ class RecordConverter:
     def __init__(self, options: CorpusOptions) -> None:
         self.used_fields: dict[str, None] = {}
         self.has_ignored_label = False
+        self._is_detected = not options.fields
         self._layout = _build_layout(options.fields) if options.fields else None
         if answer := options.answer_field:
             self._layout = Layout(
@@ -80,7 +83,7 @@ class RecordConverter:
 
     def is_column_needed(self, name: str) -> bool:
         """Return whether `convert_record` may read the field `name`."""
-        fields = self._layout.fields if self._layout else sum(_CONVERSATION_LAYOUTS, ("text",))
+        fields = self._layout.fields if self._layout and not self._is_detected else DETECTED_FIELDS
         needed_names = (*map(_normalize_name, fields), *_CONTEXT_FIELDS, *_LABEL_FIELDS)
         return _normalize_name(name) in needed_names
 
@@ -99,27 +102,38 @@ class RecordConverter:
         """Return the content of the selected fields of `record`, whatever its label is."""
         layout = self._layout = self._layout or _detect_layout(record)
         values = [self._read_selected_field(record, field) for field in layout.fields]
+        values = _decode_message_lists(layout, values)
+        if self._is_detected and layout.has_answer:
+            _check_omitted_fields(layout, record)
         needs_template = any(isinstance(value, list) for value in values)
         if not (needs_template or layout.has_answer) or not any(values):
             return _join_texts(values)
         if layout.has_answer:
-            messages = _build_prompt(values[:-1]) + _build_messages("assistant", values[-1])
+            messages = _exclude_from_loss(_build_prompt(values[:-1]))
+            messages += _build_messages("assistant", values[-1])
         else:
             messages = _build_prompt(values)
         return self._add_context(record, messages, needs_template)
 
     def _check_labels(self, record: dict[str, Any]) -> None:
         for field in _LABEL_FIELDS:
-            if name := _find_field(record, field):
+            if (name := _find_field(record, field)) and name not in self.used_fields:
                 label = _normalize_name(str(record[name]))  # a CSV cell is always text
                 self.has_ignored_label |= label not in ("true", "false", "none", "")
                 if label == "false":
                     raise RejectedAnswerError(f"field {field!r} is false, which rejects the answer")
+                if label in ("0", "0.0"):
+                    raise HearthlineError(
+                        f"field {field!r} is 0, which may reject the answer or be a class; "
+                        "write false and true for the first, or rename the field"
+                    )
 
     def _read_field(self, record: dict[str, Any], field: str) -> Any:
         name = _find_field(record, field)
         if name is None or record[name] in (None, "", []):
             return ""
+        if isinstance(record[name], InvalidRecordError):
+            raise record[name]
         self.used_fields[name] = None
         return record[name]
 
@@ -127,8 +141,6 @@ class RecordConverter:
         value = self._read_field(record, field)
         if _find_field(record, field) is None and field not in _OPTIONAL_FIELDS:
             raise _build_field_error(record, repr(field))
-        if isinstance(value, str) and _ENCODED_MESSAGES_PATTERN.match(value):
-            value = _decode_json(value, f"field {field!r}")
         if type(value) is int and self._layout and self._layout.has_answer:
             return str(value)  # such as the answer to an arithmetic question
         if not isinstance(value, str | list):
@@ -142,7 +154,8 @@ class RecordConverter:
     ) -> Conversation:
         """Add the system prompt, Alpaca history and tools that are beside the selected fields."""
         if not needs_template and (history := self._read_field(record, "history")):
-            messages = _convert_history(_decode_json(history, "field 'history'")) + messages
+            turns = _convert_history(_decode_json(history, "field 'history'"))
+            messages = _exclude_from_loss(turns) + messages
         if messages[0]["role"] != "system":
             system = self._read_field(record, "system") or self._read_field(record, "system_prompt")
             if system:
@@ -169,6 +182,33 @@ def _detect_layout(record: dict[str, Any]) -> Layout:
     if text_field is None:
         raise _build_field_error(record, "'text' or 'messages'")
     return _build_layout(("text",))
+
+
+def _check_omitted_fields(layout: Layout, record: dict[str, Any]) -> None:
+    """Raise if `record` has a field that is either part of the task or private."""
+    for field in sorted(_OPTIONAL_FIELDS.difference(layout.fields)):
+        if (name := _find_field(record, field)) and record[name]:
+            raise HearthlineError(
+                f"field {name!r} may belong to the prompt; name each field to publish with --field"
+            )
+
+
+def _decode_message_lists(layout: Layout, values: list[Any]) -> list[Any]:
+    """Decode message lists that are stored as text. Beside other text, they stay text."""
+    is_encoded = [
+        isinstance(value, str) and (not value or _ENCODED_MESSAGES_PATTERN.match(value))
+        for value in values
+    ]
+    if layout.fields == ("text",) or not all(is_encoded[: len(values) - layout.has_answer]):
+        return values
+    return [
+        _decode_json(value, f"field {field!r}") if value and is_list else value
+        for field, value, is_list in zip(layout.fields, values, is_encoded, strict=True)
+    ]
+
+
+def _exclude_from_loss(messages: list[Message]) -> list[Message]:
+    return [message | {"weight": 0} for message in messages]
 
 
 def _join_texts(texts: Iterable[Any]) -> str:
@@ -245,6 +285,10 @@ def _decode_objects(value: Any, description: str) -> list[dict[str, Any]]:
     ]
     if not all(isinstance(item, dict) for item in items):
         raise InvalidRecordError(f"{description} is not a list of objects")
+    try:
+        json.dumps(items)
+    except TypeError as error:  # such as a date, whose original text a Parquet file has lost
+        raise InvalidRecordError(f"{description}: {error}; store that value as text") from error
     return items
 
 

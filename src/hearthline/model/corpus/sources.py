@@ -1,6 +1,7 @@
 """Lists the files and hub data sets that `--data` names, and determines their formats."""
 
 import bz2
+import glob
 import gzip
 import io
 import json
@@ -15,13 +16,16 @@ from typing import Any, Literal, NamedTuple, TextIO
 
 import msgspec
 import pyarrow
+from huggingface_hub import DatasetCard
 
 from hearthline.model.corpus.options import CorpusOptions, DataReport
-from hearthline.model.library_errors import summarize_error
+from hearthline.model.corpus.records import DETECTED_FIELDS
+from hearthline.model.library_errors import explain_library_errors, summarize_error
 from hearthline.protocol.errors import HearthlineError
 
 Format = Literal["text", "json", "csv", "parquet", "arrow", "hub"]
 
+CSV_DELIMITERS = ",;\t|"
 PUBLIC_CORPUS_NOTE = "is public, so workers can find its held-out text; only replays stop its use"
 
 _RECORD_FORMATS: dict[str, Format] = {
@@ -45,7 +49,9 @@ _METADATA_PATTERN = re.compile(
 )
 _CACHE_FILE_PATTERN = re.compile(r"cache-[0-9a-f]{16}.*\.arrow")  # results of `Dataset.map`
 _POINTER_PATTERN = re.compile(rb"version https://git-lfs\.github\.com/spec/|/annex/objects/")
-_EVALUATION_SPLIT_PATTERN = re.compile(r"(^|[/_.-])(test|validation|valid|val|dev|eval)[/_.\d-]")
+_EVALUATION_SPLIT_PATTERN = re.compile(
+    r"(?<![a-z])(test(ing)?|val(id(ation)?)?|dev|eval(uation)?)(?![a-z])", re.IGNORECASE
+)
 _JSON_START_PATTERN = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
 _HUB_NAME_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*(:[\w.-]*){0,2}")
 _HEAD_LENGTH = 4096
@@ -134,14 +140,21 @@ def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataRepo
     for source in sources:
         if source.format != "hub":
             check_not_pointer(source.path)
-    text_paths = [source.path for source in sources if source.format == "text"]
-    for path in text_paths if options.fields and not options.text_unit else ():
-        if len(text_paths) == len(sources) or get_suffix(path) not in _PROSE_SUFFIXES:
+        is_unconfirmed = source.format == "text" and not options.text_unit
+        if is_unconfirmed and (options.fields or _has_column_names(source.path)):
             raise HearthlineError(
-                f"--field does not apply to {path}, which would be published whole as plain "
-                "text; add the suffix of its format, or confirm with --text-unit"
+                f"--field does not apply to {source.path}, which would be published whole as "
+                "plain text; add the suffix of its format, or confirm with --text-unit"
             )
     return sources
+
+
+def _has_column_names(path: Path) -> bool:
+    """Return whether the text file `path` starts like a table in which a field is detected."""
+    with explain_read_errors(path), open_text(path, errors="replace") as file:
+        header_line = file.read(_HEAD_LENGTH).lstrip().partition("\n")[0]
+    names = [name.strip('" ').casefold() for name in re.split(f"[{CSV_DELIMITERS}]", header_line)]
+    return len(names) > 1 and not set(DETECTED_FIELDS).isdisjoint(names)
 
 
 def _is_hub_name(path: Path) -> bool:
@@ -178,6 +191,7 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
         for parent in parents
         if has_records and parent.is_relative_to(directory) and _has_data_set_metadata(parent)
     }
+    declared_paths = {path for root in data_set_roots for path in _list_evaluation_files(root)}
     sources = []
     for source in found:
         path = source.path
@@ -186,7 +200,7 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
             report.record_omission("file with metadata of a data set", str(path))
         elif has_records and is_unknown and not options.text_unit:
             report.record_omission("file without records; --text-unit includes it", str(path))
-        elif any(
+        elif path in declared_paths or any(
             _EVALUATION_SPLIT_PATTERN.search(path.relative_to(root).as_posix())
             for root in data_set_roots.intersection(path.parents)
         ):
@@ -200,10 +214,30 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
 
 def _has_data_set_metadata(directory: Path) -> bool:
     """Return whether `directory` was written by `datasets` or has a hub data set's YAML card."""
-    card_path = directory / "README.md"
-    has_card = card_path.is_file() and card_path.read_bytes().startswith(b"---")
     names = ("dataset_dict.json", "dataset_info.json")
-    return has_card or any((directory / name).is_file() for name in names)
+    return bool(_read_card(directory)) or any((directory / name).is_file() for name in names)
+
+
+def _read_card(directory: Path) -> str:
+    """Return the README.md in `directory` if it starts with YAML metadata, and otherwise ""."""
+    if not (path := directory / "README.md").is_file():
+        return ""
+    with explain_read_errors(path), open_text(path, errors="replace") as file:
+        return text if (text := file.read().lstrip()).startswith("---") else ""
+
+
+def _list_evaluation_files(directory: Path) -> Iterator[Path]:
+    """Yield the files that the card in `directory` assigns to a test or validation split."""
+    if not (text := _read_card(directory)):
+        return
+    with explain_library_errors(f"cannot read the splits in {directory / 'README.md'}"):
+        for config in DatasetCard(text).data.get("configs") or ():
+            from datasets.data_files import sanitize_patterns  # takes 2 s
+
+            for split, patterns in sanitize_patterns(config.get("data_files") or []).items():
+                for pattern in patterns if _EVALUATION_SPLIT_PATTERN.search(split) else ():
+                    names = glob.glob(pattern, root_dir=directory, recursive=True)
+                    yield from (directory / name for name in names)
 
 
 def _list_saved_files(directory: Path) -> set[Path] | None:
