@@ -93,6 +93,16 @@ async def test_corrupt_rows_and_proofs_are_never_returned(storage, assets):
         assert np.array_equal(await assets.fetch_rows([segment], [index]), tokens[[index]])
 
 
+async def test_cached_file_that_changes_after_its_check_is_not_used(storage, assets):
+    tokens = generate_rows(100)
+    segment = storage.store_segment(tokens)
+    path = await assets.fetch_file(segment.training)
+    path.write_bytes(encode_tokens(tokens ^ 1))
+    for index in (3, 4):
+        assert np.array_equal(await assets.fetch_rows([segment], [index]), tokens[[index]])
+    assert path.read_bytes() == encode_tokens(tokens)
+
+
 async def test_base_directory_needs_no_symbolic_links(storage, tmp_path, monkeypatch):
     def refuse_link(path, target):
         raise PermissionError

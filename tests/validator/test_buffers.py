@@ -3,13 +3,18 @@
 import asyncio
 import gc
 import multiprocessing
+import os
 import weakref
 from concurrent.futures import ProcessPoolExecutor
+from unittest.mock import AsyncMock
 
 import psutil
+import pytest
 
 from hearthline.model.memory import keep_freed_memory
+from hearthline.protocol.genesis import BlobRef
 from hearthline.validator.buffers import BufferStore
+from hearthline.validator.downloads import Downloads
 
 
 async def test_reservation_frees_an_earlier_one_that_a_reference_cycle_holds(tmp_path):
@@ -24,6 +29,24 @@ async def test_reservation_frees_an_earlier_one_that_a_reference_cycle_holds(tmp
     await store.reserve_memory(1024)
     store.close()
     assert reservation() is None
+
+
+@pytest.mark.parametrize("fault", ["changed byte", "full disk"])
+async def test_update_is_downloaded_again_after_a_disk_fault(tmp_path, monkeypatch, fault):
+    monkeypatch.setattr("hearthline.validator.buffers.MEMORY_LIMIT", 0)
+    store, storage = BufferStore(tmp_path), AsyncMock()
+    storage.fetch_blob.return_value = b"values"
+    downloads, blob = Downloads(storage, store), BlobRef("0" * 64, 6)
+    if fault == "full disk":
+        with open("/dev/full", "r+b") as device:
+            os.dup2(device.fileno(), store._file.fileno())
+    else:
+        assert await downloads.fetch_update(blob) == await downloads.fetch_update(blob)
+        assert storage.fetch_blob.call_count == 1
+        os.pwrite(store._file.fileno(), b"V", 0)
+    assert await downloads.fetch_update(blob) == await downloads.fetch_update(blob) == b"values"
+    assert storage.fetch_blob.call_count == 2
+    store.close()
 
 
 def measure_retained_size(directory, size):

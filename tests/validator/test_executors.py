@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import os
+import shutil
 import signal
 
 import numpy as np
@@ -54,6 +55,21 @@ async def test_child_counts_cancelled_jobs_and_is_replaced_once_per_job(executor
     assert await executor.call_with_scorer(create_scorer, np.dot, 3 * ones) == 300
     with pytest.raises(HearthlineError, match="its replacement died"):
         await executor.call_with_network(kill_own_process)
+
+
+async def test_replacement_of_a_child_fetches_the_deleted_base_model(tmp_path):
+    tiny, directory = await asyncio.to_thread(get_tiny_round), tmp_path / "base"
+
+    async def fetch_base_files():
+        shutil.copytree(tiny.base_directory, directory)
+
+    await fetch_base_files()
+    create_network = functools.partial(Network, tiny.spec, directory)
+    child = ChildExecutor(tiny.network, create_network, fetch_base_files)
+    os.kill(process_id := await child.call_with_network(get_process_id), signal.SIGKILL)
+    shutil.rmtree(directory)
+    assert await child.call_with_network(get_process_id) != process_id
+    child.close()
 
 
 async def test_waiting_jobs_run_by_priority_and_a_cancelled_one_frees_its_executor():

@@ -29,7 +29,7 @@ from hearthline.protocol.arithmetic.tensors import (
     decode_tokens,
     decode_velocity,
 )
-from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.crypto import Digest, compute_digest, hash_tagged
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec, RowTree
 from hearthline.protocol.tokens import Tokens
@@ -106,7 +106,8 @@ class AssetCache:
     async def fetch_file(self, blob: BlobRef) -> Path:
         """Return the cached file of `blob`; download it first if it is missing or corrupt."""
         path = self._directory / blob.digest
-        if blob.digest not in self._verified_digests or not path.exists():
+        has_size = path.exists() and path.stat().st_size == blob.size
+        if blob.digest not in self._verified_digests or not has_size:
             if not await asyncio.to_thread(_is_file_valid, path, blob):
                 await self._download_file(blob, path)
             self._verified_digests.add(blob.digest)
@@ -120,12 +121,11 @@ class AssetCache:
                 await self._storage.download_blob(blob, download_directory / blob.digest)
                 await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)
 
-    async def fetch_base_directory(self, *, with_weights: bool = True) -> Path:
+    async def fetch_base_directory(self) -> Path:
         """Return a Hugging Face directory with the base model and its tokenizer."""
         spec = self._genesis.model
         link_base_directory(spec, self._directory)  # refuses disallowed files before any download
-        names = (name for name in spec.base_files if with_weights or ".safetensors" not in name)
-        await asyncio.gather(*(self.fetch_file(spec.base_files[name]) for name in names))
+        await asyncio.gather(*map(self.fetch_file, spec.base_files.values()))
         return link_base_directory(spec, self._directory)
 
     async def fetch_training_set(self, segments: Sequence[DataSegment]) -> TrainingSet:
@@ -162,7 +162,10 @@ class AssetCache:
         digest, length = segment.training.digest, self._genesis.model.sequence_length
         if segment.row_tree is None or (self._directory / digest).exists():
             await self.fetch_file(segment.training)
-            return map_training_tokens(self._directory, segment, length)[indexes]
+            tokens = map_training_tokens(self._directory, segment, length)[indexes]
+            if await self._check_cached_rows(segment, indexes, tokens):
+                return tokens
+        assert segment.row_tree is not None
         rows = {
             index: row
             for index in set(indexes)
@@ -177,6 +180,29 @@ class AssetCache:
         while len(self._recent_rows) * length > _MAX_CACHED_TOKEN_COUNT:
             self._recent_rows.popitem(last=False)
         return np.stack([rows[index] for index in indexes])
+
+    async def _check_cached_rows(
+        self, segment: DataSegment, indexes: list[int], tokens: Tokens
+    ) -> bool:
+        """Return whether the rows `tokens` are intact. If not, their files are hashed again."""
+        if (tree := segment.row_tree) is None:  # of a version 1 pool, which opens no round
+            return True
+        distinct, positions = np.unique(indexes, return_index=True)
+        node_indexes = list_proof_nodes(segment.training_sequence_count, distinct.tolist())
+        proof = bytearray()
+        with (await self.fetch_file(tree.nodes)).open("rb") as file:
+            for index in node_indexes:
+                file.seek(index * NODE_SIZE)
+                proof += file.read(NODE_SIZE)
+        if compute_root(segment, distinct.tolist(), tokens[positions], proof) == tree.root:
+            return True
+        self._verified_digests -= {segment.training.digest, tree.nodes.digest}
+        return False
+
+    async def _read_file(self, blob: BlobRef) -> bytes:
+        while compute_digest(data := (await self.fetch_file(blob)).read_bytes()) != blob.digest:
+            self._verified_digests.discard(blob.digest)
+        return data
 
     async def _download_rows(
         self, segment: DataSegment, tree: RowTree, indexes: list[int]
@@ -197,8 +223,8 @@ class AssetCache:
     async def fetch_evaluation_tokens(self) -> NDArray[np.int32]:
         """Return the pool's fixed evaluation batch."""
         spec = self._genesis.model
-        path = await self.fetch_file(self._genesis.evaluation_set)
-        return decode_tokens(spec.batch_sequence_count, spec.sequence_length, path.read_bytes())
+        data = await self._read_file(self._genesis.evaluation_set)
+        return decode_tokens(spec.batch_sequence_count, spec.sequence_length, data)
 
     async def fetch_velocity(self, blob: BlobRef | None) -> NDArray[np.int32] | None:
         """Return the velocity in `blob`, if there is one. It is not cached."""
@@ -214,5 +240,5 @@ class AssetCache:
         """
         spec = self._genesis.model
         if blob.digest == self._genesis.initial_model.digest:
-            return decode_model(spec, (await self.fetch_file(blob)).read_bytes())
+            return decode_model(spec, await self._read_file(blob))
         return decode_model(spec, await self._storage.fetch_blob(blob, is_relayed=True))

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import mmap
 import os
 import shutil
 import sys
@@ -108,6 +109,16 @@ def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
     with create_temporary_file(path.parent) as temporary_path:
         temporary_path.write_bytes(data)
         replace_durably(temporary_path, path, mode)
+
+
+def append_whole_line(path: Path, line: bytes) -> None:
+    """Append `line` to `path`, in place of the fragment that a failed call may have left."""
+    with path.open("a+b") as file:
+        if size := file.tell():
+            with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as content:
+                size = content.rfind(b"\n") + 1
+            file.truncate(size)
+        file.write(line + b"\n")
 
 
 def compute_file_digest(path: Path) -> Digest:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import mmap
+import os
 import sys
 import tempfile
 import threading
@@ -13,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.crypto import Digest, compute_digest
 
 MEMORY_LIMIT = 3 * 2**29  # bytes of updates and row gradients
 
@@ -24,7 +26,7 @@ class BufferStore:
         self._in_memory: dict[Hashable, Buffer] = {}
         self._memory_size = 0
         self._reserved = memoryview(b"")
-        self._file_spans: dict[Hashable, slice] = {}
+        self._file_spans: dict[Hashable, tuple[int, int, Digest]] = {}  # offset, size, digest
         self._file_lock = threading.Lock()
         self._file = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
 
@@ -46,16 +48,15 @@ class BufferStore:
         self._memory_size += size
         self._reserved = await asyncio.to_thread(_map_memory, size)
 
-    def get_buffer(self, key: Hashable) -> Buffer | None:
-        """Return the buffer of `key`, if there is one."""
+    async def get_buffer(self, key: Hashable) -> Buffer | None:
+        """Return the buffer of `key`, if it is intact. One in the file is copied to memory."""
         if key not in self._file_spans:
             return self._in_memory.get(key)
-        mapping = mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ)
-        return memoryview(mapping)[self._file_spans[key]]
+        return await asyncio.to_thread(self._read_from_file, *self._file_spans[key])
 
     async def add_buffer(self, key: Hashable, data: Buffer) -> Buffer:
         """Keep `data` under `key`, and return the kept copy."""
-        while (kept := self.get_buffer(key)) is None:
+        while (kept := self._in_memory.get(key)) is None:
             if len(data) <= len(self._reserved):
                 self._in_memory[key] = buffer = self._reserved[: len(data)]
                 buffer[:], self._reserved = data, self._reserved[len(data) + -len(data) % 64 :]
@@ -64,14 +65,23 @@ class BufferStore:
                 self._in_memory[key] = data
             else:
                 await asyncio.to_thread(self._append_to_file, key, data)
+                return data
         return kept
+
+    def _read_from_file(self, offset: int, size: int, digest: Digest) -> bytes | None:
+        with contextlib.suppress(OSError):
+            with self._file_lock:
+                self._file.seek(offset)
+                data = self._file.read(size)
+            return data if compute_digest(data) == digest else None
+        return None
 
     def _append_to_file(self, key: Hashable, data: Buffer) -> None:
         with self._file_lock:
-            offset, remaining = self._file.tell(), memoryview(data)
+            offset, remaining = self._file.seek(0, os.SEEK_END), memoryview(data)
             while remaining:
                 remaining = remaining[self._file.write(remaining) :]
-            self._file_spans[key] = slice(offset, offset + len(data))
+            self._file_spans[key] = offset, len(data), compute_digest(data)
 
 
 def _map_memory(size: int) -> memoryview:

@@ -44,11 +44,13 @@ class Downloads:
 
         With `compute_preview`, `blob` is a preview, which storage nodes may lose.
         """
-        if (kept := self._buffers.get_buffer(blob.digest)) is not None:
+        if (kept := await self._buffers.get_buffer(blob.digest)) is not None:
             return kept
         async with contextlib.nullcontext() if is_high_priority else self._semaphore:
             if compute_preview is None:
                 data = await self.fetch_blob(blob)
             else:
                 data = await self._storage.fetch_preview(blob) or await compute_preview()
-            return await self._buffers.add_buffer(blob.digest, data)
+            with contextlib.suppress(OSError):  # on a full disk, each use downloads it again
+                return await self._buffers.add_buffer(blob.digest, data)
+            return data

@@ -12,7 +12,7 @@ import pickle
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, TypeVar, TypeVarTuple
@@ -114,7 +114,13 @@ class ModelExecutor:
 class ChildExecutor(ModelExecutor):
     """Runs the jobs in a child process, which is replaced if it dies."""
 
-    def __init__(self, network: Network, create_network: Callable[[], Network]) -> None:
+    def __init__(
+        self,
+        network: Network,
+        create_network: Callable[[], Network],
+        fetch_base_files: Callable[[], Awaitable[object]] | None = None,
+    ) -> None:
+        self._fetch_base_files = fetch_base_files
         self._context = multiprocessing.get_context("spawn")
         self._create_network = create_network
         self._shared = self._context.RawArray(
@@ -131,6 +137,8 @@ class ChildExecutor(ModelExecutor):
             return await super()._run_job(create_scorer, *call)
         except BrokenProcessPool:
             _logger.warning("a scoring process has died, perhaps for lack of memory; replacing it")
+            if self._fetch_base_files is not None:  # the cache may have been cleaned
+                await self._fetch_base_files()
             self._executor, self._scorer_factory = self._create_executor(), None
         try:
             return await super()._run_job(create_scorer, *call)

@@ -72,7 +72,9 @@ async def run_validator(
         create_network = functools.partial(
             network_class, pool.genesis.model, base_directory, device=device
         )
-        threads = ModelThreads(create_network(), thread_count, create_network)
+        threads = ModelThreads(
+            create_network(), thread_count, create_network, assets.fetch_base_directory
+        )
         stack.callback(threads.close)
         context = ValidatorContext(
             pool, signing_key, key, directory, coordinator, storage, assets, threads

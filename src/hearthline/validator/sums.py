@@ -20,6 +20,7 @@ SumValues = NDArray[np.signedinteger[Any]]
 
 # Enough to fill an idle link. Previews, which the leaves wait for, use many more connections.
 MAX_UPDATE_DOWNLOADS = 3
+_TERMS_PER_BATCH = 8  # bounds the memory of the updates that are read from the disk
 
 
 def list_sum_nodes(
@@ -43,10 +44,10 @@ class SumComputer:
         self._downloads = downloads
         self._group = group
         self._update_slots = asyncio.Semaphore(MAX_UPDATE_DOWNLOADS) if has_previews else None
-        self._fetches: dict[int, dict[Digest, tuple[BlobRef, asyncio.Task[SumValues]]]]
+        self._fetches: dict[int, dict[Digest, tuple[BlobRef, asyncio.Task[SumValues | None]]]]
         self._fetches = defaultdict(dict)  # by task ID
 
-    def prefetch_input(self, task_id: int, item: SumInput) -> asyncio.Task[SumValues]:
+    def prefetch_input(self, task_id: int, item: SumInput) -> asyncio.Task[SumValues | None]:
         """Return the download of `item`. An unfinished one restarts if `item` has other holders."""
         fetches = self._fetches[task_id]
         if item.blob.digest in fetches:
@@ -70,19 +71,31 @@ class SumComputer:
             fetches[task.task_id].pop(digest)[1].cancel()
         values = {digest: self.prefetch_input(task.task_id, item) for digest, item in items.items()}
         total, pending = WeightedSum(task.value_count), set(values.values())
-        terms = [(values[item.blob.digest], item.weight) for item in task.inputs]
         while pending:
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            arrived = [(fetch.result(), weight) for fetch, weight in terms if fetch in done]
-            await asyncio.to_thread(total.add_terms, arrived)
+            arrived = [item for item in task.inputs if values[item.blob.digest] in done]
+            for start in range(0, len(arrived), _TERMS_PER_BATCH):
+                terms = [
+                    (await self._read_input(item, values[item.blob.digest].result()), item.weight)
+                    for item in arrived[start : start + _TERMS_PER_BATCH]
+                ]
+                await asyncio.to_thread(total.add_terms, terms)
         return total.compute_values()
 
-    async def _fetch_input(self, item: SumInput) -> SumValues:
+    async def _read_input(self, item: SumInput, fetched: SumValues | None) -> SumValues:
+        if fetched is not None:
+            return fetched
+        assert item.sequence_count is not None
+        data = await self._downloads.fetch_update(item.blob)
+        return decode_update(self._spec, item.sequence_count, data)[0]
+
+    async def _fetch_input(self, item: SumInput) -> SumValues | None:
+        """Return the values of a sum. An update stays in the buffers, whose memory is bounded."""
         downloads = self._downloads
         if item.sequence_count is not None:
             async with self._update_slots or contextlib.nullcontext():
-                data = await downloads.fetch_update(item.blob)
-            return decode_update(self._spec, item.sequence_count, data)[0]
+                await downloads.fetch_update(item.blob)
+            return None
         if item.part is None:
             return decode_sum(item.value_count, await downloads.fetch_blob(item.blob))
         data = await downloads.fetch_part(item.blob, item.part)

@@ -8,7 +8,7 @@ import heapq
 import itertools
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
@@ -45,11 +45,15 @@ class ModelThreads:
         network: Network,
         thread_count: int,
         create_network: Callable[[], Network] | None = None,
+        fetch_base_files: Callable[[], Awaitable[object]] | None = None,
     ) -> None:
         """With the picklable `create_network`, a small model gets one process per thread."""
         self.executors: list[ModelExecutor]
         if create_network and thread_count > 1 and network.is_small:
-            self.executors = [ChildExecutor(network, create_network) for _ in range(thread_count)]
+            self.executors = [
+                ChildExecutor(network, create_network, fetch_base_files)
+                for _ in range(thread_count)
+            ]
             thread_count = 1
         else:
             self.executors = [ModelExecutor(network, thread_count)]

@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 from prometheus_client import CollectorRegistry, Gauge
 
+from hearthline.pool.files import append_whole_line
 from hearthline.validator.context import ValidatorContext
 
 _logger = logging.getLogger(__name__)
@@ -17,8 +18,7 @@ _logger = logging.getLogger(__name__)
 def append_line(path: Path, value: msgspec.Struct) -> None:
     """Append `value` as a JSON line, if possible: a validator keeps working on a full disk."""
     try:
-        with path.open("ab") as file:
-            file.write(msgspec.json.encode(value) + b"\n")
+        append_whole_line(path, msgspec.json.encode(value))
     except OSError as error:
         _logger.warning("cannot append to %s: %s", path, error)
 
