@@ -240,7 +240,7 @@ def test_unanswerable_audits_do_not_block_others_and_end_once_they_are_answered(
     assert study.sum_vested(keys) == reward
 
 
-def test_version_2_pay_continues_under_version_3():
+def test_version_2_pay_continues_after_an_upgrade():
     log, study = read_log(2, "collusion"), create_study(20)
     machine = StateMachine(log.genesis_json, log.secret)
     study.records += filter(None, (machine.apply_batch(batch).record for batch in log.batches))
@@ -258,7 +258,7 @@ def test_version_2_pay_continues_under_version_3():
     assert any(item.progress and item.progress.auditors for item in accounts)
     study.pool.genesis_json = log.genesis_json
     study.pool.machine = StateMachine(log.genesis_json, log.secret, state)
-    study.pool.propose_entry(entries.SetProtocolVersion(3))
+    study.pool.propose_entry(entries.SetProtocolVersion(4))
     study.pool.propose_entry(entries.SetPaused(False))
     workers = world.build_keys("worker", 60)
     honest_keys = {*workers} - {*workers[::5], *workers[1::20]}

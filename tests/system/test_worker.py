@@ -7,6 +7,7 @@ import math
 import os
 import shutil
 import sys
+import threading
 import time
 from pathlib import Path
 from unittest.mock import AsyncMock, patch
@@ -145,6 +146,70 @@ async def test_killed_workers_resume_from_their_directories(live_pool):
     outcome = await wait_for_outcome(live_pool, "back-too-late")
     assert (outcome.round_number, outcome.zero_reason) == (number, "not_revealed")
     assert "Mbit/s" in outcome.explanation
+
+
+async def test_retry_waits_for_the_thread_of_a_cancelled_training(live_pool):
+    has_started, may_continue = threading.Event(), threading.Event()
+
+    def block_first_pass(*_):
+        if not has_started.is_set():
+            has_started.set()
+            may_continue.wait()
+
+    async with join_as(live_pool, "cancelling") as worker:
+        await live_pool.open_round()
+        training_round = await worker.wait_for_round()
+        expected, _ = await train_few_sequences(worker, training_round)
+        worker._builder._network.model.register_forward_pre_hook(block_first_pass)
+        cancelled = asyncio.create_task(train_few_sequences(worker, training_round))
+        await asyncio.to_thread(has_started.wait)
+        cancelled.cancel()
+        retry = asyncio.create_task(train_few_sequences(worker, training_round))
+        finished, _ = await asyncio.wait([retry], timeout=3)
+        may_continue.set()
+        assert not finished and np.array_equal((await retry)[0], expected)
+
+
+async def test_default_dtype_does_not_change_an_update(live_pool, request):
+    request.addfinalizer(lambda: torch.set_default_dtype(torch.float32))
+    async with join_as(live_pool, "bfloat16") as worker:
+        await live_pool.open_round()
+        training_round = await worker.wait_for_round()
+        expected, _ = await train_few_sequences(worker, training_round)
+        torch.set_default_dtype(torch.bfloat16)
+        assert np.array_equal((await train_few_sequences(worker, training_round))[0], expected)
+        untimed_round = dataclasses.replace(training_round, stop_time_s=math.inf)
+        with pytest.raises(HearthlineError, match="changed during training"):
+            await worker.train_update(untimed_round, lambda _: torch.set_default_dtype(torch.half))
+
+
+async def test_saved_update_is_revealed_before_the_base_model_is_loaded(live_pool, caplog):
+    fetch_base_directory = AssetCache.fetch_base_directory
+
+    async def fetch_after_round(assets):
+        await wait_for_idle_pool(live_pool)
+        return await fetch_base_directory(assets)
+
+    async with change_parameters(live_pool, "open", commit_window_ms=15_000):
+        async with join_as(live_pool, "resuming") as worker:
+            number = (await live_pool.open_round()).round_number
+            training_round = await worker.wait_for_round()
+            update = await train_few_sequences(worker, training_round)
+            with patch.object(worker, "_deliver_submission"):
+                await worker.submit_update(training_round, *update)
+        with patch.object(AssetCache, "fetch_base_directory", fetch_after_round):
+            async with join_as(live_pool, "resuming"):
+                caplog.set_level("INFO")
+        async with join_as(live_pool, "resuming") as worker:
+            assert_paid(await worker.resume_submission())
+    assert caplog.text.count(f"round {number}: vested") == 1
+
+
+@pytest.mark.parametrize("command", [("payout-address", "address"), ("leave",)])
+def test_account_commands_refuse_a_pool_to_which_the_key_is_not_bound(live_pool, command):
+    pin_pool_id(directory := live_pool.create_key_directory("bound-elsewhere"), "0" * 64)
+    arguments = command[0], live_pool.urls[0], *command[1:], "--directory", directory
+    assert "belongs to pool" in run_command(*arguments, exit_code=1).stderr
 
 
 async def test_worker_with_a_wrong_clock_is_paid_and_serves_metrics(live_pool):

@@ -12,6 +12,7 @@ from hearthline.cli.options import (
     KeyOption,
     TimeoutOption,
     UrlArgument,
+    find_key_directory,
     load_signing_key,
     resolve_public_key,
 )
@@ -182,9 +183,12 @@ def set_payout_address(
     """
     from hearthline.client.accounts import change_payout_address
 
-    signing_key = load_signing_key(directory, "worker", "validator")
+    directory = find_key_directory(directory, "worker", "validator")
+    signing_key = load_signing_key(directory)
     account = query_pool(
-        url, timeout_s, lambda client: change_payout_address(client, signing_key, address.strip())
+        url,
+        timeout_s,
+        lambda client: change_payout_address(client, signing_key, address.strip(), directory),
     )
     (print_json if as_json else _print_account)(account)
 
@@ -202,10 +206,13 @@ def leave_pool(
     """
     from hearthline.client.accounts import retire_validator
 
-    signing_key = load_signing_key(directory, "validator")
+    directory = find_key_directory(directory, "validator")
+    signing_key = load_signing_key(directory)
     if wait:
         typer.echo("Keep the validator running until the open round is final.", err=True)
-    account = query_pool(url, timeout_s, lambda client: retire_validator(client, signing_key, wait))
+    account = query_pool(
+        url, timeout_s, lambda client: retire_validator(client, signing_key, wait, directory)
+    )
     (print_json if as_json else _print_account)(account)
     if wait:
         typer.echo("The validator has no more tasks and can be stopped.", err=True)

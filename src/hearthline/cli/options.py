@@ -77,6 +77,11 @@ def load_signing_key(directory: Path | None, *roles: str) -> "SigningKey":
     """Return the key in `directory`, or else the only key in the default directories of `roles`."""
     from hearthline.pool.keys import load_key
 
+    return load_key(find_key_directory(directory, *roles) / "key")
+
+
+def find_key_directory(directory: Path | None, *roles: str) -> Path:
+    """Return the directory of the key that `load_signing_key` returns."""
     directories = [directory] if directory else list(map(get_default_directory, roles))
     paths = [directory / "key" for directory in directories if (directory / "key").exists()]
     if not paths:
@@ -87,7 +92,7 @@ def load_signing_key(directory: Path | None, *roles: str) -> "SigningKey":
     if len(paths) > 1:
         names = " and ".join(str(path.parent) for path in paths)
         raise HearthlineError(f"{names} both have a key; select one with --directory")
-    return load_key(paths[0])
+    return paths[0].parent
 
 
 def resolve_public_key(key: str | None, directory: Path | None, role: str) -> str:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
@@ -10,11 +11,12 @@ from nacl.signing import SigningKey
 
 from hearthline.client.authentication import fetch_authentic_pool
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.pool.keys import check_pool_id
 from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.messages import LeaveRequest, PayoutAddress
-from hearthline.protocol.records import Phase
+from hearthline.protocol.records import Phase, PoolInfo
 
 ResultT = TypeVar("ResultT")
 
@@ -70,11 +72,19 @@ def warn_about_missing_address(account: Account) -> None:
         _logger.warning("this key has no payout address; set one with `hearthline payout-address`")
 
 
+async def _fetch_pool_of_key(client: CoordinatorClient, directory: Path | None) -> PoolInfo:
+    """Return the pool of `client`, unless the key in `directory` belongs to another."""
+    pool = await fetch_authentic_pool(client)
+    if directory is not None:
+        check_pool_id(directory, pool.pool_id)
+    return pool
+
+
 async def change_payout_address(
-    client: CoordinatorClient, signing_key: SigningKey, address: str
+    client: CoordinatorClient, signing_key: SigningKey, address: str, directory: Path | None = None
 ) -> Account:
     """Set the payout address of `signing_key` and return its account."""
-    pool, key = await fetch_authentic_pool(client), get_public_key(signing_key)
+    pool, key = await _fetch_pool_of_key(client, directory), get_public_key(signing_key)
     last_number = (await client.get_account(key)).address_sequence_number or 0
     fields = {"address": address, "sequence_number": last_number + 1}
     try:
@@ -86,10 +96,13 @@ async def change_payout_address(
 
 
 async def retire_validator(
-    client: CoordinatorClient, signing_key: SigningKey, wait: bool = True
+    client: CoordinatorClient,
+    signing_key: SigningKey,
+    wait: bool = True,
+    directory: Path | None = None,
 ) -> Account:
     """Retire the validator and return its account; with `wait`, after its last round is over."""
-    pool, key = await fetch_authentic_pool(client), get_public_key(signing_key)
+    pool, key = await _fetch_pool_of_key(client, directory), get_public_key(signing_key)
     request = LeaveRequest((await client.get_status()).round_number)
     await client.submit_leave(sign_message(signing_key, pool.pool_id, request))
     status = await client.get_status()

@@ -25,8 +25,8 @@ class CovarianceSketch:
     """The product of a covariance with the matrix that adds up every `_MAX_RANK`-th coordinate."""
 
     def __init__(self, size: int, device: torch.device) -> None:
-        self._product = torch.zeros(min(size, _MAX_RANK), size, device=device)
-        self._trace = torch.zeros((), device=device)
+        self._product = torch.zeros(min(size, _MAX_RANK), size, dtype=torch.float32, device=device)
+        self._trace = torch.zeros((), dtype=torch.float32, device=device)
 
     def add_rows(self, values: Tensor) -> None:
         """Add the outer products of the vectors along the last axis of `values`."""

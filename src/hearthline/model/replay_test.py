@@ -70,6 +70,7 @@ def check_replay_test(
                 f"{TOLERANCE_SHARE * tolerance:g}, so it would fail audits. It has "
                 f"{_describe_environment(network)}; the pool was calibrated with "
                 f"{test.environment}. Use the same, leave ATEN_CPU_CAPABILITY, ONEDNN_MAX_CPU_ISA "
-                "and MKL_CBWR unset, and import hearthline.model before the first torch operation"
+                "and MKL_CBWR unset, keep torch's global settings at their defaults, and import "
+                "hearthline.model before the first torch operation"
             )
     return answer == test.sketch

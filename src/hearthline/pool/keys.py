@@ -53,7 +53,13 @@ def pin_pool_id(directory: Path, pool_id: Digest) -> None:
     path = directory / "pool-id"
     if not path.exists():
         write_atomically(path, f"{pool_id}\n".encode())
-    elif (pinned_id := path.read_text(encoding="utf-8-sig").strip()) != pool_id:
+    check_pool_id(directory, pool_id)
+
+
+def check_pool_id(directory: Path, pool_id: Digest) -> None:
+    """Raise if the key in `directory` is bound to another pool than `pool_id`."""
+    path = directory / "pool-id"
+    if path.exists() and (pinned_id := path.read_text(encoding="utf-8-sig").strip()) != pool_id:
         raise HearthlineError(
             f"the key in {directory} belongs to pool {pinned_id}, but the URL serves pool "
             f"{pool_id}; give each pool its own --directory, or delete {path} to move the key"

@@ -7,7 +7,7 @@ import secrets
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -17,6 +17,7 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.failover import cancel_task
 from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.retries import compute_backoff_s
@@ -30,7 +31,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import ModelSpec, count_training_sequences
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Phase, RoundOpening
+from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ZeroReason
 from hearthline.protocol.shards import Shard, compute_shard_indexes
 from hearthline.protocol.tokens import Tokens
@@ -50,6 +51,8 @@ if TYPE_CHECKING:
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
+
+_Delivery = asyncio.Task[tuple[RoundOutcome, WorkerStatement | None]]
 
 _logger = logging.getLogger(__name__)
 
@@ -73,7 +76,8 @@ class Worker:
         earnings: EarningsTracker,
         spec: WorkerSpec,
         base_directory: Path,
-        device: str,
+        network: Network,
+        resumed_delivery: _Delivery | None,
     ) -> None:
         self.key = get_public_key(directory.signing_key)
         self.pool_id = connection.pool.pool_id
@@ -87,7 +91,8 @@ class Worker:
         self._models = models
         self._uplink = uplink
         self._earnings = earnings
-        self._builder = UpdateBuilder(Network(spec, base_directory, device=device))
+        self._builder = UpdateBuilder(network)
+        self._resumed_delivery = resumed_delivery
         self._last_round_number = 0
         self._last_step = 0  # of the round of the last submission
         self._budget = TimeBudget()
@@ -238,7 +243,8 @@ class Worker:
 
     async def _deliver_submission(self, pending: PendingSubmission) -> RoundOutcome:
         sender = SubmissionSender(self._connection, self._models, pending)
-        outcome, statement = await sender.run_until_final()
+        delivery, self._resumed_delivery = self._resumed_delivery, None
+        outcome, statement = await (delivery or sender.run_until_final())
         self._last_step = outcome.header.step if outcome.header else 0
         self._directory.record_outcome(outcome)
         if statement is not None:
@@ -318,7 +324,7 @@ async def join_pool(
     """
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
-        async with connect_pool(urls, pool_id) as connection:
+        async with connect_pool(urls, pool_id) as connection, AsyncExitStack() as stack:
             pool, coordinator, home = connection.pool, connection.coordinator, connection.home
             pin_pool_id(state.path, pool.pool_id)
             _logger.info("joined pool %s", pool.pool_id)
@@ -333,15 +339,31 @@ async def join_pool(
             parameters = await coordinator.get_parameters()
             learning_rate = parameters.training.learning_rate
             spec = WorkerSpec(**asdict(pool.genesis.model), learning_rate=learning_rate)
-            uplink = UplinkMonitor(home, spec)
-            await uplink.can_upload_update(parameters)
+            uplink, models, delivery = UplinkMonitor(home, spec), ModelFollower(home, spec), None
+            if pending := state.load_pending(pool.pool_id):  # its reveal needs no model
+                earnings.log_transfers(pending.round_number)
+                sender = SubmissionSender(connection, models, pending)
+                stack.callback(
+                    cancel_task, delivery := asyncio.create_task(sender.run_until_final())
+                )
+            else:
+                await uplink.can_upload_update(parameters)
             size_mb = sum(blob.size for blob in spec.base_files.values()) / 1e6
             _logger.info("fetching and verifying the base model %s (%.1f MB)", spec.name, size_mb)
             assets = AssetCache(home.storage, pool.genesis, cache_directory, home)
             base_directory = await assets.fetch_base_directory()
-            models = ModelFollower(home, spec)
+            network = await asyncio.to_thread(Network, spec, base_directory, device=device)
             worker = Worker(
-                connection, state, assets, models, uplink, earnings, spec, base_directory, device
+                connection,
+                state,
+                assets,
+                models,
+                uplink,
+                earnings,
+                spec,
+                base_directory,
+                network,
+                delivery,
             )
             await worker.check_machine(parameters)
             yield worker

@@ -104,6 +104,10 @@ class EarningsTracker:
     async def _fetch_account(self) -> None:
         last_round = self.account.last_round
         self.account = await self._coordinator.get_account(self.account.key)
+        self.log_transfers(last_round + 1)
+
+    def log_transfers(self, first_round: int) -> None:
+        """Log the transfers that `account` has from `first_round` on."""
         for entry in reversed(self.account.entries):
-            if entry.round_number > last_round:
+            if entry.round_number >= first_round:
                 _log_transfers(entry.round_number, entry.transfers)

@@ -8,7 +8,7 @@ from typing import Literal
 
 import msgspec
 
-from hearthline.pool.files import write_atomically
+from hearthline.pool.files import append_whole_line, sync_path, write_atomically
 from hearthline.pool.keys import load_or_create_key
 from hearthline.protocol.crypto import Digest, Signature, Signed
 from hearthline.protocol.ledger.transfers import Transfer
@@ -87,11 +87,13 @@ class WorkerDirectory:
             contextlib.suppress(OSError, IndexError, msgspec.DecodeError),
             self._outcomes_path.open("rb") as file,
         ):
-            return msgspec.json.decode(deque(file, 1)[0], type=_OutcomeRound).round_number
+            lines = (line for line in file if line.endswith(b"\n"))
+            return msgspec.json.decode(deque(lines, 1)[0], type=_OutcomeRound).round_number
         return None
 
     def record_outcome(self, outcome: RoundOutcome) -> None:
         """Append `outcome` to outcomes.jsonl and delete the pending submission."""
-        with self._outcomes_path.open("ab") as file:
-            file.write(msgspec.json.encode(outcome) + b"\n")
+        if self.read_last_round_number() != outcome.round_number:  # an earlier call may have failed
+            append_whole_line(self._outcomes_path, msgspec.json.encode(outcome))
+        sync_path(self._outcomes_path)
         self._pending_path.unlink(missing_ok=True)
