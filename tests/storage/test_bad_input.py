@@ -3,6 +3,7 @@ import contextlib
 import random
 
 import msgspec
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -99,6 +100,15 @@ async def test_flood_of_invalid_uploads_is_refused_in_bounded_memory(tmp_path):
         # A request is `unavailable` if the next one of its key restarts the upload.
         assert codes - {"unavailable"} == {"no_commitment", "bad_signature", "too_large"}
         assert get_peak_memory(cluster) - initial_memory < 150 * 2**20  # of 960 MiB sent
+
+
+async def test_memory_of_a_whole_round_is_less_than_one_update(tmp_path):
+    async with run_cluster(tmp_path, storage_count=2, value_count=20_000_000) as cluster:
+        initial_memory = psutil.Process(cluster.processes.get_pid(NODE)).memory_info().rss
+        (submission,) = await cluster.reveal_before_seal(1)
+        cluster.client = cluster.create_client(NODE)
+        assert (await cluster.finish_round()).step > 0
+        assert get_peak_memory(cluster) - initial_memory < 0.7 * len(submission.data)
 
 
 async def test_memory_of_a_whole_round_does_not_depend_on_the_update_size(tmp_path, monkeypatch):

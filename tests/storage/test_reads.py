@@ -76,12 +76,13 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
         with pytest.raises(RefusedError, match=message):
             await client.fetch_items(*arguments)
     url = f"{client.urls['storage-0']}/v1/blobs/{blob.digest}"
+    refusal = b'{"code":"malformed","message":"Range selects none of the 1000008 bytes"}'
     for text, status, body in [
         ("5-9", 206, data[5:10]),
         ("-3", 206, data[-3:]),
         ("1000000-2000000", 206, data[-8:]),
-        ("1000008-", 416, b""),
-        ("9-5", 416, b""),
+        ("1000008-", 416, refusal),
+        ("9-5", 416, refusal),
     ]:
         async with cluster.session.get(url, headers={"Range": f"bytes={text}"}) as response:
             assert (response.status, await response.read()) == (status, body)
@@ -91,6 +92,35 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
     await client.download_blob(blob, blob_path)
     ordinary_path.touch()
     assert blob_path.stat().st_mode == ordinary_path.stat().st_mode
+
+
+def run_storage_without_response_timeout(pool, name):
+    transfers.MAX_ACTIVE_RESPONSES, transfers.BODY_TIMEOUT_S = 8, 3600
+    run_storage_process(pool, name)
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_no_read_waits_for_the_timeout_of_unread_responses(tmp_path, uses_tls):
+    def start_storage(processes, name):
+        target = f"{__name__}:run_storage_without_response_timeout"
+        processes.start_node(name, target, {"pool": processes.pool, "name": name})
+
+    async with run_cluster(
+        tmp_path, 1, value_count=4_000_000, uses_tls=uses_tls, start_storage=start_storage
+    ) as cluster:
+        blob, writers = cluster.pool.genesis.initial_model, []
+        process = psutil.Process(cluster.processes.get_pid("storage-0"))
+        initial_size = process.memory_info().rss
+        for _ in range(100):
+            reader, writer = await cluster.connect_to_node("storage-0")
+            writer.write(f"GET /v1/blobs/{blob.digest} HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+            writers.append(writer)
+            assert b" 200 " in await asyncio.wait_for(reader.readline(), 60)
+        data = await cluster.client.fetch_blob(blob)
+        assert await cluster.client.fetch_items(blob, 0, 99_999, [1, 2]) == data[99_999:299_997]
+        assert process.memory_info().rss - initial_size < 100 * 300_000
+        for writer in writers:
+            writer.transport.abort()
 
 
 def run_storage_with_few_responses(pool, name):
@@ -117,8 +147,8 @@ async def test_unread_responses_hold_bounded_memory_and_block_no_reader(tmp_path
             writer.write(f"{head}\r\n\r\n{body}".encode())
             writers.append(writer)
         read = asyncio.create_task(cluster.create_client(timeout_s=None).fetch_blob(blob))
-        while not read.done():  # a connection needs 300 kB, and an unbounded response 1.3 MB
-            assert process.memory_info().rss - initial_size < 100 * 500_000
+        while not read.done():
+            assert process.memory_info().rss - initial_size < 100 * 300_000
             await asyncio.sleep(0.02)
         assert len(read.result()) == blob.size
         for writer in writers:

@@ -6,8 +6,8 @@ from typing import Any
 import aiofastnet
 import uvloop
 
-# Eight records, half of the default: every connection keeps this buffer, also an unread one.
-_TLS_SEND_BUFFER_SIZE = 8 * (2**14 + 64)
+# In records; the default is 16. Every connection keeps two such buffers, also an unread one.
+_TLS_BUFFER_SIZE = 2 * (2**14 + 64)
 
 
 def create_server_loop() -> asyncio.AbstractEventLoop:
@@ -19,7 +19,7 @@ def create_server_loop() -> asyncio.AbstractEventLoop:
 
     async def accept_socket(*arguments: Any, **options: Any) -> Any:
         if options.get("ssl"):
-            options["ssl_outgoing_bio_size"] = _TLS_SEND_BUFFER_SIZE
+            options["ssl_incoming_bio_size"] = options["ssl_outgoing_bio_size"] = _TLS_BUFFER_SIZE
         return await aiofastnet.connect_accepted_socket(loop, *arguments, **options)
 
     loop = aiofastnet.loop_factory(uvloop.new_event_loop)()

@@ -14,7 +14,7 @@ from hearthline.service.timing import BODY_TIMEOUT_S
 
 MAX_HEAD_SIZE = 2**14  # of a request line with its headers, and of all pipelined requests
 MAX_UNREAD_SIZE = 2**27  # of the responses of a process that wait for their clients
-SMALL_WRITE_SIZE = 2**15  # a connection may keep twice as much outside `MAX_UNREAD_SIZE`
+SMALL_WRITE_SIZE = 2**14  # a connection may keep twice as much outside `MAX_UNREAD_SIZE`
 READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
 
 _HEAD_REFUSAL = msgspec.json.encode(

@@ -51,9 +51,9 @@ class MeanSender:
                 self._means = {status.round_number: status.mean}
             return self._means.get(round_number) if status.mean or is_over(status) else None
 
-        async def read_chunks(blob: BlobRef) -> AsyncGenerator[Buffer, None]:
+        async def read_chunks(blob: BlobRef, offset: int, end: int) -> AsyncGenerator[Buffer, None]:
             scope.reschedule(None)  # the response has started
-            async with contextlib.aclosing(self._relay.read_blob(blob, 0, blob.size)) as chunks:
+            async with contextlib.aclosing(self._relay.read_blob(blob, offset, end)) as chunks:
                 async for chunk in chunks:
                     yield chunk
 
@@ -69,8 +69,8 @@ class MeanSender:
                         return await self._sender.send_chunks(
                             request,
                             web.StreamResponse(),
-                            read_chunks(blob),
-                            blob.size,
+                            partial(read_chunks, blob),
+                            range(blob.size),
                             TransferKind.PREFETCH,
                         )
             # Only after one more wait for the relay: the model has three times the bytes.

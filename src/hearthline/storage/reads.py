@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 from functools import partial
 from http import HTTPStatus
 
@@ -13,15 +13,14 @@ from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.service import encode_response
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.relay import BlobRelay
-from hearthline.storage.transfers import TransferKind, TransferQueue
-
-RangeReader = Callable[[int, int], AsyncGenerator[Buffer, None]]  # takes offset and end
+from hearthline.storage.transfers import PacedResponse, RangeReader, TransferKind, TransferQueue
 
 MAX_BUCKET_SEARCHES = 64
 
@@ -59,16 +58,16 @@ class BlobSender:
             except ValueError:
                 offset = end
             if offset >= end:
-                status = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE
-                return web.Response(status=status, headers={"Content-Range": f"bytes */{size}"})
+                refusal = Refusal(ErrorCode.MALFORMED, f"Range selects none of the {size} bytes")
+                error = encode_response(refusal, HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
+                error.headers["Content-Range"] = f"bytes */{size}"
+                return error
             response.set_status(HTTPStatus.PARTIAL_CONTENT)
             response.headers["Content-Range"] = f"bytes {offset}-{end - 1}/{size}"
-        chunks = read_range(offset, end)
-        if end - offset == size:
-            chunks = self._verify_chunks(chunks, BlobRef(digest, size))
-        else:  # no digest covers a range
+        blob = BlobRef(digest, size) if end - offset == size else None
+        if blob is None:  # no digest covers a range
             response.headers["Cache-Control"] = "no-store"
-        return await self.send_chunks(request, response, chunks, end - offset, kind)
+        return await self.send_chunks(request, response, read_range, range(offset, end), kind, blob)
 
     async def send_items(
         self, request: web.Request, digest: Digest, items: ItemsRequest
@@ -87,8 +86,8 @@ class BlobSender:
             raise RefusedError(ErrorCode.MALFORMED, message)
         page_size = min(CHUNK_SIZE, _MAX_PAGE_ITEM_COUNT * item_size)
 
-        def read_page(start: int) -> bytes:
-            parts, page_end = [], min(start + page_size, size)
+        def read_page(start: int, page_end: int) -> bytes:
+            parts = []
             with path.open("rb", buffering=0) as file:
                 while start < page_end:
                     position, offset = divmod(start, item_size)
@@ -98,27 +97,35 @@ class BlobSender:
                     start += part_size
             return b"".join(parts)
 
-        async def read_pages() -> AsyncGenerator[Buffer, None]:
-            for start in range(0, size, page_size):
-                yield await store.disk.run_read(partial(read_page, start))
+        async def read_pages(offset: int, end: int) -> AsyncGenerator[Buffer, None]:
+            for start in range(offset, end, page_size):
+                page_end = min(start + page_size, end)
+                yield await store.disk.run_read(partial(read_page, start, page_end))
 
-        return await self.send_chunks(request, web.StreamResponse(), read_pages(), size)
+        return await self.send_chunks(request, web.StreamResponse(), read_pages, range(size))
 
     async def send_chunks(
         self,
         request: web.Request,
         response: web.StreamResponse,
-        chunks: AsyncGenerator[Buffer, None],
-        size: int,
+        read_range: RangeReader,
+        offsets: range,
         kind: TransferKind = TransferKind.READ,
+        expected: BlobRef | None = None,
     ) -> web.StreamResponse:
-        """Send the `size` bytes of `chunks`. A later failure closes the connection."""
+        """Send the bytes at `offsets`, which must match `expected` if that is set.
+
+        A failure after the first chunk closes the connection.
+        """
         response.headers.update(_HEADERS)
-        response.content_length = size
+        response.content_length = size = len(offsets)
         if request.method == "HEAD" or (transport := request.transport) is None:
             return response
         transport.set_write_buffer_limits(1)  # a write then ends only when the socket has it all
-        chunks = self._transfers.pace_chunks(chunks, size, kind, transport.abort)
+        paced = PacedResponse(transport.abort)
+        chunks = paced.read_chunks(read_range, offsets.start, offsets.stop)
+        chunks = self._verify_chunks(chunks, expected) if expected else chunks
+        chunks = self._transfers.pace_chunks(chunks, size, kind, paced)
         try:
             async with contextlib.aclosing(chunks):
                 async for chunk in chunks:

@@ -3,6 +3,7 @@
 Reveals have a deadline, so they never wait. Every other transfer waits here for a slot per chunk.
 Under overload, transfers therefore finish one after the other instead of all slowing down, and a
 client that is slow to read delays nobody, because it asks for its next slot only afterwards.
+A response never waits for another one's client: while all buffers are in use, its chunks are small.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import heapq
 import itertools
 import time
 from collections.abc import AsyncGenerator, Callable
+from dataclasses import dataclass
 from enum import Enum
 from typing import NamedTuple, TypeVar
 
@@ -18,6 +20,7 @@ from aiohttp import web
 
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.service.http_protocol import SMALL_WRITE_SIZE
 from hearthline.service.timing import BODY_TIMEOUT_S
 from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
@@ -25,6 +28,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.ingress import Ingress
 
 ChunkT = TypeVar("ChunkT", bound=Buffer)
+RangeReader = Callable[[int, int], AsyncGenerator[Buffer, None]]  # takes offset and end
 
 MAX_ACTIVE_RESPONSES = 256  # each holds a chunk in memory until its socket has taken it
 
@@ -42,13 +46,39 @@ class TransferKind(Enum):
     PREFETCH = 4.0  # a worker's mean; until finality, it yields to whatever the round awaits
 
 
+@dataclass(eq=False)
+class PacedResponse:
+    """A response whose client may stop reading at any time."""
+
+    abort_connection: Callable[[], None]
+    has_buffer: bool = False  # in its current slot, it is one of the `MAX_ACTIVE_RESPONSES`
+
+    async def read_chunks(
+        self, read_range: RangeReader, offset: int, end: int
+    ) -> AsyncGenerator[Buffer, None]:
+        """Yield the bytes from `offset` to `end`; without a buffer, in small chunks."""
+
+        def record_chunk(chunk: Buffer) -> Buffer:
+            nonlocal offset
+            offset += len(chunk)
+            return chunk
+
+        with contextlib.suppress(StopAsyncIteration):
+            while offset < end:
+                had_buffer = self.has_buffer
+                range_end = end if had_buffer else min(end, offset + SMALL_WRITE_SIZE)
+                async with contextlib.aclosing(read_range(offset, range_end)) as chunks:
+                    while offset < range_end and self.has_buffer == had_buffer:
+                        yield record_chunk(await anext(chunks))  # no variable keeps it in memory
+
+
 class _Slot(NamedTuple):
     """A transfer's request to move its next chunk. The least is granted first."""
 
     due_s: float
     number: int
     grant: asyncio.Future[None]
-    abort_response: Callable[[], None] | None
+    response: PacedResponse | None
 
 
 class TransferQueue:
@@ -59,7 +89,7 @@ class TransferQueue:
         self._context = context
         self._slots: dict[TransferKind, list[_Slot]] = {kind: [] for kind in TransferKind}
         self._numbers = itertools.count()
-        self._responses: dict[int, tuple[float, Callable[[], None]]] = {}  # oldest slot first
+        self._responses: dict[int, tuple[float, PacedResponse]] = {}  # oldest slot first
         self._link_free_s = 0.0  # when all chunks will have left at `storage_bytes_per_s`
         self._reveal_size = self._skipped_count = 0
         self._is_scheduled = False
@@ -74,12 +104,12 @@ class TransferQueue:
         chunks: AsyncGenerator[ChunkT, None],
         size: int,
         kind: TransferKind = TransferKind.COPY,
-        abort_response: Callable[[], None] | None = None,
+        response: PacedResponse | None = None,
         is_outbound: bool = True,
     ) -> AsyncGenerator[ChunkT, None]:
         """Yield the `size` bytes of `chunks` in their slots.
 
-        With `abort_response`, the transfer counts toward `MAX_ACTIVE_RESPONSES`.
+        Each slot sets `response.has_buffer`.
         """
         number, start_s, granted_size = next(self._numbers), time.monotonic(), 0
 
@@ -98,7 +128,7 @@ class TransferQueue:
             with contextlib.suppress(StopAsyncIteration):
                 while size > 0:
                     if granted_size <= 0:
-                        await self._wait_for_slot(kind, start_s, number, abort_response)
+                        await self._wait_for_slot(kind, start_s, number, response)
                         granted_size = CHUNK_SIZE
                     yield record_chunk(await anext(chunks))  # no variable keeps it in memory
         finally:
@@ -106,13 +136,13 @@ class TransferQueue:
             await chunks.aclose()
 
     async def _wait_for_slot(
-        self, kind: TransferKind, start_s: float, number: int, abort: Callable[[], None] | None
+        self, kind: TransferKind, start_s: float, number: int, response: PacedResponse | None
     ) -> None:
         while kind is TransferKind.COPY and self.ingress.needs_whole_link():
             await asyncio.sleep(timing.TRANSFER_POLL_S)
         self._responses.pop(number, None)
         grant = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._slots[kind], _Slot(start_s + kind.value, number, grant, abort))
+        heapq.heappush(self._slots[kind], _Slot(start_s + kind.value, number, grant, response))
         self._schedule_grants()
         await grant
 
@@ -151,28 +181,28 @@ class TransferQueue:
 
     def _grant_slot(self) -> bool:
         """Grant the first slot that no limit holds back; return False if there is none."""
-        now_s = time.monotonic()
         queues = [slots for kind, slots in self._slots.items() if slots and self._may_start(kind)]
         if not queues:
             return False
         slot = heapq.heappop(min(queues, key=lambda slots: slots[0]))
         if not slot.grant.cancelled():
             slot.grant.set_result(None)
-            if slot.abort_response is not None:
-                self._responses[slot.number] = (now_s, slot.abort_response)
+            if slot.response is not None:
+                slot.response.has_buffer = self._acquire_buffer(slot.number, slot.response)
         return True
 
     def _may_start(self, kind: TransferKind) -> bool:
-        if kind is TransferKind.COPY:
-            return True
+        is_busy = time.monotonic() < self._link_free_s or self._context.is_build_awaited
+        return not (kind is TransferKind.PREFETCH and self._context.status.mean and is_busy)
+
+    def _acquire_buffer(self, number: int, response: PacedResponse) -> bool:
+        """Take a free buffer, or that of a response that has held it for `BODY_TIMEOUT_S`."""
         now_s = time.monotonic()
-        is_busy = now_s < self._link_free_s or self._context.is_build_awaited
-        if kind is TransferKind.PREFETCH and self._context.status.mean and is_busy:
-            return False
         if len(self._responses) >= MAX_ACTIVE_RESPONSES:
-            number, (granted_s, abort_response) = next(iter(self._responses.items()))
+            oldest_number, (granted_s, oldest) = next(iter(self._responses.items()))
             if now_s - granted_s < BODY_TIMEOUT_S:
                 return False
-            del self._responses[number]
-            abort_response()
+            del self._responses[oldest_number]
+            oldest.abort_connection()
+        self._responses[number] = (now_s, response)
         return True

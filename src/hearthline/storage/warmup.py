@@ -45,11 +45,12 @@ class ConnectionWarmer:
             return web.Response()
         self._sent_sizes[request.task] = size
 
-        async def generate_zeros() -> AsyncGenerator[Buffer, None]:
-            for offset in range(0, size, CHUNK_SIZE):
-                yield _ZEROS[: size - offset]
+        async def generate_zeros(start: int, end: int) -> AsyncGenerator[Buffer, None]:
+            for offset in range(start, end, CHUNK_SIZE):
+                yield _ZEROS[: end - offset]
 
-        return await self._sender.send_chunks(request, web.StreamResponse(), generate_zeros(), size)
+        response = web.StreamResponse()
+        return await self._sender.send_chunks(request, response, generate_zeros, range(size))
 
     async def warm_peers(self) -> None:
         """Warm the connections for copies and for the relay in each round, until cancelled."""
