@@ -116,6 +116,18 @@ async def test_node_is_down_while_its_fsync_hangs_or_fails(faulty_node, fault):
     await cluster.wait_until_healthy(NAME)
 
 
+@pytest.mark.parametrize("fault", ["block-fsync", "fail-fsync"])
+async def test_node_is_down_if_only_the_fsync_of_updates_hangs_or_fails(faulty_node, fault):
+    cluster, submissions = faulty_node, await faulty_node.open_reveal_window()
+    control_path = inject_fault(cluster, NAME, fault, "blobs-v1/update-")
+    upload = asyncio.create_task(cluster.upload_reveals(submissions))
+    await cluster.wait_for_status(lambda status: status.down_storage_nodes)
+    assert not upload.done()
+    control_path.unlink()
+    await upload
+    assert cluster.list_holders(submissions[0].blob) == {NAME}
+
+
 @pytest.mark.parametrize("size", [0, 1000, None])
 async def test_truncated_or_corrupt_file_is_never_served_completely(faulty_node, size):
     cluster, (update, _) = faulty_node, await run_round(faulty_node)

@@ -6,9 +6,11 @@ import errno
 import functools
 import itertools
 import logging
+import math
 import os
 import shutil
 import sys
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -51,6 +53,9 @@ class Disk:
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
         self._partial_directory = partial_directory
         self._reserved_size = reserved_size
+        self._sync_count = 0  # of operations in progress
+        self._sync_progress_s = 0.0  # when one last ended, or the first of them started
+        self._sync_failure_s = -math.inf
         self._file_numbers = itertools.count()
         self._write_executor = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "write")
         self._sync_executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
@@ -85,13 +90,13 @@ class Disk:
         return await _run_in_executor(executor, operation)
 
     async def run_sync(self, operation: Callable[[], None]) -> None:
-        """Run `operation`, which calls fsync. After an I/O error, the disk must pass a probe."""
-        try:
-            await self.run_operation(operation, is_slow=True)
-        except RefusedError as error:
-            if isinstance(cause := error.__cause__, OSError) and cause.errno in _WRITEBACK_ERRORS:
-                self._set_error(cause)
-            raise
+        """Run `operation`, which calls fsync. If it hangs or fails, the disk refuses writes."""
+        if not self._sync_count:
+            self._sync_progress_s = time.monotonic()
+        self._sync_count += 1
+        task = asyncio.create_task(self.run_operation(operation, is_slow=True))
+        task.add_done_callback(self._finish_sync)
+        await asyncio.shield(task)  # the thread outlasts a cancelled request
 
     async def run_read(self, operation: Callable[[], ResultT]) -> ResultT:
         """Run `operation`, a short read for a client, in a thread that no write needs."""
@@ -118,10 +123,23 @@ class Disk:
                     )
                     _logger.error("the disk hangs: %s", self.error)
                 probe.result()
-                self.error = None
+                start_s = time.monotonic() - timing.DISK_TIMEOUT_S
+                if self._sync_count and self._sync_progress_s < start_s:
+                    raise OSError(errno.ETIMEDOUT, f"no fsync in {timing.DISK_TIMEOUT_S:g} s")
+                if self._sync_failure_s < start_s:  # by then, the log counts the node as down
+                    self.error = None
             except OSError as error:
                 self._set_error(error)
             await asyncio.sleep(CHECK_INTERVAL_S)
+
+    def _finish_sync(self, task: asyncio.Task[None]) -> None:
+        self._sync_count -= 1
+        self._sync_progress_s = time.monotonic()
+        error = None if task.cancelled() else task.exception()
+        cause = error and error.__cause__
+        if isinstance(cause, OSError) and cause.errno in _WRITEBACK_ERRORS:
+            self._sync_failure_s = time.monotonic()
+            self._set_error(cause)
 
     def _set_error(self, error: OSError) -> None:
         if self.error is None:
