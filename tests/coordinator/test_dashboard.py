@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 from yarl import URL
 
+from hearthline.client.accounts import fetch_optional
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.records import LeafView, TreeView
@@ -118,7 +119,7 @@ async def test_lookup_shows_results_and_keeps_an_address_as_text(cluster, page):
         (f" {paid.commit.key.upper()} ", f"{paid.reward:,}"),
         (unpaid.commit.key, f"zero: {unpaid.zero_reason.replace('_', ' ')}"),
         (get_public_key(cluster.validator_keys[0]), "As a validator"),
-        ("f" * 64, "No final round yet"),
+        ("f" * 64, "Unknown key"),
         (f"{paid.commit.key[:8]}…", paid.commit.key),
         ("../status", "64 hexadecimal digits"),
         (address.key, markup),
@@ -133,7 +134,7 @@ async def test_pasted_private_key_never_leaves_the_page(cluster, page):
     page.on("request", lambda request: requested_urls.append(request.url))
     private_key = bytes(derive_key("key without an account")).hex()
     await look_up_key(page, private_key)
-    await expect(page.locator("#detail")).to_contain_text("No final round yet")
+    await expect(page.locator("#detail")).to_contain_text("Unknown key")
     assert [url for url in (*requested_urls, page.url) if private_key[:8] in url] == []
 
 
@@ -207,7 +208,7 @@ async def test_account_follows_new_rounds_and_the_fragment_and_has_all_history(c
     await page.go_back()
     for _ in range(25):
         header = await cluster.run_round(1)
-    await expect(detail).to_contain_text(f"up to round {header.round_number}")
+    await expect(detail).to_contain_text(f"Balance after round {header.round_number}")
     await expect(detail).not_to_contain_text("audit failed")
     await page.get_by_role("link", name="Older").click()
     await expect(detail).to_contain_text("audit failed")
@@ -242,9 +243,12 @@ async def test_refund_is_shown_for_its_round_and_adds_up_in_its_key(cluster, pag
     history = find_section(page, "History")
     await expect(find_cells(history, "Why").first).to_contain_text(f"Refund of {amount}")
     await expect(find_cells(history, "Status").first).to_contain_text("pending")
+    await expect(find_cells(history, "Refund").first).to_have_text(amount)
+    result = await fetch_optional(cluster.client.get_update_result(header.round_number, key))
     rewards = await find_cells(history, "Reward").all_text_contents()
+    assert rewards[0] == f"{result.reward if result else 0:,}"
     balance = (await cluster.client.get_account(key)).balance
-    assert sum(int(text.replace(",", "")) for text in rewards) == balance
+    assert sum(int(text.replace(",", "")) for text in (*rewards, amount)) == balance
 
 
 async def test_range_sums_are_labelled_before_any_bundle_sum_exists(cluster, page):
@@ -338,7 +342,7 @@ async def test_new_key_appears_with_its_first_final_round_and_bad_links_are_name
         await expect(page.locator("#detail .empty")).to_have_text("No such page.")
     key = get_public_key(derive_key("worker"))
     await look_up_key(page, key)
-    await expect(find_section(page, "No final round yet")).not_to_contain_text("private")
+    await expect(find_section(page, "Unknown key")).not_to_contain_text("private")
     await cluster.run_round(1)
     await expect(find_section(page, "Worker")).to_contain_text(key)
     assert page.url.endswith(f"#{key}")
@@ -382,7 +386,7 @@ async def test_alert_names_validators_that_stopped_after_their_first_answers(clu
         await client.append_entries([entries.HeartbeatEntry("storage-0", 2**53)])
     await expect(page.locator("#alerts")).to_contain_text("4 of 4 validators have not answered")
     key = get_public_key(cluster.validator_keys[0])
-    await page.locator("#alerts").get_by_role("link", name=key[:8]).click()
+    await page.locator("#alerts").get_by_role("link", name=key[:8]).first.click()
     await expect(find_section(page, "Validator")).to_contain_text(key)
 
 
@@ -418,3 +422,5 @@ async def test_open_page_drops_the_rounds_that_a_restore_lost(cluster, page):
     await cluster.create_client(name).append_entries([entries.SkipRounds(50)])
     await expect(page.locator("#notices")).to_contain_text("skipped rounds 1 to 49")
     await expect(page.locator("#rounds")).to_contain_text("No round is final yet")
+    await open_fragment(page, "round/40")
+    await expect(page.locator("#detail")).to_contain_text("Round 40 was lost in a restore")

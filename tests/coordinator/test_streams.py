@@ -61,10 +61,10 @@ async def count_connections(cluster, names):
     return sum([await cluster.read_metric(metric, name) for name in names])
 
 
-def open_socket(cluster, key):
+def open_socket(cluster, key, name="coordinator-0"):
     credential = msgspec.json.encode(sign_message(key, cluster.pool.pool_id, FeedRequest(1)))
     headers = {**VERSION_HEADERS, CREDENTIAL_HEADER: credential.decode()}
-    return cluster.session.ws_connect(cluster.urls["coordinator-0"] + STREAM_PATH, headers=headers)
+    return cluster.session.ws_connect(cluster.urls[name] + STREAM_PATH, headers=headers)
 
 
 async def test_timeouts_and_a_pause_of_all_coordinators_open_no_connection(cluster):

@@ -13,6 +13,8 @@ from hearthline.cli.output import print_fields, print_json, print_note, print_re
 
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
+    from hearthline.operations.connection import PoolClients
+    from hearthline.protocol.records import Stake
 
 
 KeyArgument = Annotated[str, typer.Argument(metavar="KEY", help="The validator's public key.")]
@@ -173,11 +175,16 @@ def set_parameters(
 @app.command("validators")
 def list_validators(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
     """List every validator's stake."""
-    stakes = run_as_operator(pool_path, lambda connection, _: connection.coordinator.get_stakes())
+
+    async def fetch_stakes(connection: "PoolClients", _: object) -> "tuple[dict[str, Stake], int]":
+        client = connection.coordinator
+        return await client.get_stakes(), (await client.get_parameters()).minimum_stake
+
+    stakes, minimum_stake = run_as_operator(pool_path, fetch_stakes)
     if as_json:
         print_json(stakes)
     else:
-        descriptions = {key: describe_stake(stake) for key, stake in stakes.items()}
+        descriptions = {key: describe_stake(stake, minimum_stake) for key, stake in stakes.items()}
         print_fields({"Key": "Stake"} | descriptions)
 
 

@@ -99,7 +99,7 @@ class _State(NamedTuple):
     health: dict[str, str]
     storage_health: dict[str, str]  # as seen from this machine, by node name
     total_budget: int
-    shard_warnings: list[str]
+    warnings: list[str]
 
 
 async def _check_shards(client: "CoordinatorClient", header: "RoundHeader") -> list[str]:
@@ -135,6 +135,8 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
     first_round_number = max(1, status.round_number - _EVALUATION_ROUND_COUNT)
     headers = await client.get_headers(first_round_number, _EVALUATION_ROUND_COUNT + 1)
     opening = await client.get_worker_opening(status.round_number) if status.round_number else None
+    alerts = await client.send_request("/v1/alerts", list[dict[str, str]])
+    errors = [alert["message"] for alert in alerts if alert["severity"] == "error"]
     return _State(
         pool,
         status,
@@ -143,7 +145,7 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
         {url: health[url] for url in pool.coordinator_urls},
         {node.name: health[node.url] for node in pool.storage_nodes},
         (await client.get_parameters()).total_budget,
-        await _check_shards(client, headers[-1]) if headers else [],
+        errors + (await _check_shards(client, headers[-1]) if headers else []),
     )
 
 

@@ -1,7 +1,9 @@
 """What is broken in the pool, each with its remedy."""
 
+import asyncio
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Literal
 
 import msgspec
@@ -10,17 +12,22 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.monitoring import describe_failure
 from hearthline.protocol.committees.audits import Audit
-from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
+from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.scoring.rules import list_scoring_warnings
+from hearthline.timing import LOG_TIMEOUT_S
 
 ENDPOINTS = EndpointTable()
 
 _DELAY_TIMEOUT_COUNT = 5  # a round is delayed this many task timeouts before it is overdue
 _MIN_REMAINING_ROUND_COUNT = 10
 _MAX_NAMED_KEY_COUNT = 10
+_CONNECTED_PATH = "/internal/v1/connected-validators"
 
 
 class Alert(msgspec.Struct, frozen=True):
@@ -36,13 +43,17 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
 
     async def encode_alerts() -> msgspec.Raw:
         peers, machine = coordinator.peers, coordinator.replica.machine
+        peer_indexes, connected_keys = await asyncio.gather(
+            peers.fetch_durable_indexes(), _fetch_connected_validators(coordinator)
+        )
         errors = [
             f"Coordinator {name} does not answer {coordinator.name}. Restart it, or fix its link."
-            for name in sorted(peers.urls.keys() - await peers.fetch_durable_indexes())
+            for name in sorted(peers.urls.keys() - peer_indexes)
         ]
         if failure := describe_failure(coordinator):
             errors.append(f"Coordinator {coordinator.name} is unavailable: {failure}.")
         status = machine.get_status()
+        errors += _describe_disconnected_validators(coordinator, status, connected_keys)
         alerts = [Alert("error", text) for text in (*errors, *list_errors(machine, status))]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
         return msgspec.Raw(msgspec.json.encode(alerts))
@@ -50,6 +61,50 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     # Readers share one probe of the peers per second.
     return await coordinator.response_cache.get_value(
         ("alerts", int(time.monotonic())), encode_alerts
+    )
+
+
+@ENDPOINTS.add_endpoint("GET", _CONNECTED_PATH, list[PublicKey])
+async def list_connected_validators(coordinator: Coordinator) -> list[PublicKey]:
+    """List the staked keys that are connected to this coordinator."""
+    return coordinator.list_connected_validators()
+
+
+async def _fetch_connected_validators(coordinator: Coordinator) -> set[PublicKey]:
+    keys, peers = set(coordinator.list_connected_validators()), coordinator.peers
+
+    async def add_keys(name: str) -> None:
+        with suppress(RefusedError, msgspec.DecodeError):
+            body = await peers.send_request(name, _CONNECTED_PATH, LOG_TIMEOUT_S)
+            keys.update(msgspec.json.decode(body, type=list[PublicKey]))
+
+    await asyncio.gather(*map(add_keys, peers.urls))
+    return keys
+
+
+def _describe_disconnected_validators(
+    coordinator: Coordinator, status: Status, connected_keys: set[PublicKey]
+) -> Iterator[str]:
+    """A validator identifies itself only once a round is open, so others count only then."""
+    machine = coordinator.replica.machine
+    opening = machine.get_opening() if status.phase is not Phase.FINAL else None
+    validators = opening.validators if opening else machine.pool.get_active_validators()
+    keys = [
+        key
+        for key in validators
+        if key not in connected_keys and (opening or key in coordinator.stream_counts)
+    ]
+    if keys:
+        yield _describe_validators(keys, len(validators), "are not connected")
+    if keys and status.pending_amount and 2 * len(keys) >= len(validators):
+        yield f"The audits of {status.pending_amount:,} in pending pay are waiting for validators."
+
+
+def _describe_validators(keys: list[PublicKey], total_count: int, predicate: str) -> str:
+    prefixes = ", ".join(key[:8] for key in keys[:_MAX_NAMED_KEY_COUNT])
+    return (
+        f"{len(keys)} of {total_count} validators {predicate}, including {prefixes}. "
+        "Have them restarted."
     )
 
 
@@ -61,12 +116,8 @@ def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
     if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
         yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
         registry = machine.committees.registry
-        if status.reveal_count and (keys := _list_awaited_validators(registry, status.phase)):
-            prefixes = ", ".join(key[:8] for key in keys[:_MAX_NAMED_KEY_COUNT])
-            yield (
-                f"{len(keys)} of {len(registry.keys)} validators have not answered, "
-                f"including {prefixes}. Have them restarted."
-            )
+        if status.reveal_count and (keys := _list_awaited_validators(registry, status)):
+            yield _describe_validators(keys, len(registry.keys), "have not answered")
     if status.is_overdue:
         yield (
             f"Round {status.round_number} is overdue. Remove the cause, or end it unpaid with "
@@ -80,17 +131,23 @@ def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
         yield f"No round can open. The pool is waiting for {status.waiting_for}."
 
 
-def _list_awaited_validators(registry: TaskRegistry, phase: Phase) -> list[PublicKey]:
+def _list_awaited_validators(registry: TaskRegistry, status: Status) -> list[PublicKey]:
     """Return who has not answered at all or, after the seal, has owed an answer for the delay.
 
     Auditors stay secret, because an audit can outlast the round. So do recent assignees, which
     colluders could otherwise flood before they answer.
     """
-    tasks = registry.open_tasks.values() if phase in (Phase.SCORE, Phase.MERGE) else ()
+
+    def has_inputs(task: OpenTask) -> bool:
+        if isinstance(task, Sum):
+            return bool(task.terms)
+        return status.gradient is not None or not isinstance(task, Leaf)
+
+    tasks = registry.open_tasks.values() if status.phase in (Phase.SCORE, Phase.MERGE) else ()
     before_ms = registry.clock_ms - _DELAY_TIMEOUT_COUNT * registry.parameters.task_timeout_ms
     awaited = {
         index
-        for task in tasks
+        for task in filter(has_inputs, tasks)
         for index in task.awaited
         if task.assigned_ms[index] <= before_ms and not isinstance(task, Audit)
     }

@@ -1,5 +1,6 @@
 """The parts of one running coordinator."""
 
+import time
 from collections import Counter
 
 from msgspec import Raw
@@ -14,6 +15,7 @@ from hearthline.coordinator.submissions import SubmissionHandler
 from hearthline.coordinator.tokens import TokenTable
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 
@@ -33,12 +35,19 @@ class Coordinator:
         self.held_out = HeldOutStore(pool.held_out_directory, pool.genesis.model, peers)
         self.tokens = TokenTable(pool, replica)
         self.stream_counts: Counter[str] = Counter()  # by key or principal
+        self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream
         self.response_cache = TaskCache[Raw](capacity=16)
         self.settlement_cache = TaskCache[bytes](capacity=4)
         self.admission_queues = {
             "validator": AdmissionQueue(requests_per_iteration=16),
             "public": AdmissionQueue(requests_per_iteration=8),
         }
+
+    def list_connected_validators(self) -> list[PublicKey]:
+        """Return the staked keys that have a stream here, or that poll their feed here."""
+        now_s, expiries_s = time.monotonic(), self.poll_expiries_s
+        keys = self.replica.machine.pool.stakes
+        return [key for key in keys if self.stream_counts[key] or expiries_s.get(key, 0) > now_s]
 
     async def wait_for_storage_nodes(self) -> None:
         """Wait for a barrier, and refuse with `unavailable` until the log has the storage nodes."""

@@ -42,6 +42,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, PoolInfo, RoundHeader, Status, WorkerStatement
 from hearthline.service.connections import Priority, find_connection
 from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 MAX_POLLS_PER_FEED = 8  # one validator must not use up the long polls of all
 REVEAL_FEEDS_PER_S = 1000  # responses to all validators together that only announce reveals
@@ -230,14 +231,18 @@ async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -
 
 @ENDPOINTS.add_endpoint("GET", "/v1/rounds/{round_number}/feeds/{key}", Feed, caller="validator")
 async def get_feed(
-    coordinator: Coordinator, parameters: _FeedQuery, request: web.Request, signature: str
+    coordinator: Coordinator,
+    parameters: _FeedQuery,
+    request: web.Request,
+    signature: str,
+    is_streamed: bool,
 ) -> Feed:
     """Get a validator's own events from index `cursor` on, waiting up to `wait_ms` for one.
 
     The header `Hearthline-Signature` must have the key's signature of the round's `FeedRequest`.
     """
     replica, number, key = coordinator.replica, parameters.round_number, parameters.key
-    arrival_time = time.monotonic()
+    arrival_time, timeout_s = time.monotonic(), parameters.wait_ms / 1000
     check_feed_signature(coordinator.pool.pool_id, number, key, signature)
 
     def has_changed() -> bool:
@@ -254,7 +259,8 @@ async def get_feed(
             )
         if connection := find_connection(request.transport):
             connection.set_priority(Priority.VALIDATOR)
-    timeout_s = parameters.wait_ms / 1000
+        if not is_streamed:
+            coordinator.poll_expiries_s[key] = arrival_time + timeout_s + REQUEST_TIMEOUT_S
     if not await coordinator.reader.wait_until(has_changed, waiters, key, timeout_s):
         await coordinator.reader.wait_for_barrier(arrival_time)
     elif opening := replica.machine.get_opening():

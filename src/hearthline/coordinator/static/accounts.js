@@ -9,9 +9,11 @@ import { describeStake } from "./ledger.js";
 import {
   describeTransfer, describeUpdate, describeValidator, explainZero, fetchUpdateKeys, getGain, linkKeys,
 } from "./results.js";
+import { isRoundLost } from "./rounds.js";
 import { fetchAttributedEntries } from "./vesting.js";
 
 const PAGE_SIZE = 25;
+const RECENT_ROUND_COUNT = 10; // as in `hearthline rewards`, these have a row even without an entry
 const SENT_PREFIX_LENGTH = 3;
 const UNKNOWN_KEY = "No final round has this key. A new worker appears here once its first round is "
   + "final. Otherwise, compare the key with the one that `hearthline rewards` prints.";
@@ -24,26 +26,28 @@ export async function findKeys(prefix) {
 }
 
 export function createUnresolvedKeyView(keys) {
-  if (keys.length === 0) return [createSection("No final round yet", createPlaceholder(UNKNOWN_KEY))];
+  if (keys.length === 0) return [createSection("Unknown key", createPlaceholder(UNKNOWN_KEY))];
   const rows = keys.map((key) => [createElement("a", { href: `#${key}`, class: "key" }, key)]);
   return [createSection("Several keys match", createTable(["Key"], rows))];
 }
 
 export async function createAccountView(status, key, before) {
-  const account = await fetchJson(`accounts/${key}`);
+  const [account, parameters] = await Promise.all([`accounts/${key}`, "parameters"].map(fetchJson));
   const entries = await fetchAttributedEntries(account, Number(before ?? Infinity), PAGE_SIZE + 1);
-  const rows = await Promise.all(entries.slice(0, PAGE_SIZE).map((entry) => fetchEntryRow(account, entry)));
+  const shownEntries = [...entries.slice(0, PAGE_SIZE), ...before ? [] : listEmptyEntries(account, entries)]
+    .sort((first, second) => second.round_number - first.round_number);
+  const rows = await Promise.all(shownEntries.map((entry) => fetchEntryRow(status, account, entry)));
   const summary = createElement("dl", {}, ...createDefinitions({
-    [`Earned up to round ${account.last_round}`]: account.balance,
+    [`Balance after round ${account.last_round}`]: account.balance,
     Pending: account.pending,
     Vested: account.vested,
     Forfeited: account.forfeited,
     Settled: account.paid,
     Owed: Math.max(0, account.vested - account.paid),
     "Payout address": account.payout_address?.address,
-    ...account.stake && { [`Stake (${describeStake(account.stake, status)})`]: account.stake.amount },
+    ...account.stake && { [`Stake (${describeStake(account.stake, status, parameters)})`]: account.stake.amount },
   }));
-  const table = createTable(["Round", "Reward", "Status", "Held-out gain", "Why"], rows);
+  const table = createTable(["Round", "Reward", "Refund", "Status", "Held-out gain", "Why"], rows);
   return [
     createSection(account.stake ? "Validator" : "Worker", createElement("p", { class: "key" }, key), summary),
     createSection(
@@ -58,6 +62,13 @@ export async function createAccountView(status, key, before) {
   ];
 }
 
+// Returns an entry for each recent round that `entries` lack.
+function listEmptyEntries({ last_round: lastRound }, entries) {
+  return Array.from({ length: Math.min(RECENT_ROUND_COUNT, lastRound) }, (_, index) => lastRound - index)
+    .filter((number) => !entries.some((entry) => entry.round_number === number))
+    .map((number) => ({ round_number: number, worker_reward: 0, validator_reward: 0, transfers: [], parts: {} }));
+}
+
 function createRewardStatus(parts) {
   const amounts = Object.entries(parts).filter(([, amount]) => amount);
   const lines = amounts.map(([status, amount]) => createElement(
@@ -65,22 +76,28 @@ function createRewardStatus(parts) {
   return lines.length ? createElement("div", {}, ...lines) : null;
 }
 
-async function fetchEntryRow({ key, stake }, entry) {
+async function fetchEntryRow(status, { key, stake }, entry) {
   const number = entry.round_number;
+  if (isRoundLost(status, number)) return [createRoundLink(number), 0, null, null, null, "Lost in a restore."];
   const [update, validator] = await Promise.all([
     fetchFinal(`rounds/${number}/updates/${key}`),
     stake && fetchFinal(`rounds/${number}/validators/${key}`),
   ]);
   const updateKeys = validator && await fetchUpdateKeys(number, [validator]);
+  const header = validator && await fetchFinal(`rounds/${number}`);
+  const refund = entry.transfers.reduce((sum, transfer) => sum + (transfer.refunded ?? 0), 0);
   const reasons = [
+    !update && (!stake || entry.transfers.length > 0) && "No commitment.",
+    stake && !validator && "Not drawn.",
     update && `Update ${describeUpdate(update)}.`,
     update?.zero_reason && explainZero(update.zero_reason),
-    validator && `As a validator: ${describeValidator(validator, updateKeys)}.`,
+    validator && `As a validator: ${describeValidator(validator, updateKeys, header)}.`,
     ...entry.transfers.map(describeTransfer),
   ];
   return [
     createRoundLink(number),
-    entry.worker_reward + entry.validator_reward,
+    entry.worker_reward - refund + entry.validator_reward,
+    refund || null,
     createRewardStatus(entry.parts),
     update && getGain(update),
     linkKeys(reasons.filter(Boolean).join(" ")),

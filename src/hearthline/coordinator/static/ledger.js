@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import {
   createDefinitions, createDigest, createElement, createKeyLink, createNote, createPageLinks,
-  createPlaceholder, createSection, createTable,
+  createPlaceholder, createSection, createTable, formatValue,
 } from "./elements.js";
 
 const PAGE_SIZE = 100;
@@ -12,7 +12,7 @@ export async function createBalancesView(after) {
   const balances = await fetchJson(`balances?limit=${PAGE_SIZE + 1}${after ? `&after=${after}` : ""}`);
   const rows = balances.slice(0, PAGE_SIZE).map(({ key, balance, pending, vested, forfeited, paid }) =>
     [createKeyLink(key), balance, pending, vested, forfeited, paid, Math.max(0, vested - paid)]);
-  const table = createTable(["Key", "Earned", "Pending", "Vested", "Forfeited", "Settled", "Owed"], rows);
+  const table = createTable(["Key", "Balance", "Pending", "Vested", "Forfeited", "Settled", "Owed"], rows);
   return [createSection("Balances", table || createPlaceholder("No key has a reward yet."),
     createPageLinks({
       First: after && "balances",
@@ -49,16 +49,18 @@ export async function createSettlementsView(before) {
   )];
 }
 
-export function describeStake(stake, status) {
+export function describeStake(stake, status, { minimum_stake: minimum }) {
   if (stake.release_round != null) {
     return `${stake.is_ejected ? "ejected" : "retired"}; free from round ${stake.release_round}`;
   }
+  if (stake.amount < minimum) return `below the minimum of ${formatValue(minimum)}; not drawn`;
   return stake.first_round > status.round_number + 1 ? `due in round ${stake.first_round}` : "staked";
 }
 
 export async function createValidatorsView(status) {
-  const rows = Object.entries(await fetchJson("stakes")).sort()
-    .map(([key, stake]) => [createKeyLink(key), stake.amount, describeStake(stake, status)]);
+  const [stakes, parameters] = await Promise.all(["stakes", "parameters"].map(fetchJson));
+  const rows = Object.entries(stakes).sort()
+    .map(([key, stake]) => [createKeyLink(key), stake.amount, describeStake(stake, status, parameters)]);
   const table = createTable(["Key", "Stake", "Status"], rows);
   return [createSection("Validators", table || createPlaceholder("No validator is registered."))];
 }

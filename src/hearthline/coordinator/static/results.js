@@ -69,7 +69,10 @@ function explainConviction(conviction) {
   return `reported ${differences.join(", ")} for ${subject}`;
 }
 
-export function describeValidator(result, updateKeys) {
+export function describeValidator(result, updateKeys, header) {
+  if (header.abandon_reason != null && !result.conviction) { // only finished tasks count answers
+    return `${result.token_count ? "reported" : "sent no report"} before the round was abandoned`;
+  }
   const work = `${result.valid_report_count} answers counted, ${result.missed_seat_count} missed`;
   if (!result.conviction) return work;
   const penalty = result.slashed ? `lost ${formatValue(result.slashed)} of its stake` : "unpaid";

@@ -19,8 +19,8 @@ function listHeaderFields(header) {
     "Loss at start": formatLoss(header.evaluation_loss),
     "To workers": header.worker_reward,
     "To validators": header.validator_reward,
-    Vested: header.vested_amount ?? header.worker_reward,
-    Forfeited: header.forfeited_amount ?? 0,
+    "Vested, of any round": header.vested_amount ?? header.worker_reward,
+    "Forfeited, of any round": header.forfeited_amount ?? 0,
     Refunded: header.refunded_amount ?? 0,
     Commits: header.commit_count,
     Reveals: header.reveal_count,
@@ -35,6 +35,10 @@ export function createRoundTable(headers) {
   const rows = headers.map((header) =>
     [createRoundLink(header.round_number), ...Object.values(listHeaderFields(header))]);
   return createTable(["Round", ...Object.keys(listHeaderFields(headers[0]))], rows.reverse());
+}
+
+export function isRoundLost(status, number) {
+  return status.lost_rounds.some(([first, last]) => first <= number && number <= last);
 }
 
 // Returns the number `count` rounds before round `before`, not counting those that restores skipped.
@@ -104,7 +108,8 @@ function createWorkerSection({ items, links }, linkValidators) {
 }
 
 // With `after`, the view has only the header and the next page of `table`.
-export async function createRoundView(number, table = "workers", after = undefined) {
+export async function createRoundView(status, number, table = "workers", after = undefined) {
+  if (isRoundLost(status, number)) throw new Error(`Round ${number} was lost in a restore.`);
   if (await fetchJson(`rounds/${number}`) === null) throw new Error(`Round ${number} is not final.`);
   const [summary, opening, updates, validators] = await Promise.all([
     fetchJson(`rounds/${number}/summary`),
@@ -137,7 +142,7 @@ export async function createRoundView(number, table = "workers", after = undefin
   ]);
   const validatorRows = validators
     .sort((first, second) => Boolean(second.conviction) - Boolean(first.conviction))
-    .map((item) => [createKeyLink(item.key), item.reward, linkKeys(describeValidator(item, updateKeys))]);
+    .map((item) => [createKeyLink(item.key), item.reward, linkKeys(describeValidator(item, updateKeys, header))]);
   return [
     totals,
     createSection("Why updates earned zero", createTable(["Reason", "Updates", "Meaning"], zeros)),

@@ -10,7 +10,7 @@ import { createRoundListView, createRoundView } from "./rounds.js";
 const ROUTES = [
   {
     pattern: /^round\/(\d{1,15})(?:\/(?:(audits|refunds|workers)\/)?([0-9a-f]{64}))?$/,
-    createView: (number, table, after) => createRoundView(Number(number), table, after),
+    createView: (number, table, after) => createRoundView(state.status, Number(number), table, after),
     getVersion: () => state.historyId,
   },
   {

@@ -1,0 +1,136 @@
+"""The dashboard and the commands agree about each key, round and validator."""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+from playwright.async_api import expect
+
+from hearthline.protocol import entries
+from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.crypto import get_public_key, sign_message
+from hearthline.protocol.scoring.measurements import ScoringConfig
+from tests.coordinator.test_dashboard import (
+    find_cells,
+    find_section,
+    find_value,
+    look_up_key,
+    open_fragment,
+    open_page,
+)
+from tests.coordinator.test_streams import open_socket
+from tests.support.operations import invoke_command, invoke_json
+from tests.support.synthetic_pool import derive_key, run_scripted_validator, send_answer
+
+
+async def read_output(*arguments):
+    return (await asyncio.to_thread(invoke_command, *arguments)).output
+
+
+async def read_status_warnings(cluster):
+    arguments = ("status", cluster.urls["coordinator-0"], "--timeout-s", 240)
+    return " ".join((await asyncio.to_thread(invoke_json, *arguments))["warnings"])
+
+
+async def test_only_the_silent_validators_are_named_in_a_blocked_round(cluster):
+    async def send_with_token_count(client, entry):
+        if isinstance(entry, ReportEntry):
+            body = replace(entry.message.body, token_count=1)
+            entry = ReportEntry(sign_message(healthy_key, cluster.pool.pool_id, body))
+        await send_answer(client, entry)
+
+    await cluster.change_parameters(task_timeout_ms=100, evaluation_time_ms=1)
+    submissions, _ = await cluster.commit_round(2)
+    client, healthy_key = cluster.client, cluster.validator_keys[0]
+    number, public_key = (await client.get_status()).round_number, get_public_key(healthy_key)
+    async with open_page(cluster) as page, asyncio.TaskGroup() as group:
+        group.create_task(
+            run_scripted_validator(client, cluster.pool, healthy_key, number, send_with_token_count)
+        )
+        await client.append_entries([item.build_entry() for item in submissions])
+        while (await client.get_status()).phase == "reveal":
+            await client.append_entries([entries.HeartbeatEntry("storage-0", 2**53)])
+        for text in ("is overdue", "3 of 4 validators have not answered"):
+            await expect(page.locator("#alerts")).to_contain_text(text)
+        await expect(page.locator("#alerts")).not_to_contain_text(public_key[:8])
+        await client.append_entries([entries.AbandonRound(number, "outage")])
+        await open_fragment(page, f"round/{number}")
+        for key in map(get_public_key, cluster.validator_keys):
+            row = find_section(page, "Validators").locator("tr", has_text=key)
+            await expect(row).to_contain_text("reported" if key == public_key else "sent no report")
+
+
+async def test_pending_pay_without_validators_is_reported(cluster):
+    await cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=1))
+    header = await cluster.run_round(20)
+    await cluster.change_parameters(max_rounds=header.round_number, task_timeout_ms=600_000)
+    cluster.processes.restart_node("coordinator-0")  # so that no validator has polled recently
+    await cluster.open_round()
+    expected = "in pending pay are waiting for validators"
+    async with open_page(cluster) as page:
+        for text in ("Training has stopped", "4 of 4 validators are not connected", expected):
+            await expect(page.locator("#alerts")).to_contain_text(text)
+    assert expected in await read_status_warnings(cluster)
+
+
+async def test_validator_is_reported_once_no_coordinator_has_its_connection(replicated_cluster):
+    cluster = replicated_cluster
+    await cluster.open_round()
+    async with open_page(cluster) as page, contextlib.AsyncExitStack() as stack:
+        for key, name in zip(cluster.validator_keys, [*cluster.urls] * 2, strict=False):
+            socket = await stack.enter_async_context(open_socket(cluster, key, name))
+            stack.callback(asyncio.create_task(socket.receive()).cancel)  # answers pings
+        await expect(page.locator("#round")).to_have_text("Round 1")
+        await expect(page.locator("#alerts")).not_to_contain_text("not connected")
+        await socket.close()
+        expected = f"1 of 4 validators are not connected, including {get_public_key(key)[:8]}."
+        await expect(page.locator("#alerts")).to_contain_text(expected)
+        assert expected in await read_status_warnings(cluster)
+
+
+async def test_missed_round_has_the_row_that_rewards_prints(cluster):
+    await cluster.run_round(2)
+    number, key = (await cluster.run_round(1)).round_number, get_public_key(derive_key("worker", 1))
+    async with open_page(cluster) as page:
+        await look_up_key(page, key)
+        history = find_section(page, "History")
+        await expect(find_cells(history, "Round").first).to_have_text(str(number))
+        await expect(find_cells(history, "Why").first).to_contain_text("No commitment.")
+
+
+async def test_stake_below_the_minimum_is_not_shown_as_drawn(cluster):
+    minimum = (await cluster.client.get_parameters()).minimum_stake
+    *other_keys, key = map(get_public_key, cluster.validator_keys)
+    deposits = [entries.RegisterValidator(item, minimum, f"{item}-2") for item in other_keys]
+    await cluster.client.append_entries(deposits)
+    await cluster.change_parameters(minimum_stake=2 * minimum, quorum_size=2)
+    expected = f"below the minimum of {2 * minimum:,}; not drawn"
+    assert (await read_output("pool", "validators", cluster.pool.path)).count(expected) == 1
+    async with open_page(cluster) as page:
+        await open_fragment(page, "validators")
+        await expect(page.locator("#detail tr", has_text=expected)).to_contain_text(key)
+        await look_up_key(page, key)
+        await expect(page.locator("#detail dl")).to_contain_text(expected)
+
+
+async def test_warning_of_stale_data_is_visible_on_a_scrolled_phone(cluster):
+    await cluster.run_round(2)
+    async with open_page(cluster) as page:
+        await page.set_viewport_size({"width": 390, "height": 500})
+        await look_up_key(page, get_public_key(derive_key("worker")))
+        await expect(page.get_by_role("heading", name="Worker")).to_be_in_viewport()
+        await expect(page.locator("header")).not_to_be_in_viewport()
+        cluster.processes.kill_node("coordinator-0")
+        await expect(page.locator("#error")).to_be_in_viewport()
+
+
+async def test_headings_name_what_their_amounts_include(cluster):
+    header, key = await cluster.run_round(2), get_public_key(derive_key("worker"))
+    balance = (await cluster.client.get_account(key)).balance
+    async with open_page(cluster) as page:
+        detail = page.locator("#detail")
+        await open_fragment(page, f"round/{header.round_number}")
+        vested = find_value(detail, "Vested, of any round")
+        await expect(vested).to_have_text(f"{header.vested_amount:,}")
+        await look_up_key(page, key)
+        await expect(find_value(detail, "Balance after round")).to_have_text(f"{balance:,}")
