@@ -12,7 +12,7 @@ from aiohttp import web
 
 from hearthline.client.concurrency import open_task_group
 from hearthline.client.sessions import create_session
-from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER, STREAM_PATH
+from hearthline.client.wire import STREAM_PATH
 from hearthline.coordinator import (
     alerts,
     dashboard_api,
@@ -47,7 +47,6 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service import METRICS_REGISTRY, Priority, create_application, serve_application
 from hearthline.timing import MIN_RETRY_DELAY_S
 
@@ -113,12 +112,9 @@ def build_application(coordinator: Coordinator) -> web.Application:
             return Priority.OPERATOR
         return Priority.PUBLIC
 
-    async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
-        response.headers[PROTOCOL_HEADER] = str(PROTOCOL_VERSION)
-        response.headers[POOL_HEADER] = coordinator.pool.pool_id
-
-    application = create_application("coordinator", partial(get_health, coordinator), get_priority)
-    application.on_response_prepare.append(add_headers)
+    application = create_application(
+        "coordinator", partial(get_health, coordinator), get_priority, coordinator.pool.pool_id
+    )
     streams = StreamServer(coordinator, ENDPOINTS, application[METRICS_REGISTRY])
     application.cleanup_ctx.append(streams.run_keepalives)
     application.on_shutdown.append(streams.close_streams)

@@ -21,9 +21,12 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from hearthline.client.wire import POOL_HEADER, PROTOCOL_HEADER
 from hearthline.pool.config import TlsConfig
 from hearthline.pool.tls import check_validity_period
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
+from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.http_protocol import READ_METHODS, BoundedHttpProtocol
 from hearthline.service.listening import listen_on_port
@@ -58,12 +61,14 @@ def create_application(
     role: str,
     get_health: Callable[[], Mapping[str, object]] = dict,
     get_priority: Callable[[web.Request], Priority] = lambda request: Priority.PUBLIC,
+    pool_id: Digest | None = None,
 ) -> web.Application:
     """Return an application with `/healthz`, `/metrics` and `Refusal` bodies for errors.
 
     `get_health` returns additional `/healthz` fields, or raises `RefusedError` when the node is
     unhealthy. Register additional metrics with `application[METRICS_REGISTRY]`.
     `get_priority(request)` decides how soon the connection of `request` is evicted.
+    With `pool_id`, every response names the pool and the protocol version.
     """
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
@@ -76,7 +81,12 @@ def create_application(
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=generate_latest(registry), headers=headers)
 
+    async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
+        if pool_id is not None:
+            response.headers.update({PROTOCOL_HEADER: str(PROTOCOL_VERSION), POOL_HEADER: pool_id})
+
     application = web.Application(middlewares=[_create_middleware(registry, get_priority)])
+    application.on_response_prepare.append(add_headers)
     application[METRICS_REGISTRY] = registry
     application[_ACCEPTED_CONNECTIONS] = Counter(
         "hearthline_accepted_connections", "Accepted TCP connections.", ["port"], registry=registry

@@ -125,7 +125,9 @@ class StorageServer:
 
     def create_application(self) -> web.Application:
         """Return the node's HTTP application."""
-        application = service.create_application("storage", self._get_health, self._get_priority)
+        application = service.create_application(
+            "storage", self._get_health, self._get_priority, self._context.pool_id
+        )
         application.add_routes(
             [
                 web.get(HEALTH_DETAILS_PATH, self._get_health_details),
