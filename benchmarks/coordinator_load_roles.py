@@ -55,7 +55,7 @@ async def run_storage(pool, context):
     coordinator, heartbeats = context.coordinator, HeartbeatLogger(context)
     holders = (context.name, *(node.name for node in random.sample(pool.config.storage, 2)))
 
-    async def store_copies(blob, location):
+    async def store_copies(blob, location, is_urgent):
         return replace(blob, holders=holders)
 
     async def log_reveal(request):

@@ -9,8 +9,8 @@ import logging
 import math
 import statistics
 import time
-from collections import deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections import Counter, deque
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
@@ -32,6 +32,8 @@ _DATE_AND_NAME_VERIFY_CODES = (9, 10, 62, 64)  # OpenSSL: not yet valid, expired
 _MAX_RETRY_TOKENS = 8.0
 _TOKENS_PER_SUCCESS = 0.1
 _RECENT_SUCCESS_COUNT = 16
+_DOWN_TIMEOUT_S = DEFAULT_PARAMETERS.storage_timeout_ms / 1000
+_MAX_STALLED_PER_SITE = 2  # with more, the whole site is probably unreachable
 _STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
 
 _logger = logging.getLogger(__name__)
@@ -47,6 +49,8 @@ class FailoverPolicy:
     required_count: int = 1
     min_count: int | None = None  # suffices once every other node has failed or stalled
     skips_not_found: bool = False  # whether another node may have what one node lacks
+    is_urgent: bool = False  # a small request with a deadline, which no retry budget may delay
+    sites: Mapping[str, str] | None = None  # by node; the results should cover these sites
 
 
 @dataclass(eq=False)
@@ -77,9 +81,7 @@ class NodeHealth:
 
     def suspect_node(self, name: str) -> None:
         """Try `name` after the other nodes, until the log would have marked it as down."""
-        self._suspected_until[name] = (
-            time.monotonic() + DEFAULT_PARAMETERS.storage_timeout_ms / 1000
-        )
+        self._suspected_until[name] = time.monotonic() + _DOWN_TIMEOUT_S
 
     def record_success(self, request: NodeRequest) -> None:
         """Record that `request` has succeeded."""
@@ -87,7 +89,9 @@ class NodeHealth:
         self._successes.append((time.monotonic(), request))
         self._retry_tokens = min(_MAX_RETRY_TOKENS, self._retry_tokens + _TOKENS_PER_SUCCESS)
 
-    def confirm_stall(self, request: NodeRequest, stall_timeout_s: float) -> bool:
+    def confirm_stall(
+        self, request: NodeRequest, stall_timeout_s: float, is_urgent: bool = False
+    ) -> bool:
         """Return whether another node may be tried beside `request`, and if so suspect its node."""
         now_s, name = time.monotonic(), request.name
         idle_s = now_s - request.last_progress_s
@@ -100,7 +104,8 @@ class NodeHealth:
         ]
         if idle_s < _STALL_FACTOR * statistics.median_high(peer_waits_s or [stall_timeout_s]):
             return False
-        if not (peer_waits_s and self._suspected_until.get(name, 0) > now_s):  # one token per fault
+        is_faulty = self._suspected_until.get(name, 0) > now_s or idle_s >= _DOWN_TIMEOUT_S
+        if not (is_urgent or (peer_waits_s and is_faulty)):  # only a guess costs a token
             if self._retry_tokens < 1:
                 return False
             self._retry_tokens -= 1
@@ -109,11 +114,11 @@ class NodeHealth:
 
     def sort_nodes(self, names: Iterable[str]) -> list[str]:
         """Return the distinct `names` in order, with suspected and down nodes last."""
-        now = time.monotonic()
-        return sorted(
-            dict.fromkeys(names),
-            key=lambda name: (name in self.down_names, self._suspected_until.get(name, 0) > now),
-        )
+        return sorted(dict.fromkeys(names), key=self.get_rank)
+
+    def get_rank(self, name: str) -> tuple[bool, bool]:
+        """Return whether the node `name` is down, and whether it is suspected."""
+        return name in self.down_names, self._suspected_until.get(name, 0) > time.monotonic()
 
 
 class FailoverOperation(Generic[ResultT]):
@@ -140,6 +145,7 @@ class FailoverOperation(Generic[ResultT]):
         self._start_s = time.monotonic()
         self._running: dict[asyncio.Task[ResultT], NodeRequest] = {}
         self._results: list[ResultT] = []
+        self._succeeded_names: list[str] = []
         self._failures: dict[str, str] = {}  # the latest reason by node, the latest node last
         self._skipped_names: list[str] = []  # asked again with each retry of a failed node
         self._retry_count = 0
@@ -201,7 +207,7 @@ class FailoverOperation(Generic[ResultT]):
                 continue
             timeout_s = policy.stall_timeout_s
             attempt.is_stalled = attempt.is_stalled or self._health.confirm_stall(
-                attempt, timeout_s
+                attempt, timeout_s, policy.is_urgent
             )
             wake_s = min(wake_s, now_s + max(timeout_s - idle_s, timeout_s / _STALL_FACTOR))
         return wake_s
@@ -215,6 +221,8 @@ class FailoverOperation(Generic[ResultT]):
             self._list_fallback_names = list
         missing_count = policy.required_count - len(self._results) - self._count_active_attempts()
         for _ in range(min(missing_count, len(self._queue))):
+            if policy.sites:
+                self._prioritize_uncovered_site(policy.sites)
             if self._queue[0] in self._failures:
                 if now_s < self._backoff_until_s:
                     return min(wake_s, self._backoff_until_s)
@@ -224,6 +232,21 @@ class FailoverOperation(Generic[ResultT]):
             self._running[asyncio.create_task(self._run_attempt(attempt))] = attempt
             wake_s = now_s + min(policy.stall_timeout_s, policy.abandon_timeout_s)
         return wake_s
+
+    def _prioritize_uncovered_site(self, sites: Mapping[str, str]) -> None:
+        """Move a healthy node to the front of the queue, if possible of a site without a result."""
+        attempts = self._running.values()
+        names = self._succeeded_names + [item.name for item in attempts if not item.is_stalled]
+        covered_sites = {sites[name] for name in names}
+        stalled_counts = Counter(sites[item.name] for item in attempts if item.is_stalled)
+
+        def get_rank(name: str) -> tuple[bool, ...]:
+            site = sites[name]
+            is_skipped = site in covered_sites or stalled_counts[site] >= _MAX_STALLED_PER_SITE
+            return name in self._failures, *self._health.get_rank(name), is_skipped
+
+        self._queue.remove(name := min(self._queue, key=get_rank))
+        self._queue.appendleft(name)
 
     def _finish_attempt(self, task: asyncio.Task[ResultT]) -> None:
         attempt = self._running.pop(task)
@@ -241,6 +264,7 @@ class FailoverOperation(Generic[ResultT]):
             self._record_failure(attempt, describe_error(error))
         else:
             attempt.record_progress()
+            self._succeeded_names.append(attempt.name)
             self._health.record_success(attempt)
 
     def _record_failure(self, attempt: NodeRequest, reason: str) -> None:

@@ -137,7 +137,7 @@ class HomeService:
         with store.disk.create_partial_file(len(declarations)) as file:
             file.append(declarations)
             blob = await store.add_file(file, location)
-        blob = await self._replicator.store_copies(blob, location)
+        blob = await self._replicator.store_copies(blob, location, is_urgent=True)
         receipt = await wait_for_coordinator(self._coordinator.submit_commit(message, blob.holders))
         self._context.unrevealed_commits[message.key] = commit
         return receipt

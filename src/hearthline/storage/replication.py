@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
+from dataclasses import replace
 
 from aiohttp import web
 
@@ -51,12 +52,12 @@ class Replicator:
         return peers.health.sort_nodes(peers.placement.spread_nodes(names))
 
     async def store_copies(
-        self, blob: BlobRef, location: Location, *, is_cached: bool = False
+        self, blob: BlobRef, location: Location, *, is_cached: bool = False, is_urgent: bool = False
     ) -> BlobRef:
         """Fsync the local `blob` on `replica_count` hosts, and return it with these holders.
 
         A write quorum suffices if no further node responds. Set `is_cached` if the other nodes
-        probably have the bytes.
+        probably have the bytes, and `is_urgent` if a deadline leaves no time for a stalled node.
         """
         context, peers = self._context, self._context.peers
         own_names = [context.name] if context.is_member and not is_cached else []
@@ -64,9 +65,12 @@ class Replicator:
         live_count = sum(name not in peers.health.down_names for name in names)
         names = names[: max(live_count, context.write_quorum)]
         count = min(context.parameters.replica_count, len(names))
-        holders = await self.copy_blob(
-            blob, location, names, count, context.write_quorum, is_cached
-        )
+        stall_timeout_s = self._compute_stall_timeout_s(blob)
+        if context.write_quorum < count and not is_urgent:  # a slow node must not cost a copy
+            stall_timeout_s += context.parameters.storage_timeout_ms / 1000
+        policy = _build_policy(stall_timeout_s, count, context.write_quorum)
+        policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
+        holders = await self._run_copies(blob, location, names, policy, is_cached, is_synced=True)
         if len(holders) < count:
             self.incomplete_locations.add(location)
         return BlobRef(blob.digest, blob.size, tuple(sorted(holders, key=names.index)))
@@ -96,7 +100,21 @@ class Replicator:
         is_synced: bool = True,
     ) -> list[str]:
         """Store the local `blob` on the first `count` of `names` that respond, and return them."""
+        policy = _build_policy(self._compute_stall_timeout_s(blob), count, min_count)
+        return await self._run_copies(blob, location, names, policy, is_cached, is_synced)
 
+    def _compute_stall_timeout_s(self, blob: BlobRef) -> float:
+        return STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
+
+    async def _run_copies(
+        self,
+        blob: BlobRef,
+        location: Location,
+        names: list[str],
+        policy: FailoverPolicy,
+        is_cached: bool,
+        is_synced: bool,
+    ) -> list[str]:
         async def run_attempt(attempt: NodeRequest) -> str:
             try:
                 if attempt.name == self._context.name:
@@ -109,18 +127,8 @@ class Replicator:
                 raise RefusedError(ErrorCode.UNAVAILABLE, str(error)) from error
             return attempt.name
 
-        stall_timeout_s = STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)
-        if 0 < min_count < count:  # a slow node must not reduce the number of copies
-            stall_timeout_s += self._context.parameters.storage_timeout_ms / 1000
-        policy = FailoverPolicy(
-            stall_timeout_s,
-            _ABANDON_STALL_COUNT * stall_timeout_s,
-            LOG_TIMEOUT_S,  # peers learn of a new peer token at different times
-            required_count=count,
-            min_count=min_count,
-        )
         operation = FailoverOperation(names, run_attempt, policy, self._context.peers.health)
-        return await operation.collect_results(f"{min_count} copies of blob {blob.digest}")
+        return await operation.collect_results(f"{policy.min_count} copies of blob {blob.digest}")
 
     async def receive_blob(
         self, request: web.Request, blob: BlobRef, location: Location, is_synced: bool = True
@@ -186,3 +194,13 @@ class Replicator:
                     yield chunk
 
         await peers.put_chunks(attempt, route, read_chunks(), blob.size, type(None))
+
+
+def _build_policy(stall_timeout_s: float, count: int, min_count: int) -> FailoverPolicy:
+    return FailoverPolicy(
+        stall_timeout_s,
+        _ABANDON_STALL_COUNT * stall_timeout_s,
+        LOG_TIMEOUT_S,  # peers learn of a new peer token at different times
+        required_count=count,
+        min_count=min_count,
+    )
