@@ -12,7 +12,12 @@ from hearthline.client.home_transport import HomeTransport, ResultT
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
 from hearthline.client.storage_reveals import RevealUpload
-from hearthline.client.timing import MAX_WAIT_MS, PUBLICATION_WAIT_MS, compute_timeout_scale
+from hearthline.client.timing import (
+    DEFAULT_PARAMETERS,
+    MAX_WAIT_MS,
+    PUBLICATION_WAIT_MS,
+    compute_timeout_scale,
+)
 from hearthline.client.wire import CommitRequest, Publication, PublicationResponse, WorkerResult
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import PublicKey, Signed, is_signature_valid
@@ -20,6 +25,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reservation, Reveal, Slot
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status, WorkerStatement
+from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.timing import ABANDON_TIMEOUT_S
 
@@ -86,7 +92,17 @@ class HomeClient(HomeTransport):
 
     async def submit_commit(self, message: CommitRequest) -> Signed[Receipt]:
         """Store the declarations and log the commit. A retry returns the same receipt."""
-        return await self._post_message("/v1/commits", _RECEIPT_DECODER.decode, message)
+        parameters = self.opening.parameters if self.opening else DEFAULT_PARAMETERS
+        margin_ms = compute_retry_margin_ms(parameters, parameters.commit_window_ms)
+        deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
+        return await self.send_hedged_request(
+            "/v1/commits",
+            _RECEIPT_DECODER.decode,
+            message,
+            self._compute_queue_delay_s(),
+            self.convert_to_local_s(deadline_ms - margin_ms),
+            margin_ms / 1000,
+        )
 
     def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:
         """Return the upload of an update, after `wait_for_commit_close`."""
@@ -153,12 +169,14 @@ class HomeClient(HomeTransport):
     async def _post_message(
         self, path: str, decode: Callable[[bytes], ResultT], message: object
     ) -> ResultT:
+        delay_s = self._compute_queue_delay_s()
+        return await self.send_request(path, decode, message, queue_delay_s=delay_s)
+
+    def _compute_queue_delay_s(self) -> float:
         """Wait for a busy home in proportion to the time until the commit deadline."""
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
         delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
-        return await self.send_request(
-            path, decode, message, queue_delay_s=min(delay_s, ABANDON_TIMEOUT_S)
-        )
+        return min(delay_s, ABANDON_TIMEOUT_S)
 
     def _choose_wait_ms(self, timeout_scale: float = 1.0) -> int:
         if (status := self.latest_status) is None:

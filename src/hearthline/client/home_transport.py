@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -20,11 +21,12 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
-from hearthline.timing import NODE_TIMEOUT_S, REPORT_INTERVAL_S
+from hearthline.timing import NODE_TIMEOUT_S, REPORT_INTERVAL_S, RESEND_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
 
 _MAX_DOUBLING_COUNT = 4
+_MAX_FAST_HEDGE_COUNT = 6
 _STALL_S_PER_BYTE = 1e-7  # extends the timeout of a body, whose received bytes a retry discards
 _RACED_NODES_PER_SITE = 2  # one of them may be down
 
@@ -99,7 +101,7 @@ class HomeTransport:
             try:
                 return decode(await self._fetch_body(node, path, body, wait_s, timeout_s))
             except REQUEST_ERRORS as error:
-                if isinstance(error, RefusedError) and not _is_fault_of_node(error):
+                if not _is_fault_of_node(error):
                     raise
                 if time.monotonic() >= warning_s:
                     warning_s = time.monotonic() + REPORT_INTERVAL_S
@@ -115,6 +117,52 @@ class HomeTransport:
                 with contextlib.suppress(TimeoutError):  # the operator may have replaced them all
                     async with asyncio.timeout(NODE_TIMEOUT_S):
                         self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
+
+    async def send_hedged_request(
+        self,
+        path: str,
+        decode: Callable[[bytes], ResultT],
+        message: object,
+        queue_delay_s: float,
+        send_by_s: float,
+        margin_s: float,
+    ) -> ResultT:
+        """Like `send_request`, for a `message` that is late `margin_s` after `send_by_s`.
+
+        Within that margin, more nodes get a copy than a minority has. Further copies follow
+        slowly, so that one arrives soon after an outage.
+        """
+
+        async def send_copy(node: StorageNode) -> ResultT:
+            body = msgspec.json.encode(message)
+            result = decode(await self._fetch_body(node, path, body, 0, RESEND_TIMEOUT_S))
+            self.set_home(node.name)
+            return result
+
+        nodes, interval_s = self.list_nodes(), margin_s / (_MAX_FAST_HEDGE_COUNT + 3)
+        fast_count = min(len(nodes) // 2, _MAX_FAST_HEDGE_COUNT)
+        hedge_s = max(send_by_s, time.monotonic()) + 2 * interval_s
+        request = asyncio.create_task(
+            self.send_request(path, decode, message, queue_delay_s=queue_delay_s)
+        )
+        tasks, indexes = {request}, itertools.count(1)
+        try:
+            while True:
+                done, _ = await asyncio.wait(
+                    tasks, timeout=hedge_s - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    if task is request or not _is_fault_of_node(task.exception()):
+                        return task.result()
+                    tasks.remove(task)
+                if not done:
+                    index = next(indexes)
+                    tasks.add(asyncio.create_task(send_copy(nodes[index % len(nodes)])))
+                    delay_s = interval_s if index < fast_count else NODE_TIMEOUT_S
+                    hedge_s = time.monotonic() + delay_s
+        finally:
+            for task in tasks:
+                cancel_task(task)
 
     async def _find_nearest_node(self, nodes: list[StorageNode]) -> StorageNode | None:
         sites = {node.site for node in nodes}
@@ -175,7 +223,9 @@ async def _read_body(reader: aiohttp.StreamReader, timeout_s: float) -> bytes:
     return b"".join(chunks)
 
 
-def _is_fault_of_node(error: RefusedError) -> bool:
+def _is_fault_of_node(error: BaseException | None) -> bool:
+    if not isinstance(error, RefusedError):
+        return isinstance(error, REQUEST_ERRORS)
     return error.code.is_retryable or error.code is ErrorCode.UNAUTHORIZED  # its token is revoked
 
 

@@ -1,6 +1,7 @@
 """The upload of one reveal: resumed on the same node, and repeated on the next after a fault."""
 
 import asyncio
+import contextlib
 import math
 import re
 import time
@@ -11,7 +12,14 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
-from hearthline.client.failover import REQUEST_ERRORS, cancel_task
+from hearthline.client.failover import (
+    REQUEST_ERRORS,
+    FailoverOperation,
+    FailoverPolicy,
+    NodeHealth,
+    NodeRequest,
+    cancel_task,
+)
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
 from hearthline.client.timing import (
@@ -27,6 +35,12 @@ from hearthline.protocol.messages import Receipt, Reveal
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
+_SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall timeouts
+    stall_timeout_s=MIN_PROBE_INTERVAL_S / 16,
+    abandon_timeout_s=_MAX_INTERVAL_FACTOR * MIN_PROBE_INTERVAL_S,
+    retry_timeout_s=math.inf,
+    is_urgent=True,
+)
 _MAX_REDIRECT_COUNT = 4
 _MAX_CORRUPTION_COUNT = 2
 _MAX_TRACE_LENGTH = 16
@@ -84,6 +98,7 @@ class RevealUpload:
         self._deadline_s = deadline_s
         self._transfers: dict[asyncio.Task[Signed[Receipt]], _Transfer] = {}
         self._transfer_count = self._corruption_count = 0
+        self._connection_error_count = self._duplicate_count = 0
         self._probe_latency_s = 0.0
         self._has_compared_rates = False
 
@@ -102,7 +117,7 @@ class RevealUpload:
                     if (retry_count := self._transfer_count - _MAX_REDIRECT_COUNT) > 0:
                         await asyncio.sleep(compute_backoff_s(retry_count))
                     self._start_transfer()
-                    monitor = asyncio.create_task(self._wait_for_fault())
+                    monitor = asyncio.create_task(self._wait_for_replacement())
         finally:
             cancel_task(monitor)
             for task in self._transfers:
@@ -119,9 +134,11 @@ class RevealUpload:
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
         count, query = self._transfer_count, ""
-        if is_duplicate:
+        self._duplicate_count += is_duplicate
+        # Only one duplicate may be refused: the node that has the bytes may never log them.
+        if is_duplicate and self._duplicate_count == 1:
             query = f"may_redirect=true&max_backlog_ms={MAX_DUPLICATE_BACKLOG_MS}"
-        elif count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1):
+        elif not is_duplicate and count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1):
             query = "may_redirect=true"
             # On a congested network, each move can take half of the time for a failover.
             if (
@@ -144,11 +161,25 @@ class RevealUpload:
             self.last_refusal = error.refusal
             self._record_event(name, error.code)
         except REQUEST_ERRORS as error:
+            self._connection_error_count += 1
             self._record_event(name, type(error).__name__)
         return None
 
+    async def _wait_for_replacement(self) -> None:
+        """Wait for a further fault, and then for a node that answers, which becomes the next."""
+
+        async def reach_node(request: NodeRequest) -> str:
+            await self._fetch_state(request.name)
+            return request.name
+
+        await self._wait_for_fault()
+        search = FailoverOperation(self._names, reach_node, _SEARCH_POLICY, NodeHealth())
+        with contextlib.suppress(RefusedError):  # the transfer reports it
+            name, *_ = await search.collect_results("the reveal")
+            self._names.rotate(-self._names.index(name))
+
     async def _wait_for_fault(self) -> None:
-        """Return when another node should be tried. Of two transfers, keep the better one."""
+        """Return when another node should be tried. Of several transfers, keep the best."""
         if not self._has_time_to_move():  # the first probe needs a new connection
             await asyncio.sleep(self._get_probe_interval_s())
         while True:
@@ -157,7 +188,10 @@ class RevealUpload:
             ends_s = await asyncio.gather(*map(self._estimate_end_s, self._transfers.values()))
             if any(task.done() for task in tasks):
                 continue
-            tasks.pop(ends_s.index(end_s := min(ends_s)))
+            if (end_s := min(ends_s)) < math.inf:
+                tasks.pop(ends_s.index(end_s))
+            else:  # a slow node fails a probe like a dead one, so two stay: the newer at a tie
+                tasks = sorted(tasks, key=lambda task: self._transfers[task].sent_size)[:-2]
             for task in tasks:
                 cancel_task(task)
                 del self._transfers[task]
@@ -206,18 +240,22 @@ class RevealUpload:
 
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
-        factor = max(1, self._transfer_count - 1, interval_s / MIN_PROBE_INTERVAL_S)
+        slow_count = self._transfer_count - self._connection_error_count - 1
+        factor = max(1, slow_count, interval_s / MIN_PROBE_INTERVAL_S)
         factor = min(factor, _MAX_INTERVAL_FACTOR)
         factor *= compute_timeout_scale(self._deadline_s - self._send_by_s)
         return MIN_PROBE_INTERVAL_S * factor + 2 * self._probe_latency_s
 
+    async def _fetch_state(self, name: str) -> UploadState:
+        path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
+        return await self._transport.send_request(name, "GET", path, UploadState)
+
     async def _probe_node(self, name: str) -> UploadState | None:
         """Ask the node for its progress, which socket buffers hide from the sender."""
-        path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
         start_s = time.monotonic()
         try:
             async with asyncio.timeout(self._get_probe_interval_s()):
-                state = await self._transport.send_request(name, "GET", path, UploadState)
+                state = await self._fetch_state(name)
         except REQUEST_ERRORS:
             self._record_event(name, "failed a probe")
             return None

@@ -3,16 +3,20 @@
 import time
 from collections.abc import Callable
 
+from hearthline.client.timing import DEFAULT_PARAMETERS
+
 # Building the update file takes about one more pass over the trained rows. A lower measured ratio
 # means slow steps, as in a first round or under passing load, and does not predict the next round.
 _MIN_FILE_TIME_RATIO = 1.0
 _SAFETY_FACTOR = 1.2  # a late commit loses the whole round
 
 
-def compute_commit_margin_s(commit_window_ms: int) -> float:
-    """Return the time reserved for the commit, which covers the loss of a coordinator or home."""
+def compute_commit_margin_s(
+    commit_window_ms: int, failover_ms: int = DEFAULT_PARAMETERS.failover_ms
+) -> float:
+    """Return the time reserved for the commit: `failover_ms` or more, up to a quarter window."""
     window_s = commit_window_ms / 1000
-    return min(window_s / 4, 2 + window_s / 50)
+    return min(window_s / 4, max(failover_ms / 1000, 2 + window_s / 50))
 
 
 class StepTimer:
