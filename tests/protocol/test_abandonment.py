@@ -132,5 +132,7 @@ def test_extended_window_is_not_overdue_once_the_write_quorum_is_back():
     advance_time(machine, 2 * OVERDUE_MS, live_nodes=())
     assert machine.get_status().is_overdue
     advance_time(machine, machine.time_ms + 1000)
+    assert not machine.get_status().is_overdue
+    advance_time(machine, machine.time_ms + machine.parameters.failover_ms)
     status = machine.get_status()
     assert status.phase is Phase.REVEAL and not status.is_overdue

@@ -65,7 +65,10 @@ def test_invalid_second_commitment(machine, changes):
 def test_invalid_commit_in_the_batch_that_passes_the_deadline(machine):
     advance_time(machine, 2000)
     result = machine.apply_batch(entries.Batch(2001, [build_submission(machine)[0]]))
-    assert result.outcomes[0].code is ErrorCode.COMMIT_LATE
+    assert result.outcomes[0].code is ErrorCode.UNAVAILABLE
+    advance_time(machine, 2002)
+    assert apply_entry(machine, build_submission(machine)[0]).code is ErrorCode.COMMIT_LATE
+    assert machine.get_status().commit_count == 0
 
 
 def test_invalid_reveal_before_commits_close(machine):
@@ -198,6 +201,7 @@ def test_drain_times_out_only_when_storage_stops_logging_timely_reveals():
     for commit, _ in submissions:
         apply_entry(machine, commit)
     advance_time(machine, REVEAL_DEADLINE_MS)
+    advance_time(machine, REVEAL_DEADLINE_MS + 1, live_nodes=world.STORAGE_NODES[1:])
     heartbeats = [entries.HeartbeatEntry(node.name, 0) for node in world.STORAGE_NODES]
     outcomes = []
     for (_, reveal), delay_s in zip(submissions, [15, 15, 15, 21], strict=True):

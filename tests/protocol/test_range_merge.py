@@ -29,7 +29,12 @@ from tests.support.committees import (
     run_round,
     run_until,
 )
-from tests.support.simulation import apply_entry, build_parameters, create_pool
+from tests.support.simulation import (
+    apply_entry,
+    build_parameters,
+    create_pool,
+    use_version_3_deadlines,
+)
 
 WORKERS = world.build_keys("worker", 200)
 
@@ -52,7 +57,21 @@ def start_round_with_silent_node(pool):
     return max(reveals, key=lambda item: item.message.body.digest)  # it has the largest gain
 
 
-def test_only_finality_waits_for_a_silent_storage_node():
+def test_only_scoring_precedes_the_seal_and_a_timely_straggler_gets_a_leaf():
+    pool = create_pool(20)
+    reveal, machine = start_round_with_silent_node(pool), pool.machine
+    assert pool.run_until_final(15_000) is None
+    assert len(machine.committees.attempt.updates) == 50
+    assert machine.get_disclosed_batches().step is None
+    assert (machine.get_status().mean, machine.get_mean_inputs(1).total_weight) == (None, 0)
+    apply_entry(machine, reveal)
+    pool.down_storage_nodes.clear()
+    updates = {item.commit.key: item for item in finish_round(pool).body.updates}
+    assert updates[reveal.message.key].weight
+
+
+def test_only_finality_waits_for_a_silent_storage_node(monkeypatch):
+    use_version_3_deadlines(monkeypatch)
     pool = create_pool(20)
     start_round_with_silent_node(pool)
     run_until(pool, lambda: pool.machine.get_status().recipe)
@@ -63,7 +82,8 @@ def test_only_finality_waits_for_a_silent_storage_node():
 
 
 @pytest.mark.parametrize("milestone", ["is_scored", "mean", "step_losses"])
-def test_timely_straggler_gets_a_leaf_and_voids_the_earlier_mean(milestone):
+def test_timely_straggler_gets_a_leaf_and_voids_the_earlier_mean(milestone, monkeypatch):
+    use_version_3_deadlines(monkeypatch)
     pool = create_pool(20)
     reveal = start_round_with_silent_node(pool)
     machine, committees = pool.machine, pool.machine.committees
@@ -225,7 +245,8 @@ def test_open_audits_delay_no_bundle_sum(content):
     assert not any(result.suspension_reason for result in body.validators)
 
 
-def test_wave_closes_after_a_task_timeout_although_storage_nodes_still_drain():
+def test_wave_closes_after_a_task_timeout_although_storage_nodes_still_drain(monkeypatch):
+    use_version_3_deadlines(monkeypatch)
     pool = create_preview_pool(timing=Timing(reveal_ms=6000))
     pool.start_round(WORKERS)
     timeline_ms = finish_round(pool).diagnostics.timeline_ms

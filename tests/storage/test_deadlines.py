@@ -51,13 +51,15 @@ async def test_flood_neither_admits_a_late_body_nor_delays_a_timely_one(tmp_path
             writer.transport.abort()
 
 
-@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
-async def test_minority_fault_neither_moves_the_deadline_nor_awaits_the_drain_timeout(
-    tmp_path, fault
+@pytest.mark.parametrize(
+    ("fault", "drain_timeout_ms"), [("kill_node", 600_000), ("pause_node", 10_000)]
+)
+async def test_minority_fault_moves_no_deadline_and_only_a_pause_awaits_the_drain_timeout(
+    tmp_path, fault, drain_timeout_ms
 ):
     async with run_cluster(tmp_path, storage_count=5, uses_tls=fault == "pause_node") as cluster:
         timely, late = await cluster.open_reveal_window(
-            2, reveal_window_ms=3000, drain_timeout_ms=600_000
+            2, reveal_window_ms=3000, drain_timeout_ms=drain_timeout_ms
         )
         await cluster.upload_reveals([timely])
         await cluster.wait_for_deadline(-500)
@@ -141,7 +143,6 @@ async def test_bytes_that_a_paused_node_received_in_time_are_timely(tmp_path, us
 
 async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_cluster):
     cluster = proxied_cluster
-    # The outage begins after the send-by time, so it moves no deadline.
     timely, late = await cluster.open_reveal_window(2, reveal_window_ms=5000, replica_count=1)
     status = await cluster.wait_for_deadline(-2000)
     cluster.processes.pause_node("coordinator-0")
@@ -152,8 +153,13 @@ async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_clust
     reader, writer = await cluster.send_prefix(late, len(late.data))
     cluster.processes.resume_node("coordinator-0")
     await timely_upload
-    assert (await read_raw_response(reader))["code"] == "reveal_late"
-    assert await list_revealed_keys(cluster) == [timely.reveal.key]
+    assert "signature" in await read_raw_response(reader)  # the outage has moved the deadline
+    assert (await cluster.finish_round()).extensions[0].cause == "log_outage"
+    updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
+    arrivals_ms = {update.commit.key: update.arrival_ms for update in updates}
+    assert (
+        arrivals_ms[timely.reveal.key] <= status.reveal_deadline_ms < arrivals_ms[late.reveal.key]
+    )
     writer.close()
 
 

@@ -218,16 +218,23 @@ class Cluster:
             await self.reserve_slot(opening, index)
             return await self.client.submit_commit(submissions[index].commit)
 
-        receipts = await asyncio.gather(
-            *map(submit_commit, range(worker_count)),
-            return_exceptions=True,
-        )
-        await wait_for_status(self.client, lambda status: status.phase is not Phase.COMMIT)
+        commits = asyncio.gather(*map(submit_commit, range(worker_count)), return_exceptions=True)
+        await self.close_commits()
+        receipts = await commits
         if errors := [receipt for receipt in receipts if isinstance(receipt, Exception)]:
             assert {error.code for error in errors} == {"commit_late"}
             await self.finish_round()
             return await self.commit_round(worker_count, content, 2 * commit_window_ms)
         return submissions, receipts
+
+    async def close_commits(self):
+        """Confirm the commit deadline on behalf of the storage nodes."""
+        names = [node.name for node in self.pool.config.storage]
+        while (status := await self.client.get_status()).phase is Phase.COMMIT:
+            if status.now_ms >= (drained_ms := status.commit_deadline_ms + 1):
+                heartbeats = [entries.HeartbeatEntry(name, drained_ms) for name in names]
+                await self.client.append_entries(heartbeats)
+            await asyncio.sleep(0.02)
 
     async def finish_round(self):
         """Seal the open round, answer its tasks and return its header."""

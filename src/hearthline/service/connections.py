@@ -86,6 +86,17 @@ class AcceptedSocket(socket.socket):
 
 _connections: dict[int, AcceptedSocket] = {}  # by descriptor, of all listeners in this process
 _queues: list[OrderedDict[AcceptedSocket, None]] = [OrderedDict() for _ in Priority]  # oldest first
+_accepted_count = 0
+
+
+async def wait_for_accept_queues() -> None:
+    """Wait until this process has accepted the connections that are in its backlogs now."""
+    limit = _accepted_count + LISTEN_BACKLOG
+    while (count := _accepted_count) < limit:
+        for _ in range(2):  # at least one of two iterations polls the listeners
+            await asyncio.sleep(0)
+        if _accepted_count - count < ACCEPTS_PER_ITERATION:
+            return
 
 
 def find_connection(transport: asyncio.BaseTransport | None) -> AcceptedSocket | None:
@@ -142,6 +153,8 @@ def _has_free_descriptor(listener: socket.socket, limit: int) -> bool:
 
 
 def _register_connection(accepted: socket.socket, priority: Priority) -> socket.socket:
+    global _accepted_count
+    _accepted_count += 1
     if sys.platform == "linux":  # aiohttp itself waits forever for a client that stops reading
         timeout_ms = round(1000 * SILENCE_TIMEOUT_S)
         accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)

@@ -23,7 +23,7 @@ class HeartbeatLogger:
 
     def __init__(self, context: NodeContext) -> None:
         self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal
-        self.read_until_ms = math.inf  # up to the deadline while timely bytes may wait in a socket
+        self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
         self._context = context
         self._sent_s = self._logged_s = -math.inf
         self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives
@@ -37,6 +37,17 @@ class HeartbeatLogger:
         """False from well before the log marks this node as down."""
         heartbeat_age_ms = 1000 * (time.monotonic() - self._logged_s)
         return heartbeat_age_ms < 2 / 3 * self._context.parameters.storage_timeout_ms
+
+    @property
+    def deadline_ms(self) -> int:
+        """The deadline that the next heartbeats are to confirm."""
+        status = self._context.status
+        is_commit = status.phase is Phase.COMMIT
+        return status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
+
+    def report_interruption(self) -> None:
+        """Tell the log that workers' messages may not have reached this node."""
+        self._loss_count += 1
 
     def read_clock_ms(self) -> int:
         """Return an upper bound of the pool time, which logged heartbeats establish."""
@@ -54,15 +65,18 @@ class HeartbeatLogger:
         """Start a heartbeat if one is due, and return the seconds until the next check."""
         context, status = self._context, self._context.status
         if context.store.disk.error is not None or not context.is_member:
-            self._loss_count += 1
+            self.report_interruption()
             return POLL_INTERVAL_S
+        if self._has_missed_heartbeats():
+            self.report_interruption()
         now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - NEAR_LATENCY_MS
-        deadline_ms, arrivals_ms = status.reveal_deadline_ms, self.unlogged_arrivals_ms
-        if self.read_until_ms <= deadline_ms:
-            now_ms = min(now_ms, deadline_ms)
-        is_awaited = status.phase is Phase.REVEAL and self._drained_ms <= deadline_ms
+        deadline_ms, arrivals_ms = self.deadline_ms, self.unlogged_arrivals_ms
+        read_ms = max(0, int(min(now_ms, self.read_until_ms)))
+        is_awaited = (
+            status.phase in (Phase.COMMIT, Phase.REVEAL) and self._drained_ms <= deadline_ms
+        )
         unsent_keys = arrivals_ms.keys() - context.sent_reveals.keys()
-        drained_ms = min([max(0, now_ms), *(arrivals_ms[key] for key in unsent_keys)])
+        drained_ms = min([read_ms, *(arrivals_ms[key] for key in unsent_keys)])
         # A sent reveal may be lost in a failover, so a heartbeat covers it only by repeating it.
         can_repeat = len(context.sent_reveals) <= _MAX_REPEATED_REVEALS
         if is_drained := is_awaited and can_repeat and drained_ms > deadline_ms:
@@ -79,6 +93,15 @@ class HeartbeatLogger:
         if is_awaited:
             return min(POLL_INTERVAL_S, max(TRANSFER_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
         return POLL_INTERVAL_S
+
+    def _has_missed_heartbeats(self) -> bool:
+        """Return whether the node was paused or cut off, which a log that was down cannot see."""
+        parameters, now_s = self._context.parameters, time.monotonic()
+        timeout_ms = parameters.storage_timeout_ms
+        return self._logged_s > -math.inf and (
+            1000 * (now_s - self._sent_s) > timeout_ms
+            or 1000 * (now_s - self._logged_s) > max(timeout_ms, parameters.failover_ms)
+        )
 
     async def _send_heartbeat(
         self, reveals: list[RevealEntry], entry: HeartbeatEntry, loss_count: int

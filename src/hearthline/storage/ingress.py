@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.service.connections import wait_for_accept_queues
 from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
@@ -123,16 +124,16 @@ class Ingress:
         return min(now_ms, math.ceil(max(now_ms - 1000 * age_s, sample_ms + 1000 * elapsed_s)))
 
     async def advance_read_time(self) -> None:
-        """Tell the heartbeats when all bytes that arrived in time are read, until cancelled."""
+        """Tell the heartbeats until when all bytes that arrived are read, until cancelled."""
         context, heartbeats = self._context, self._heartbeats
         while True:
-            delay_s, deadline_ms = timing.RATE_WINDOW_S, context.status.reveal_deadline_ms
+            delay_s = timing.RATE_WINDOW_S
             if (time_ms := context.coordinator.get_max_pool_time_ms()) is not None:
                 time_s = time.monotonic()
-                if time_ms <= deadline_ms:
-                    delay_s = min(delay_s, (deadline_ms + 1 - time_ms) / 1000)
-                elif heartbeats.read_until_ms <= deadline_ms:
-                    await self._wait_until_read(time_s)
+                await wait_for_accept_queues()
+                await self._wait_until_read(time_s)
+                if (remaining_ms := heartbeats.deadline_ms - time_ms) >= 0:
+                    delay_s = min(delay_s, time_s + (remaining_ms + 1) / 1000 - time.monotonic())
                 heartbeats.read_until_ms, self._clock_sample = time_ms, (time_ms, time_s)
             await asyncio.sleep(delay_s)
 

@@ -28,12 +28,14 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
 )
 from hearthline.protocol.rounds.admission import Admission
+from hearthline.protocol.rounds.confirmed_windows import ConfirmedWindows
 from hearthline.protocol.rounds.submissions import Submissions
 from hearthline.protocol.rounds.windows import Windows, compute_deadlines
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
 from hearthline.protocol.training.schedule import choose_step, compute_procedure
 
 OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a round is overdue
+MAX_OVERDUE_DELAY_COUNT = 10  # such timeouts after the windows, in which progress still counts
 # After the deadline, a wave closes whenever the draining storage nodes have fallen to this share.
 STRAGGLER_DIVISOR = 5
 PREVIEW_STRAGGLER_DIVISOR = 50  # the sums of further waves would compete for full links
@@ -81,7 +83,8 @@ class Round:
         self.number = pool.next_round_number
         self.seed = derive_seed(secret, "round", self.number)
         self.opening = opening = build_opening(spec, pool, self.seed)
-        self.windows = Windows(opening, pool.storage_health)
+        windows_type = ConfirmedWindows if opening.protocol_rules.confirms_deadlines else Windows
+        self.windows = windows_type(opening, pool.storage_health)
         self._established_workers = pool.established.select_slot_holders(
             opening.parameters, opening.capacity
         )
@@ -162,16 +165,16 @@ class Round:
         self.windows.process_interval(now_ms - elapsed_ms, now_ms, uptime_ms)
         if not admission.is_draw_closed and now_ms > self.windows.deadlines.draw_deadline_ms:
             admission.close_draw()
-        if self.phase is Phase.COMMIT and now_ms > self.windows.deadlines.commit_deadline_ms:
-            self._close_commits()
+        self._advance_commit_window()
 
     def process_reveal(self, entry: RevealEntry) -> Receipt | Refusal:
         """Log a reveal that `Submissions.check_reveal` passed, if it arrived in time."""
         # Both the stamp and the batch's time are upper bounds of the arrival.
         arrival_ms, deadlines = min(entry.arrival_ms, self._pool.time_ms), self.windows.deadlines
         if arrival_ms > deadlines.reveal_deadline_ms:
+            is_final = self.windows.is_reveal_deadline_final
             return Refusal(
-                ErrorCode.REVEAL_LATE,
+                ErrorCode.REVEAL_LATE if is_final else ErrorCode.UNAVAILABLE,
                 f"the last byte arrived {arrival_ms - deadlines.reveal_deadline_ms} ms after the "
                 f"reveal deadline of round {self.number}",
             )
@@ -205,6 +208,8 @@ class Round:
             return
         now_ms, committees = self._pool.time_ms, self.committees
         self._record_progress()
+        self.windows.process_heartbeats(now_ms)
+        self._advance_commit_window()
         if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
             self._seal_reveals()
         elif self.phase is Phase.REVEAL and self.opening.protocol_rules.has_range_merge:
@@ -223,7 +228,7 @@ class Round:
     def describe_delay(self) -> str | None:
         """Return what the round is waiting for, other than a deadline."""
         missing_quorum = self.windows.describe_missing_quorum()
-        if missing_quorum or self.phase is Phase.COMMIT:
+        if missing_quorum:
             return missing_quorum
         if self.submissions.is_sealed:
             return self.committees.describe_delay() or "storage nodes to store the model"
@@ -243,10 +248,16 @@ class Round:
         timeout_ms = self.opening.parameters.storage_timeout_ms
         return self._pool.storage_health.get_silent_nodes(timeout_ms)
 
+    def _advance_commit_window(self) -> None:
+        now_ms, deadline_ms = self._pool.time_ms, self.windows.deadlines.commit_deadline_ms
+        self.submissions.has_commit_deadline_passed = now_ms > deadline_ms
+        if self.phase is Phase.COMMIT and self.windows.is_commit_close_due(now_ms):
+            self._close_commits()
+
     def _advance_drain(self) -> None:
         """Close ever smaller waves as the storage nodes that still send heartbeats drain."""
         deadline_ms, storage = self.windows.deadlines.reveal_deadline_ms, self._pool.storage_health
-        if self._pool.time_ms <= deadline_ms:
+        if self._pool.time_ms <= deadline_ms or not self.windows.is_reveal_deadline_final:
             return
         draining = set(storage.get_undrained_nodes(deadline_ms)) - self._list_silent_nodes()
         parameters, stage = self.opening.parameters, self.committees.reveal_stage
@@ -260,7 +271,12 @@ class Round:
         elif 0 < len(draining) <= self._draining_count // divisor:
             self._draining_count = len(draining)
             self.committees.close_wave()
-        self._close_reveals(RevealStage.DRAINING if draining else RevealStage.DRAINED)
+        if not self.opening.protocol_rules.confirms_deadlines:
+            self._close_reveals(RevealStage.DRAINING if draining else RevealStage.DRAINED)
+            return
+        self.committees.reveal_stage = RevealStage.DRAINING  # the mean and step wait for the seal
+        if not draining:
+            self.committees.close_wave()
 
     def _open_audits(self, seed: Seed) -> None:
         vesting = self._pool.vesting
@@ -295,7 +311,10 @@ class Round:
         timeout_ms = OVERDUE_TIMEOUT_FACTOR * parameters.task_timeout_ms
         if self.submissions.is_sealed:
             timeout_ms += self.committees.estimate_work_ms(parameters)
-        return max(windows_ms, self._progress_ms) + timeout_ms
+        progress_ms = self._progress_ms
+        if self.opening.protocol_rules.limits_overdue_delay:  # colluders can ration their answers
+            progress_ms = min(progress_ms, windows_ms + MAX_OVERDUE_DELAY_COUNT * timeout_ms)
+        return max(windows_ms, progress_ms) + timeout_ms
 
     def _close_commits(self) -> None:
         shards = self.submissions.shards

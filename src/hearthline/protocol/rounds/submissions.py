@@ -38,6 +38,7 @@ class Submissions:
         self.declarations: list[BlobRef] = []  # by update index; empty in version 2
         self.indexes: dict[PublicKey, int] = {}
         self.reveals: dict[int, RevealEntry] = {}
+        self.has_commit_deadline_passed = False  # an outage can move it until the commits close
         self.are_commits_closed = False
         self.is_sealed = False
         self._pool_id = pool_id
@@ -103,7 +104,8 @@ class Submissions:
         if index is None:
             return Refusal(ErrorCode.NO_COMMITMENT, f"this key has no commitment in round {number}")
         if not self.are_commits_closed:
-            return Refusal(ErrorCode.REVEAL_EARLY, f"round {number} still accepts commits")
+            early = Refusal(ErrorCode.REVEAL_EARLY, f"round {number} still accepts commits")
+            return self._check_commit_window() or early
         commit = self.commits[index].body
         expected_size = self._get_update_size(commit.sequence_count)
         model_digest = self._opening.model.digest
@@ -122,10 +124,12 @@ class Submissions:
         return self._build_receipt("reveal", index)
 
     def _check_commit_window(self) -> Refusal | None:
-        if not self.are_commits_closed:
-            return None
-        number = self._opening.round_number
-        return Refusal(ErrorCode.COMMIT_LATE, f"the commit deadline of round {number} passed")
+        deadline = f"the commit deadline of round {self._opening.round_number}"
+        if self.are_commits_closed:
+            return Refusal(ErrorCode.COMMIT_LATE, f"{deadline} passed")
+        if self.has_commit_deadline_passed:
+            return Refusal(ErrorCode.UNAVAILABLE, f"{deadline} passed, but may still move; retry")
+        return None
 
     def _build_slot(self, worker: PublicKey) -> Slot:
         has_slot = self.admission.has_slot(worker)

@@ -29,7 +29,7 @@ def compute_deadlines(parameters: Parameters, opened_ms: int) -> Deadlines:
 
 
 class Windows:
-    """One round's deadlines.
+    """One round's deadlines, under the rules of protocol versions 2 and 3.
 
     The countdown stops during an outage that began by the window's send-by time. No other fault
     moves a deadline, and none moves once a batch has passed it.
@@ -54,6 +54,18 @@ class Windows:
         """The parts of `extension_ms`, in the order of their first occurrence."""
         return tuple(Extension(*key, total_ms) for key, total_ms in self._durations_ms.items())
 
+    @property
+    def is_reveal_deadline_final(self) -> bool:
+        """Whether no fault can move the reveal deadline once it has passed."""
+        return True
+
+    def is_commit_close_due(self, now_ms: int) -> bool:
+        """Return whether the commit window is over."""
+        return now_ms > self.deadlines.commit_deadline_ms
+
+    def process_heartbeats(self, now_ms: int) -> None:
+        """Account for the heartbeats of a batch, on which these versions end no window."""
+
     def process_interval(self, start_ms: int, end_ms: int, uptime_ms: int) -> None:
         """Account for the time between two batches, of which the log was up for `uptime_ms`."""
         if start_ms > self.deadlines.reveal_deadline_ms:
@@ -70,7 +82,7 @@ class Windows:
         if now_ms <= self.deadlines.reveal_deadline_ms or self._count_missing_nodes():
             return False
         has_timed_out = self._drain_idle_ms > self._parameters.drain_timeout_ms
-        return has_timed_out or not self._get_draining_nodes()
+        return self.is_reveal_deadline_final and (has_timed_out or not self._get_draining_nodes())
 
     def describe_missing_quorum(self) -> str | None:
         """Return which storage nodes a write quorum lacks, if any."""
@@ -133,8 +145,12 @@ class Windows:
         is_due = now_ms > deadlines.reveal_deadline_ms or not self._had_write_quorum
         if self._rules.extends_short_windows and phase is Phase.REVEAL and is_due:
             margin_ms = deadlines.reveal_deadline_ms - deadlines.send_by_ms
-            return min(timeout_ms, max(timeout_ms // 2, margin_ms))
+            return self._limit_storage_timeout_ms(margin_ms)
         return timeout_ms
+
+    def _limit_storage_timeout_ms(self, margin_ms: int) -> int:
+        timeout_ms = self._parameters.storage_timeout_ms
+        return min(timeout_ms, max(timeout_ms // 2, margin_ms))
 
     def _stop_countdown(
         self, phase: Phase, cause: ExtensionCause, start_ms: int, end_ms: int

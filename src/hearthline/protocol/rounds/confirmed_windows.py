@@ -1,0 +1,180 @@
+"""The windows of protocol version 4, which end on evidence and not on time alone."""
+
+from collections.abc import Collection
+
+from hearthline.protocol.parameters import compute_write_quorum
+from hearthline.protocol.records import ExtensionCause, Phase, RoundOpening
+from hearthline.protocol.rounds.storage_health import StorageHealth
+from hearthline.protocol.rounds.windows import Windows, compute_retry_margin_ms
+
+
+class ConfirmedWindows(Windows):
+    """A window ends when a quorum of storage hosts has confirmed its deadline.
+
+    A node confirms it with a heartbeat that is drained past it, unless the node was interrupted
+    after the send-by time. Until then, any outage moves the deadline, even one that has passed.
+    """
+
+    def __init__(self, opening: RoundOpening, storage: StorageHealth) -> None:
+        super().__init__(opening, storage)
+        self._opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
+        self._phase = Phase.COMMIT  # of the first unconfirmed deadline; SCORE after both
+        self._confirming_nodes: set[str] = set()
+        self._interrupted_nodes: set[str] = set()
+        self._lost_upload_counts: dict[str, int] = {}  # at the send-by time
+        self._log_downtime_ms = 0  # after the send-by time of the commit window
+        self._has_repeated_reveal_window = False
+
+    @property
+    def is_reveal_deadline_final(self) -> bool:
+        """Whether a quorum has confirmed the reveal deadline."""
+        return self._phase is Phase.SCORE
+
+    def is_commit_close_due(self, now_ms: int) -> bool:
+        """Return whether a quorum has confirmed the commit deadline."""
+        return self._phase is not Phase.COMMIT
+
+    def process_interval(self, start_ms: int, end_ms: int, uptime_ms: int) -> None:
+        """Account for the time between two batches, of which the log was up for `uptime_ms`."""
+        if self.is_reveal_deadline_final:
+            has_quorum = not self._count_missing_nodes()
+            self._drain_idle_ms = self._drain_idle_ms + uptime_ms if has_quorum else 0
+            return
+        if uptime_ms < end_ms - start_ms and self._record_log_gap(start_ms, end_ms):
+            self._extend_window(ExtensionCause.LOG_OUTAGE, start_ms, end_ms)
+            return
+        self._drain_idle_ms += max(0, min(uptime_ms, end_ms - self._deadline_ms))
+        if end_ms > self._send_by_ms:
+            if start_ms <= self._send_by_ms:
+                nodes = self._storage.nodes.items()
+                self._lost_upload_counts = {name: node.lost_upload_count for name, node in nodes}
+            self._classify_nodes()
+        is_short = end_ms > self._send_by_ms or not self._had_write_quorum
+        timeout_ms = self._short_timeout_ms if is_short else self._parameters.storage_timeout_ms
+        down_nodes = set(self._storage.get_down_nodes(timeout_ms)) - self._confirming_nodes
+        failed_nodes = down_nodes | self._interrupted_nodes
+        if not (has_quorum := self._is_quorum(self._storage.nodes.keys() - failed_nodes)):
+            if self._had_write_quorum:  # the outage began with the last heartbeat
+                start_ms = max(self._deadline_ms - self._window_ms, start_ms - timeout_ms)
+            if self._phase is Phase.REVEAL and not self._has_repeated_reveal_window:
+                # Restarted nodes have lost their partial uploads, which may need the whole window.
+                self._has_repeated_reveal_window = True
+                start_ms = min(start_ms, self._deadline_ms - self._window_ms)
+            self._extend_window(ExtensionCause.NO_WRITE_QUORUM, start_ms, end_ms)
+        self._had_write_quorum = has_quorum
+
+    def process_heartbeats(self, now_ms: int) -> None:
+        """Confirm the open window's deadline if the heartbeats of the last batch allow it."""
+        if self.is_reveal_deadline_final or (delay_ms := now_ms - self._deadline_ms) <= 0:
+            return
+        self._classify_nodes()
+        if not self._is_quorum(self._confirming_nodes):
+            return
+        if self._phase is Phase.REVEAL:
+            self._phase = Phase.SCORE
+            return
+        self._phase = Phase.REVEAL
+        if delay_ms > self._margin_ms:  # no worker could reveal in that part of its window
+            had_log_gap = self._drain_idle_ms < delay_ms
+            cause = ExtensionCause.LOG_OUTAGE if had_log_gap else ExtensionCause.NO_WRITE_QUORUM
+            self._stop_countdown(Phase.REVEAL, cause, now_ms - delay_ms, now_ms)
+        self._reset_confirmation()
+
+    def describe_missing_quorum(self) -> str | None:
+        """Return which storage nodes the open window or a write quorum lacks, if any."""
+        if (description := super().describe_missing_quorum()) or self._had_write_quorum:
+            return description
+        return "a majority of the storage hosts to recover, or their workers to leave them"
+
+    def describe_drain(self, now_ms: int) -> str | None:
+        """Return which storage nodes a window whose deadline has passed is waiting for."""
+        if self._phase is not Phase.COMMIT:
+            return super().describe_drain(now_ms)
+        if now_ms <= self._deadline_ms:
+            return None
+        names = ", ".join(self._storage.get_undrained_nodes(self._deadline_ms))
+        return f"storage nodes to confirm the commit deadline: {names}"
+
+    @property
+    def _window_ms(self) -> int:
+        is_commit = self._phase is Phase.COMMIT
+        return self._parameters.commit_window_ms if is_commit else self._parameters.reveal_window_ms
+
+    @property
+    def _deadline_ms(self) -> int:
+        is_commit = self._phase is Phase.COMMIT
+        return self.deadlines.commit_deadline_ms if is_commit else self.deadlines.reveal_deadline_ms
+
+    @property
+    def _margin_ms(self) -> int:
+        return compute_retry_margin_ms(self._parameters, self._window_ms)
+
+    @property
+    def _send_by_ms(self) -> int:
+        return self._deadline_ms - self._margin_ms
+
+    @property
+    def _short_timeout_ms(self) -> int:
+        return self._limit_storage_timeout_ms(self._margin_ms)
+
+    def _record_log_gap(self, start_ms: int, end_ms: int) -> bool:
+        """Return whether the gap is an outage.
+
+        A commit needs the log, so shorter gaps count if together they take half of its margin. They
+        do so only once, or a log that is always slow would end no window.
+        """
+        if (
+            self._phase is Phase.COMMIT
+            and not self._durations_ms[self._phase, ExtensionCause.LOG_OUTAGE]
+        ):
+            timeout_ms = start_ms + self._parameters.outage_threshold_ms
+            self._log_downtime_ms += max(0, end_ms - max(timeout_ms, self._send_by_ms))
+            if 2 * self._log_downtime_ms > self._margin_ms:
+                return True
+        return end_ms - start_ms > self._margin_ms
+
+    def _extend_window(self, cause: ExtensionCause, start_ms: int, end_ms: int) -> None:
+        """Stop the countdown from `start_ms` to `end_ms`, and leave at least `failover_ms`."""
+        start_ms = min(start_ms, self._deadline_ms - self._parameters.failover_ms)
+        if start_ms < end_ms:
+            self._stop_countdown(self._phase, cause, start_ms, end_ms)
+        self._reset_confirmation()
+
+    def _reset_confirmation(self) -> None:
+        self._confirming_nodes, self._interrupted_nodes, self._drain_idle_ms = set(), set(), 0
+
+    def _classify_nodes(self) -> None:
+        """A node is interrupted once it is down, reports lost uploads, or fails to drain."""
+        has_timed_out = self._drain_idle_ms > self._parameters.drain_timeout_ms
+        timeout_ms, deadline_ms = self._short_timeout_ms, self._deadline_ms
+        nodes = self._storage.nodes
+        self._confirming_nodes &= nodes.keys()
+        for name in nodes.keys() - self._confirming_nodes - self._interrupted_nodes:
+            has_lost_uploads = nodes[name].lost_upload_count != self._lost_upload_counts.get(name)
+            if has_timed_out or has_lost_uploads or nodes[name].heartbeat_age_ms > timeout_ms:
+                self._interrupted_nodes.add(name)
+            elif nodes[name].drained_ms > deadline_ms:
+                self._confirming_nodes.add(name)
+
+    def _is_quorum(self, names: Collection[str]) -> bool:
+        """Return whether `names` are a write quorum, on half of the hosts that workers may use.
+
+        Workers have left a host that has been silent for `drain_timeout_ms`.
+        """
+        storage, parameters = self._storage, self._parameters
+        if len(names) == len(storage.nodes):
+            return True
+        recent_nodes = storage.nodes.keys() - storage.get_down_nodes(parameters.drain_timeout_ms)
+        quorum = compute_write_quorum(parameters.replica_count, storage.count_hosts(storage.nodes))
+        host_count = storage.count_hosts(names)
+        return host_count >= quorum and 2 * host_count >= storage.count_hosts(recent_nodes)
+
+    def _get_draining_nodes(self) -> list[str]:
+        """Return the undrained nodes that are up, or were in this round and have not stopped."""
+        nodes, timeout_ms = self._storage.nodes, self._parameters.storage_timeout_ms
+        return [
+            name
+            for name in self._storage.get_undrained_nodes(self.deadlines.reveal_deadline_ms)
+            if nodes[name].heartbeat_ms > self._opened_ms
+            or nodes[name].heartbeat_age_ms <= timeout_ms
+        ]

@@ -1,0 +1,191 @@
+"""Deadlines that storage nodes confirm, in a pool with 9 of them."""
+
+import pytest
+from hypothesis import given, settings, strategies
+
+from devtools.simulation import world
+from hearthline.protocol.entries import Batch, HeartbeatEntry, StorageStopped
+from hearthline.protocol.errors import ErrorCode
+from hearthline.protocol.messages import Receipt
+from hearthline.protocol.records import Extension, ExtensionCause, Phase
+from tests.support.simulation import apply_entry
+from tests.support.windows import (
+    COMMIT_DEADLINE_MS,
+    DEADLINE_MS,
+    FAILOVER_MS,
+    NAMES,
+    TICK_MS,
+    WORKER,
+    open_round,
+    run_until_final,
+    silence_nodes,
+)
+
+REVEAL_WINDOW_MS, DRAIN_TIMEOUT_MS = DEADLINE_MS - COMMIT_DEADLINE_MS, 20_000
+LEADS_MS = [8000, FAILOVER_MS, 4000, TICK_MS, 0]
+
+
+def advance_to(machine, end_ms, names=NAMES):
+    while machine.time_ms < end_ms:
+        now_ms = machine.time_ms + TICK_MS
+        machine.apply_batch(Batch(now_ms, [HeartbeatEntry(name, now_ms) for name in names]))
+
+
+@pytest.mark.parametrize("lead_ms", LEADS_MS)
+@pytest.mark.parametrize(
+    ("deadline_ms", "gap_ms"),
+    [(DEADLINE_MS, gap_ms) for gap_ms in (TICK_MS, 3000, FAILOVER_MS)]
+    + [(COMMIT_DEADLINE_MS, gap_ms) for gap_ms in (TICK_MS, 3000)],
+)
+def test_loss_of_the_leader_and_a_minority_moves_no_deadline(deadline_ms, lead_ms, gap_ms):
+    crash_ms = deadline_ms - lead_ms
+    heartbeats = silence_nodes(dict.fromkeys(NAMES[:4], crash_ms))
+    assert run_until_final(open_round(), heartbeats, {crash_ms: gap_ms}).header.extensions == ()
+
+
+def test_restarts_of_a_minority_and_a_slow_log_move_no_deadline():
+    record = run_until_final(
+        open_round(),
+        lambda name, now_ms: HeartbeatEntry(name, now_ms, has_lost_uploads=name in NAMES[:4]),
+        dict.fromkeys(range(0, 100_000, TICK_MS), 1500),
+    )
+    assert record.header.extensions == ()
+
+
+@pytest.mark.parametrize("lead_ms", LEADS_MS)
+@pytest.mark.parametrize(
+    ("phase", "deadline_ms"), [(Phase.COMMIT, COMMIT_DEADLINE_MS), (Phase.REVEAL, DEADLINE_MS)]
+)
+def test_log_outage_leaves_time_for_a_retry(phase, deadline_ms, lead_ms):
+    header = run_until_final(open_round(), gaps_ms={deadline_ms - lead_ms: 30_000}).header
+    duration_ms = 30_000 + max(0, FAILOVER_MS - lead_ms)
+    assert header.extensions == (Extension(phase, ExtensionCause.LOG_OUTAGE, duration_ms),)
+
+
+@pytest.mark.parametrize("gap_ms", [TICK_MS, 2500], ids=["steady-log", "short-log-gap"])
+@pytest.mark.parametrize("lead_ms", [6000, *LEADS_MS])
+def test_storage_outage_repeats_the_reveal_window(lead_ms, gap_ms):
+    start_ms = DEADLINE_MS - lead_ms
+    heartbeats = silence_nodes(dict.fromkeys(NAMES[2:], start_ms), duration_ms=64_000)
+    header = run_until_final(open_round(), heartbeats, {start_ms: gap_ms}).header
+    assert header.deadlines.reveal_deadline_ms == start_ms + 64_000 + REVEAL_WINDOW_MS
+
+
+@pytest.mark.parametrize("restart_ms", [DEADLINE_MS - 1000, DEADLINE_MS + TICK_MS])
+def test_quick_restart_of_a_majority_repeats_the_reveal_window(restart_ms):
+    def build_heartbeat(name, now_ms):
+        return HeartbeatEntry(name, now_ms, now_ms == restart_ms and name in NAMES[:5])
+
+    deadlines = run_until_final(open_round(), build_heartbeat).header.deadlines
+    assert deadlines.reveal_deadline_ms == restart_ms + TICK_MS + REVEAL_WINDOW_MS
+
+
+@pytest.mark.parametrize("lead_ms", LEADS_MS)
+def test_loss_of_six_hosts_of_nine_delays_the_round_but_does_not_stop_it(lead_ms):
+    start_ms = DEADLINE_MS - lead_ms
+    header = run_until_final(open_round(), silence_nodes(dict.fromkeys(NAMES[:6], start_ms))).header
+    assert header.deadlines.reveal_deadline_ms == start_ms + DRAIN_TIMEOUT_MS + REVEAL_WINDOW_MS
+
+
+@pytest.mark.parametrize("window_ms", [500, 4000, COMMIT_DEADLINE_MS])
+def test_commit_counts_after_a_storage_outage_that_began_at_the_deadline(window_ms):
+    machine = open_round(commit_window_ms=window_ms)
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
+    advance_to(machine, window_ms)
+    advance_to(machine, window_ms + 1000, NAMES[:2])
+    assert apply_entry(machine, commit).code is ErrorCode.UNAVAILABLE
+    assert "confirm the commit deadline: storage-2" in machine.get_status().waiting_for
+    advance_to(machine, 60_000, NAMES[:2])
+    advance_to(machine, 60_000 + FAILOVER_MS)
+    assert machine.get_challenge() is None
+    assert isinstance(apply_entry(machine, commit), Receipt)
+
+
+def test_consecutive_log_gaps_extend_the_commit_window_only_once():
+    gaps_ms = dict.fromkeys(range(COMMIT_DEADLINE_MS - FAILOVER_MS, 100_000, TICK_MS), 2500)
+    extensions = run_until_final(open_round(), gaps_ms=gaps_ms).header.extensions
+    assert extensions == (Extension(Phase.COMMIT, ExtensionCause.LOG_OUTAGE, FAILOVER_MS),)
+
+
+def test_slow_confirmation_of_the_commits_does_not_use_up_a_short_reveal_window():
+    machine = open_round(reveal_window_ms=2000)
+    advance_to(machine, COMMIT_DEADLINE_MS)
+    advance_to(machine, COMMIT_DEADLINE_MS + 2500, names=[])
+    advance_to(machine, machine.time_ms + TICK_MS)
+    status = machine.get_status()
+    assert (status.phase, status.reveal_deadline_ms) == (Phase.REVEAL, status.now_ms + 2000)
+
+
+@pytest.mark.parametrize(
+    ("lead_ms", "duration_ms", "expected_seal_ms"),
+    [(1500, 13_000, 11_500), (9000, 28_000, 19_000), (15_000, 10**9, DRAIN_TIMEOUT_MS + TICK_MS)],
+)
+def test_seal_waits_the_drain_timeout_for_a_silent_node(lead_ms, duration_ms, expected_seal_ms):
+    machine = open_round()
+    record = run_until_final(machine, silence_nodes({NAMES[0]: DEADLINE_MS - lead_ms}, duration_ms))
+    assert record.diagnostics.timeline_ms["sealed"] - DEADLINE_MS == expected_seal_ms
+
+
+def test_silent_node_delays_only_one_round():
+    machine = open_round()
+    run_until_final(machine, silence_nodes({NAMES[0]: DEADLINE_MS}))
+    advance_to(machine, machine.time_ms + DEADLINE_MS + 2 * TICK_MS, NAMES[1:])
+    assert machine.pool.final_round_number == 2
+
+
+def test_seal_waits_for_stopped_nodes_only_until_they_are_down():
+    def build_entry(name, now_ms):
+        is_stopped = name in NAMES[:4] and now_ms > DEADLINE_MS - 500
+        return StorageStopped(name) if is_stopped else HeartbeatEntry(name, now_ms)
+
+    timeline_ms = run_until_final(open_round(), build_entry).diagnostics.timeline_ms
+    assert timeline_ms["sealed"] - DEADLINE_MS == 2750
+
+
+def test_drain_timeout_starts_again_when_the_write_quorum_returns():
+    def build_heartbeat(name, now_ms):
+        if not 500 < now_ms - DEADLINE_MS < 64_000:
+            return HeartbeatEntry(name, 0 if name == NAMES[0] else now_ms)
+
+    record = run_until_final(open_round(), build_heartbeat)
+    assert record.header.extensions == ()
+    assert record.diagnostics.timeline_ms["sealed"] > DEADLINE_MS + 64_000 + DRAIN_TIMEOUT_MS
+
+
+def test_round_is_not_sealed_while_a_majority_cannot_log_its_reveals():
+    record = run_until_final(
+        open_round(),
+        lambda name, now_ms: HeartbeatEntry(
+            name, now_ms if now_ms > 200_000 else min(now_ms, DEADLINE_MS)
+        ),
+    )
+    assert record.diagnostics.timeline_ms["sealed"] > 200_000
+
+
+@settings(deadline=None)
+@given(
+    strategies.lists(
+        strategies.tuples(
+            strategies.sampled_from([250, 900, 1500, 4000, 7000]),
+            strategies.integers(0, len(NAMES)),
+            strategies.booleans(),
+            strategies.integers(1, 30),
+        ),
+        max_size=30,
+    )
+)
+def test_no_deadline_moves_after_its_disclosure_and_every_round_ends_after_the_faults(intervals):
+    machine = open_round()
+    for interval_ms, node_count, has_lost_uploads, count in [*intervals, (250, 9, False, 400)]:
+        for _ in range(count):
+            previous, challenge = machine.get_status(), machine.get_challenge()
+            now_ms = machine.time_ms + interval_ms
+            entries = [
+                HeartbeatEntry(name, now_ms, has_lost_uploads) for name in NAMES[:node_count]
+            ]
+            if record := machine.apply_batch(Batch(now_ms, entries)).record:
+                assert record.header.deadlines.reveal_deadline_ms < now_ms
+                return
+            if challenge:
+                assert machine.get_status().commit_deadline_ms == previous.commit_deadline_ms
+    pytest.fail("the round did not end")
