@@ -126,6 +126,8 @@ class _StatusFollower:
             try:
                 self._status = await coordinator.get_status(self._status.version)
                 await storage.follow_status(self._status, coordinator)
+                if self._status.phase in (Phase.COMMIT, Phase.FINAL):  # off the critical path
+                    await coordinator.refresh_pool()
             except RefusedError as error:
                 _logger.warning("cannot read the pool's status: %s", error)
                 await asyncio.sleep(MAX_RETRY_DELAY_S)
