@@ -38,10 +38,23 @@ def wait_for_any_message(cluster, *texts):
     wait_until(lambda: any(text in path.read_text() for path in paths for text in texts), 120)
 
 
+def list_etcd_processes(cluster, names):
+    return [child for name in names for child in psutil.Process(cluster.get_pid(name)).children()]
+
+
+def check_crash_stops_appends(cluster, names):
+    members = list_etcd_processes(cluster, names)
+    cluster.kill_members(names)
+    wait_until(lambda: not any(map(is_process_alive, members)))
+    crash_s = time.monotonic()
+    time.sleep(3)
+    assert not any(cluster.list_appends(name, crash_s) for name in cluster.member_names)
+
+
 def test_replaced_member_that_still_runs_cannot_elect_its_stale_log(cluster):
     *remaining, replaced = cluster.member_names
     cluster.pause_node(replaced)
-    cluster.wait_for_appends(remaining, count=80)  # more than the paused member's sockets receive
+    cluster.wait_for_appends(remaining, count=200)  # the leader sends up to 512 entries ahead
     cluster.kill_members(remaining)
     cluster.resume_node(replaced)
     # With the shortest election timeout, the replaced member would win any election.
@@ -170,14 +183,20 @@ def test_interrupted_rejoins_do_not_let_a_minority_acknowledge_writes(cluster):
     cluster.get_log_path(names[3]).write_text("")
     start_learner(cluster, names[3])
     cluster.wait_for_message(names[3], "running as a learner")
-    members = psutil.Process(cluster.get_pid(names[2])).children()
-    cluster.kill_members(names[2:4])
-    wait_until(lambda: not any(map(is_process_alive, members)))
-    crash_s = time.monotonic()
-    time.sleep(3)
-    assert not any(cluster.list_appends(name, crash_s) for name in names)
+    check_crash_stops_appends(cluster, names[2:4])
     cluster.kill_members(names[:2])
     for name in names[:2]:
         cluster.erase_disk(name)
     cluster.start_members(names)
     cluster.wait_for_appends(names)
+
+
+def test_one_of_three_is_no_quorum_after_the_members_of_both_followers_crash(cluster):
+    names = cluster.member_names
+    members = list_etcd_processes(cluster, cluster.sort_leader_first()[1:])
+    for member in members:
+        member.kill()
+    wait_until(lambda: not any(map(is_process_alive, members)))
+    crash_s = time.monotonic()
+    serving = wait_until(lambda: [name for name in names if cluster.list_appends(name, crash_s)])
+    check_crash_stops_appends(cluster, [name for name in names if name != serving[0]])

@@ -78,7 +78,9 @@ async def _remove_voter(
 async def _check_learner_stopped(peers: PeerGroup, name: str) -> None:
     for _ in range(_LEARNER_CHECK_COUNT):
         state = (await peers.fetch_states()).get(name)
-        if state is not None and state.stage is not Stage.STOPPED:
+        # An unreachable learner may be promoted first; a recovery cannot spare that voter.
+        is_stopped = state.stage is Stage.STOPPED if state else not peers.state.required_voter_count
+        if not is_stopped:
             raise LogUnavailableError(f"waiting for coordinator {name} to finish joining")
         await asyncio.sleep(POLL_INTERVAL_S)
 
