@@ -5,12 +5,18 @@ import shutil
 import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
+from msgspec.structs import asdict
 
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import read_config
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.files import write_atomically
+from hearthline.pool.settlement_files import get_settlement_path
+from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.ledger.settlements import build_settlement, summarize_settlement
 from tests.support.fixtures import extract_fixture
 from tests.support.live_pool import run_command
 from tests.support.operations import (
@@ -189,3 +195,27 @@ def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
             run_training_round(pool)
         results = invoke_json("verify", url, "--first-round=1")
         assert all(result["is_model_checked"] for result in results)
+
+
+def test_upgrade_of_a_restored_backup_keeps_lost_payments_and_honors_update_rms(tmp_path):
+    pool = PoolDirectory(extract_fixture("history-0.1.0", tmp_path) / "pool")
+    payments = build_settlement(pool.pool_id, 1, 12, [("a" * 64, "address", 12345)])
+    summary = summarize_settlement(payments, 1, 0, False)
+    signature = sign_message(pool.signing_key, pool.pool_id, summary).signature
+    fields = {"format_version": 2, "signature": signature} | msgspec.to_builtins(summary)
+    write_atomically(get_settlement_path(pool, 1), msgspec.json.encode(asdict(payments) | fields))
+    for path in pool.path.glob("nodes/coordinator-*"):
+        shutil.rmtree(path)
+    invoke_json(
+        "pool", "restore", pool.path, tmp_path / "mid-round-backup", "--last-opened-round=12"
+    )
+    with LocalPool(pool) as nodes:
+        start_servers(nodes)
+        options = ("--set=shard_sequence_count=32", "--set=update_rms=0.0001")
+        invoke_json("pool", "upgrade", pool.path, *options)
+        awarded_amount = sum(row["balance"] for row in invoke_json("balances", nodes.urls[0]))
+        lost_amount = (
+            invoke_json("status", nodes.urls[0])["status"]["spent_amount"] - awarded_amount
+        )
+        parameters = call_pool(pool, lambda connection: connection.coordinator.get_parameters())
+        assert (lost_amount, parameters.training.update_rms) == (12345, 0.0001)

@@ -17,12 +17,14 @@ from devtools.verification import verify_rounds
 from hearthline.cli.output import ExitCode
 from hearthline.client.assets import AssetCache, link_base_files
 from hearthline.local.pool import LocalPool
+from hearthline.operations.recomputation import recompute_outputs
 from hearthline.operations.settlement import escape_cell
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import Settlement, is_payment_valid
+from tests.protocol.test_evidence import change_value
 from tests.support.fixtures import extract_fixture
 from tests.support.operations import (
     call_pool,
@@ -133,6 +135,37 @@ def test_substituted_output_fails_verification(trained, field):
     header = replace(trained.last.header, **{field: getattr(trained.first.header, field)})
     (problem,) = list_problems(trained.pool, replace(trained.last, header=header))
     assert f"the accepted updates give {getattr(trained.last.header, field).digest}" in problem
+
+
+def test_substituted_sketch_of_an_audited_update_fails_verification(trained):
+    record = trained.last
+    while not any(audit.is_passed for audit in record.body.audits):
+        record = trained.last = run_training_round(trained.pool)
+    audits = []
+    for audit in record.body.audits:  # the change is too small to affect the audit's result
+        sketch = bytes([audit.target.sketch[0] ^ 1]) + audit.target.sketch[1:]
+        audits.append(replace(audit, target=replace(audit.target, sketch=sketch)))
+    (problem,) = list_problems(
+        trained.pool, replace(record, body=replace(record.body, audits=audits))
+    )
+    assert "another sketch than its update" in problem
+
+
+@pytest.mark.parametrize(
+    ("path", "problem"), [("evidence.mean", "step votes"), ("updates.{}.preview_digest", "preview")]
+)
+def test_votes_on_other_bytes_than_the_updates_fail_recomputation(trained, path, problem):
+    index = next(index for index, update in enumerate(trained.last.body.updates) if update.weight)
+    record = change_value(trained.last, f"body.{path.format(index)}", lambda _: OTHER_DIGEST)
+    spec = trained.pool.genesis.model
+    with pytest.raises(HearthlineError, match=problem):
+        call_pool(trained.pool, lambda clients: recompute_outputs(clients.storage, spec, record))
+
+
+def test_verify_prints_the_checks_that_it_skipped(trained):
+    assert "not checked" not in invoke_command("verify", trained.url, "--first-round=1").stdout
+    output = invoke_command("verify", trained.url, "--records-only").stdout
+    assert "not checked: vested amounts" in output and "not checked: the model" in output
 
 
 def test_lost_update_fails_verification_unless_only_records_are_checked(trained, tmp_path):

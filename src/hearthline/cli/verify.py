@@ -73,3 +73,5 @@ def _print_result(result: "VerificationResult") -> None:
             f"({result.passed_audit_count:,} audits passed), {result.forfeited_amount:,} forfeited "
             f"({result.failed_audit_count:,} failed){refunded}{pending}"
         )
+    for check in () if result.problems else result.skipped_checks:
+        typer.echo(f"  not checked: {check}")

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,19 +16,24 @@ from hearthline.protocol.arithmetic.merge import (
     compute_mean,
     compute_weighted_sum,
 )
+from hearthline.protocol.arithmetic.previews import encode_preview
+from hearthline.protocol.arithmetic.sketch import compute_sketch
 from hearthline.protocol.arithmetic.tensors import (
     Buffer,
     decode_model,
     decode_update,
     decode_velocity,
+    encode_mean,
     encode_model,
     encode_velocity,
 )
+from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import Digest, compute_digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Reveal
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundRecord, UpdateResult
+from hearthline.protocol.shards import Shard, derive_shard_seed
 
 _MAX_CONCURRENT_FETCHES = 64
 _MAX_FETCHED_SIZE = 2**28  # bytes in flight, which fill 10 Gbit/s at a round trip of 200 ms
@@ -79,7 +85,46 @@ async def recompute_outputs(
             raise HearthlineError(
                 f"the published {name} is {blob.digest}, but the accepted updates give {digest}"
             )
+    signed_digest = record.body.evidence.mean
+    if opening.protocol_version > 1 and signed_digest != compute_digest(encode_mean(mean)):
+        raise HearthlineError(f"the step votes are on {signed_digest}, not on the updates' mean")
     return outputs
+
+
+async def check_audit_targets(
+    storage: StorageClient, spec: ModelSpec, body: RoundBody, targets: Iterable[AuditTarget]
+) -> int:
+    """Raise unless `targets` describe updates of `body`. Return how many are no longer stored."""
+    updates, missing_count = {update.commit.key: update for update in body.updates}, 0
+
+    async def check_target(target: AuditTarget) -> None:
+        nonlocal missing_count
+        key, name = target.shard.worker, f"the audit of {target.shard.worker}"
+        if (update := updates.get(key)) is None or update.reveal is None:
+            raise HearthlineError(f"{name} has no update in round {target.round_number}")
+        count = update.commit.body.sequence_count
+        if target.shard != Shard(key, derive_shard_seed(body.seed, key), count):
+            raise HearthlineError(f"{name} replays another shard than the committed one")
+        try:
+            data = await fetch_recorded_blob(storage, update.reveal, name)
+        except MissingBlobError:
+            missing_count += 1
+            return
+        values = _get_values(spec, data)
+        if target.sketch != await asyncio.to_thread(compute_sketch, body.challenge.seed, values):
+            raise HearthlineError(f"{name} has another sketch than its update")
+
+    await run_concurrently(check_target, targets, _compute_concurrency(spec))
+    return missing_count
+
+
+def _get_values(spec: ModelSpec, data: Buffer) -> NDArray[np.int16]:
+    """Unlike `decode_update`, accept a file whose row count differs from the committed one."""
+    return np.frombuffer(data, "<i2", spec.value_count, 8 + int.from_bytes(data[:8], "little"))
+
+
+def _compute_concurrency(spec: ModelSpec) -> int:
+    return min(_MAX_CONCURRENT_FETCHES, 1 + _MAX_FETCHED_SIZE // (2 * spec.value_count))
 
 
 async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundBody) -> None:
@@ -89,9 +134,7 @@ async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundB
         reveal = body.updates[index].reveal
         assert reveal is not None  # `find_stored_problems` has checked the indexes
         data = await fetch_recorded_blob(storage, reveal, f"update {index}")
-        # Not `decode_update`: an invalid file's row count can differ from the committed one.
-        start = 8 + int.from_bytes(data[:8], "little")
-        return compute_digest(data[start : start + 2 * spec.value_count])
+        return compute_digest(_get_values(spec, data).tobytes())
 
     for index, equal_index in body.evidence.duplicates or ():
         if await hash_values(index) != await hash_values(equal_index):
@@ -119,7 +162,12 @@ async def _sum_updates(
         data = await fetch_recorded_blob(storage, update.reveal, description)
         if body.opening.protocol_version == 1:
             return decode_v1_update(spec.value_count, data)
-        return decode_update(spec, update.commit.body.sequence_count, data)[0]
+        values, row_gains = decode_update(spec, update.commit.body.sequence_count, data)
+        if update.preview_digest:
+            parts = encode_preview(body.challenge.seed, values, row_gains)
+            if compute_digest(await asyncio.to_thread(b"".join, parts)) != update.preview_digest:
+                raise HearthlineError(f"the committee measured no preview of {description}")
+        return values
 
     async def add_group() -> None:
         terms, group[:] = list(group), []
@@ -131,7 +179,7 @@ async def _sum_updates(
         if len(group) * update_size >= _GROUP_SIZE:
             await add_group()
 
-    concurrency = min(_MAX_CONCURRENT_FETCHES, 1 + _MAX_FETCHED_SIZE // update_size)
+    concurrency = _compute_concurrency(spec)
     await run_concurrently(add_update, (item for item in body.updates if item.weight), concurrency)
     await add_group()
     return total

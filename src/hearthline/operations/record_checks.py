@@ -45,6 +45,12 @@ class StoredRecord:
         self.body_digest = compute_body_digest(parts.body)
         self.view = decode_record(data)
 
+    def is_authentic(self, pool_id: Digest, genesis: Genesis, round_number: int) -> bool:
+        """Return whether the pool signed this header and body as round `round_number`."""
+        statement = HeaderStatement(round_number, self.header_digest)
+        is_signed = is_header_signed(pool_id, genesis.pool_key, statement, self.view.signature)
+        return is_signed and self.view.header.body_digest == self.body_digest
+
 
 def find_stored_problems(
     genesis_json: bytes, stored: StoredRecord, previous: StoredRecord | None
@@ -78,7 +84,7 @@ def find_stored_problems(
 def _check_inheritance(
     genesis: Genesis, record: RoundRecord, previous: RoundRecord | None
 ) -> Iterator[str]:
-    """Check what the opening takes from the round before. An upgrade sets a new reference."""
+    """Check what the opening takes from the round before. Version 1 passes on no reference."""
     header, opening = record.header, record.body.opening
     model = previous.header.model if previous else genesis.initial_model
     expected: dict[str, object] = {
@@ -89,7 +95,7 @@ def _check_inheritance(
     }
     if previous is None and genesis.configuration is not None:
         expected["reference"] = genesis.configuration.reference
-    elif previous is not None and previous.header.protocol_version == header.protocol_version:
+    elif previous is not None and previous.header.protocol_version > 1:
         expected["reference"] = compute_next_reference(previous.body)
         expected["schedule"] = advance_schedule(previous.body.opening, previous.header)
     yield from compare_values("the opening's model", opening.model.digest, model.digest)
@@ -208,7 +214,7 @@ def _check_credit(
             baseline=baseline,
             is_duplicate=equal_index is not None and not is_revised,
         )
-    if equal_index is not None and is_revised:
+    if equal_index is not None and is_revised and record.header.abandon_reason is None:
         if (updates[equal_index].weight, -equal_index) < (expected.weight, -index):
             yield f"the equal update {equal_index} has neither more weight nor an earlier commit"
         expected = expected._replace(weight=0)
@@ -220,8 +226,12 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
     body, parameters = record.body, record.body.opening.parameters
     if tuple(result.key for result in body.validators) != body.opening.validators:
         yield "the validator statements do not match the opening's validators"
+    has_transfers = body.transfers and body.opening.protocol_rules.waives_by_round
     if record.header.abandon_reason is not None and (
-        body.audits or any(result.reward or result.slashed for result in body.validators)
+        body.audits
+        or has_transfers
+        or record.header.refunded_amount
+        or any(result.reward or result.slashed for result in body.validators)
     ):
         yield "a key is audited, paid or slashed, although the round was abandoned"
     rewards = recompute_rewards(body)

@@ -1,15 +1,19 @@
 """Checks that awards vest, and are forfeited and refunded, only as the recorded audits allow."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from msgspec import UNSET
 
+from hearthline.compat.v1.checks import compare_values
+from hearthline.compat.v1.state import convert_paid_workers
+from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
+from hearthline.protocol.committees.penalties import list_suspended
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.records import RoundBody, RoundRecord
+from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
 from hearthline.protocol.rounds.established import (
     EstablishedWorkers,
     count_accepted_sequences,
@@ -17,6 +21,7 @@ from hearthline.protocol.rounds.established import (
 )
 from hearthline.protocol.scoring.rewards import Rewards, compute_paid_credits, compute_rewards
 from hearthline.protocol.shards import Shard, derive_shard_seed
+from hearthline.protocol.training.stopping import TrainingProgress
 
 
 def recompute_rewards(body: RoundBody) -> Rewards:
@@ -38,7 +43,7 @@ def _decode_audited_keys(body: RoundBody) -> set[PublicKey]:
 
 
 def find_transfer_problems(body: RoundBody) -> Iterator[str]:
-    """Check that each transfer of one round has its cause, and each failed audit its transfer."""
+    """Check that each transfer of one round has its cause, and each cause its transfer."""
     number = body.opening.round_number
     awards = {update.commit.key: update.reward for update in body.updates if update.reward}
     causes = {
@@ -70,16 +75,19 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
             yield f"{transfer.reason} of {key} vests {amounts[0]} and forfeits {amounts[1]}"
         elif not is_failure and transfer.audited_round == number and amounts[0] != awards.get(key):
             yield f"{transfer.vested} vests for {key}, but its award is {awards.get(key, 0)}"
-    for key, _, reason in sorted(causes):
+    failed_keys = {audit.target.shard.worker for audit in body.audits if not audit.is_passed}
+    for key, audited_round, reason in sorted(causes):
         if reason is TransferReason.AUDIT_FAILED:
             yield f"{key} failed an audit, but forfeits nothing"
+        elif key in awards if audited_round == number else key not in failed_keys:
+            yield f"nothing vests for {key}, despite {reason}"
     for audit in body.audits:
         if audit.target.round_number == number and audit.tolerance is not UNSET:
             yield f"the audit of {audit.target.shard.worker} ignores the round's audit_tolerance"
 
 
 class PendingAmounts:
-    """Follows each key's pending amount through all rounds of a pool, from its first."""
+    """Follows the spending and each key's pending amount from round 1 on."""
 
     def __init__(self) -> None:
         self.amounts: Counter[PublicKey] = Counter()
@@ -87,34 +95,100 @@ class PendingAmounts:
         self._tolerances: dict[int, float] = {}  # of the rounds whose audits must use their own
         self._shortfalls: Counter[PublicKey] = Counter()  # that no refund has covered
         self._refundable_amount = 0
-        self._refunds: RefundLedger | None = RefundLedger()  # None once a period's end is unknown
+        self._refunds: RefundLedger | None = RefundLedger()  # None while its periods are unknown
         self._established = EstablishedWorkers()
+        self._tranches: defaultdict[PublicKey, TrancheBounds] = defaultdict(TrancheBounds)
+        self._progress = TrainingProgress()  # without what was paid for lost rounds
+        self._ejected_keys: set[PublicKey] = set()
+        self._last_round = 0
+        self._has_lost_rounds = False
+
+    def list_skipped_checks(self) -> list[str]:
+        """Return what the records so far leave unchecked."""
+        checks = {
+            "the budget that lost rounds have spent": self._has_lost_rounds,
+            "the exact refunds, since a round has not recorded their inputs": self._refunds is None,
+        }
+        return [text for text, is_skipped in checks.items() if is_skipped]
 
     def add_round(self, record: RoundRecord) -> list[str]:
         """Apply the next round's awards and transfers, and return their problems."""
-        body = record.body
+        header, body, number = record.header, record.body, record.header.round_number
+        if number > self._last_round + 1:
+            self._has_lost_rounds = True
+            if self._refunds is not None:
+                self._refunds.add_lost_payments({})
+        self._last_round = number
+        max_budget = self._progress.compute_reward_budget(body.opening.parameters)
+        self._progress.spent_amount += header.worker_reward + header.validator_reward
         if body.opening.protocol_version == 1:  # its rewards were never pending
+            if paid_keys := count_accepted_sequences(body):
+                self._established = convert_paid_workers(paid_keys)
             return []
-        if body.opening.round_number - 1 not in self._round_seeds:  # it follows a restore
-            for period in self._refunds.periods if self._refunds else ():
-                period.is_restored = True
-        problems = [*self._check_audits(body), *self._check_refunds(body)]
+        problems = [*self._check_audits(body), *self._check_keys(record)]
+        if body.opening.reward_budget > max_budget:
+            problems.append(f"reward_budget exceeds the {max_budget} that total_budget leaves")
+        self._add_awards(body)
+        problems += self._apply_transfers(body, [t for t in body.transfers if not t.refunded])
+        problems += self._check_refunds(body, header.abandon_reason is not None)
+        problems += self._apply_transfers(body, [t for t in body.transfers if t.refunded])
+        self.amounts = +self.amounts
+        has_prepaid = body.refund_inputs and body.refund_inputs.prepaid_amounts
+        if self._refunds is None and not (self.amounts or has_prepaid or header.abandon_reason):
+            self._refunds = RefundLedger()  # no period outlasts the last pending amount
+        self._progress.reserved_amount = self._refunds.reserved_amount if self._refunds else 0
+        return problems
+
+    def _check_keys(self, record: RoundRecord) -> Iterator[str]:
+        body = record.body
         keys = {update.commit.key for update in body.updates}
         if _decode_audited_keys(body) != keys & self._established.list_audited_keys():
-            problems.append("audited_key_mask does not follow from the earlier audits")
+            yield "audited_key_mask does not follow from the earlier audits"
         self._established.add_round(body, record.header, count_accepted_sequences(body))
-        self.amounts.update({update.commit.key: update.reward for update in body.updates})
-        for transfer in body.transfers:
-            pending = self.amounts.pop(transfer.key, 0)
-            remainder = pending + transfer.refunded - transfer.vested - transfer.forfeited
-            if remainder < 0 or (remainder and transfer.reason is TransferReason.AUDIT_FAILED):
-                problems.append(
-                    f"{transfer.reason} moves {pending - remainder} of {transfer.key}, "
-                    f"but {pending} is pending"
-                )
-            self.amounts[transfer.key] = remainder
-        self.amounts = +self.amounts
-        return problems
+        for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
+            yield f"validator {key} is drawn, although an earlier round ejected it"
+        self._ejected_keys.update(result.key for result in body.validators if result.is_slashable)
+
+    def _add_awards(self, body: RoundBody) -> None:
+        number = body.opening.round_number
+        vested_keys = {t.key for t in body.transfers if t.vested and t.audited_round == number}
+        for update in body.updates:
+            self.amounts[update.commit.key] += update.reward
+            if update.reward and update.commit.key not in vested_keys:
+                award = RecordedAward(number, update.reward)
+                self._tranches[update.commit.key].awards.append(award)
+
+    def _apply_transfers(self, body: RoundBody, transfers: list[Transfer]) -> Iterator[str]:
+        number, parameters = body.opening.round_number, body.opening.parameters
+        majority = (len(body.validators) - len(list_suspended(body))) // 2 + 1
+        replay_counts = {
+            (item.shard.worker, item.round_number): len(item.reports)
+            for item in body.evidence.audits
+        }
+        self._progress.add_transfers(transfers)
+        for transfer in transfers:
+            key, reason, vested = transfer.key, transfer.reason, transfer.vested
+            pending, tranches = self.amounts[key], self._tranches[key]
+            remainder = pending + transfer.refunded - vested - transfer.forfeited
+            self.amounts[key] = remainder
+            if remainder < 0 or (remainder and reason is TransferReason.AUDIT_FAILED):
+                yield f"{reason} moves {pending - remainder} of {key}, but {pending} is pending"
+            elif transfer.refunded:
+                tranches.awards.append(RecordedAward(number, transfer.refunded, is_refund=True))
+            elif reason is TransferReason.AUDIT_WAIVED:
+                tranches.is_waived = True
+                later_amount = tranches.sum_unaudited(parameters.last_waived_round)
+                if body.opening.protocol_rules.waives_by_round and remainder < later_amount:
+                    yield f"the waiver of {key} vests pay of rounds after last_waived_round"
+            elif reason is TransferReason.AUDIT_PASSED and transfer.audited_round < number:
+                required_count = tranches.apply_pass(number, parameters, pending, vested)
+                count = replay_counts.get((key, transfer.audited_round), 0)
+                if required_count is None:
+                    yield f"no audit of {key} can vest {vested} of its pending {pending}"
+                elif count < min(required_count, majority):
+                    yield f"the audit of {key} has {count} replays, expected {required_count}"
+            if remainder <= 0:
+                del self._tranches[key]
 
     def _check_audits(self, body: RoundBody) -> Iterator[str]:
         number, current = body.opening.round_number, body.opening.parameters.audit_tolerance
@@ -130,7 +204,7 @@ class PendingAmounts:
             if tolerance != (expected := self._tolerances.get(target.round_number, tolerance)):
                 yield f"the audit of {key} has audit_tolerance {tolerance}, expected {expected}"
 
-    def _check_refunds(self, body: RoundBody) -> Iterator[str]:
+    def _check_refunds(self, body: RoundBody, is_abandoned: bool) -> Iterator[str]:
         rewards = recompute_rewards(body).undiluted_workers
         awards = [
             Award(
@@ -144,7 +218,8 @@ class PendingAmounts:
         self._shortfalls.update(
             {item.target.shard.worker: item.shortfall for item in awards if item.shortfall}
         )
-        if self._refunds is not None and body.opening.protocol_rules.refunds_diluted_awards:
+        has_refunds = body.opening.protocol_rules.refunds_diluted_awards and not is_abandoned
+        if self._refunds is not None and has_refunds:
             yield from self._recompute_refunds(self._refunds, body, awards)
         for transfer in body.transfers:
             key, shortfall = transfer.key, self._shortfalls.pop(transfer.key, 0)
@@ -170,8 +245,7 @@ class PendingAmounts:
         inputs = body.refund_inputs or RefundInputs()
         if inputs.prepaid_amounts:
             ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
-        if not parameters.total_budget:
-            inputs = RefundInputs(inputs.period_indexes, ledger.reserved_amount)
+        yield from self._check_refund_inputs(ledger, body.opening, inputs)
         differences: Counter[PublicKey] = Counter()
         for transfer in body.transfers:
             differences[transfer.key] += transfer.refunded
@@ -180,3 +254,21 @@ class PendingAmounts:
         for key, difference in differences.items():
             if difference:
                 yield f"the refund of {key} differs by {difference} from its share of the forfeits"
+
+    def _check_refund_inputs(
+        self, ledger: RefundLedger, opening: RoundOpening, inputs: RefundInputs
+    ) -> Iterator[str]:
+        tranches, number = self._tranches, opening.round_number
+        limit = self._progress.limit_to_budget(opening.parameters, ledger.reserved_amount)
+        if self._has_lost_rounds and opening.parameters.total_budget:
+            limit = min(limit, inputs.max_amount)
+        yield from compare_values("the refunds' max_amount", inputs.max_amount, limit)
+        due = ledger.build_inputs(
+            lambda key, last: key in tranches and tranches[key].may_await_audit(last), limit
+        )
+        allowed = ledger.build_inputs(
+            lambda key, last: key in tranches and tranches[key].must_await_audit(last, number),
+            limit,
+        )
+        if not set(due.period_indexes) <= set(inputs.period_indexes) <= set(allowed.period_indexes):
+            yield "the refunded periods are not those whose audits have ended"

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import defaultdict
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -12,6 +13,7 @@ from hearthline.client.wire import BatchPurpose
 from hearthline.operations.connection import PoolClients
 from hearthline.operations.recomputation import (
     MissingBlobError,
+    check_audit_targets,
     check_duplicates,
     fetch_recorded_blob,
     get_outputs,
@@ -29,7 +31,7 @@ _NO_BATCH = (-1, -1)
 
 
 class VerificationResult(msgspec.Struct, frozen=True):
-    """The result of verifying one round. Without `problems`, every check passed."""
+    """The result of verifying one round. Without `problems`, all but `skipped_checks` passed."""
 
     round_number: int
     accepted_count: int
@@ -45,6 +47,7 @@ class VerificationResult(msgspec.Struct, frozen=True):
     failed_audit_count: int
     pending_amount: int | None  # of all keys; None unless every earlier round was verified too
     refunded_amount: int = 0
+    skipped_checks: list[str] = []
 
 
 class RoundVerifier:
@@ -87,11 +90,14 @@ class RoundVerifier:
         problems = await asyncio.to_thread(lambda: list(itertools.islice(found, MAX_PROBLEM_COUNT)))
         if header.round_number != round_number:
             problems.append(f"the coordinator returned the record of round {header.round_number}")
-        is_model_checked = False
+        is_model_checked, skipped_checks = False, self._list_skipped_checks(record)
         try:
             await self._check_batches(record.body)
+            await self._check_slashes(record.body)
             if checks_model and not problems:
                 await self._check_model(record)
+                if count := await self._check_audit_targets(record):
+                    skipped_checks.append(f"{count} audited updates that are no longer stored")
                 is_model_checked = True
         except MissingBlobError as error:
             problems.append(
@@ -101,6 +107,8 @@ class RoundVerifier:
             if isinstance(error, RefusedError) and error.code.is_retryable:
                 raise
             problems.append(str(error))
+        if not is_model_checked:
+            skipped_checks.append("the model, and the sketches on which the audits' results depend")
         return VerificationResult(
             round_number,
             header.accepted_count,
@@ -116,7 +124,49 @@ class RoundVerifier:
             header.failed_audit_count,
             self._pending.amounts.total() if self._pending else None,
             header.refunded_amount or 0,
+            skipped_checks,
         )
+
+    def _list_skipped_checks(self, record: RoundRecord) -> list[str]:
+        if record.header.protocol_version == 1:
+            return ["the signatures of the pool and of the committees, which version 1 lacks"]
+        checks = ["vested amounts, refunds, first audits and total_budget; pass --first-round 1"]
+        if self._pending is not None:
+            checks = self._pending.list_skipped_checks()
+        return checks
+
+    async def _check_slashes(self, body: RoundBody) -> None:
+        """Compare each slash with the remaining stake, which an ejection has frozen."""
+        results = [result for result in body.validators if result.slashed]
+        if not results or body.opening.protocol_version == 1:
+            return
+        stakes, percent = (
+            await self._coordinator.get_stakes(),
+            body.opening.parameters.slash_percent,
+        )
+        for result in results:
+            amount = result.slashed + (stakes[result.key].amount if result.key in stakes else 0)
+            if result.slashed != amount * percent // 100:
+                raise HearthlineError(
+                    f"validator {result.key} lost {result.slashed}, not {percent}% of {amount}"
+                )
+
+    async def _check_audit_targets(self, record: RoundRecord) -> int:
+        """Raise unless each audit was of a committed update. Return how many are not stored."""
+        targets, missing_count = defaultdict(list), 0
+        for audit in record.body.audits:
+            targets[audit.target.round_number].append(audit.target)
+        for number, round_targets in targets.items():
+            body = record.body
+            if number != record.header.round_number:
+                stored = await self._fetch_record(number)
+                if not stored.is_authentic(self._connection.info.pool_id, self._genesis, number):
+                    raise HearthlineError(f"the pool did not sign the audited round {number}")
+                body = stored.view.body
+            missing_count += await check_audit_targets(
+                self._connection.storage, self._genesis.model, body, round_targets
+            )
+        return missing_count
 
     async def _fetch_record(self, round_number: int) -> StoredRecord:
         try:

@@ -4,6 +4,7 @@ Replicas hold checkpoints at different positions. So the records are applied und
 rules, and whatever those would advance with time (heartbeats, the status version) is reset.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import msgspec
@@ -81,21 +82,24 @@ def load_initial_state(genesis_json: bytes) -> PoolState:
     )
 
 
+def convert_paid_workers(keys: Iterable[PublicKey]) -> EstablishedWorkers:
+    """Return the standings of `keys`, which had credit in the last round that gave any."""
+    return EstablishedWorkers({key: WorkerStanding(SLOT_ROUNDS_PER_SHARD, True) for key in keys})
+
+
 def load_state(machine_state: bytes) -> PoolState:
     """Decode a checkpoint's state of either version."""
     if msgspec.msgpack.decode(machine_state, type=_Format).format_version != 1:
         return decode_state(machine_state)
     fields = asdict(msgspec.msgpack.decode(machine_state, type=_Checkpoint))
     next_round_number = fields["next_round_number"]
-    standings = {
-        key: WorkerStanding(SLOT_ROUNDS_PER_SHARD, True) for key in fields.pop("paid_workers")
-    }
+    established = convert_paid_workers(fields.pop("paid_workers"))
     fields["reference"] = convert_reference(fields["reference"])
     fields["parameters"] = convert_parameters(fields["parameters"])
     state = PoolState(
         protocol_version=1,
         status_version=next_round_number * _VERSIONS_PER_ROUND,
-        established=EstablishedWorkers(standings),
+        established=established,
         **fields,
     )
     state.storage_health.set_nodes(state.storage_nodes)

@@ -123,8 +123,7 @@ class VestingLedger(msgspec.Struct):
             if rules.samples_held_amounts and account.in_audit is None:
                 draw = int(hash_tagged("held-sample", seed, key), 16)
                 account.is_held_sampled = draw % (collateral + tranche.amount) < collateral
-            has_collateral = collateral * MAX_COLLATERAL_RATIO >= tranche.amount
-            size = parameters.audit_size if has_collateral else parameters.first_audit_size
+            size = get_auditor_count(parameters, tranche.amount, collateral)
             target = account.audit_target
             tolerances = (
                 item for last, item in self.past_tolerances if target.round_number <= last
@@ -303,6 +302,12 @@ class VestingLedger(msgspec.Struct):
         if not account.amount:
             del self.accounts[key]
         return previous_amount - account.amount
+
+
+def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> int:
+    """Return the matching replays that vest `amount`, if a failure also forfeits `collateral`."""
+    has_collateral = collateral * MAX_COLLATERAL_RATIO >= amount
+    return parameters.audit_size if has_collateral else parameters.first_audit_size
 
 
 def _attach_draws(

@@ -1,0 +1,78 @@
+"""What the records show of one key's tranches. They omit the round in which an audit opened."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from hearthline.protocol.ledger.vesting import RETRY_BACKOFF_FACTOR, get_auditor_count
+from hearthline.protocol.parameters import Parameters
+
+
+class RecordedAward(NamedTuple):
+    """An award or refund that became pending in round `round_number`."""
+
+    round_number: int
+    amount: int
+    is_refund: bool = False
+
+
+@dataclass(slots=True)
+class TrancheBounds:
+    """The awards of a key that may be unaudited. The rest of its pending amount is held."""
+
+    awards: list[RecordedAward] = field(default_factory=list)
+    start_indexes: set[int] = field(default_factory=lambda: {0})  # where those may begin
+    release_round: int = 0  # of the last passed audit
+    is_waived: bool = False  # since then, which hides the tranches' amounts
+
+    def apply_pass(
+        self, round_number: int, parameters: Parameters, pending: int, vested: int
+    ) -> int | None:
+        """Return the fewest auditors whose pass vests `vested` of `pending`; None if none does."""
+        awards = self.awards
+        totals = [0, *itertools.accumulate(award.amount for award in awards)]
+        first_end, last_end = (
+            sum(award.round_number <= number for award in awards)
+            for number in (self.release_round, round_number - 1)
+        )
+        ends, matches = range(first_end, last_end + 1), set()
+        for start, end in itertools.product(self.start_indexes, ends):
+            held, amount = pending - totals[-1] + totals[start], totals[end] - totals[start]
+            if start <= end and vested in _list_vested_amounts(awards[start:end], amount, held):
+                amounts = (amount, held) if amount else (held, 0)
+                matches.add((end, get_auditor_count(parameters, *amounts)))
+        if self.is_waived:
+            matches = {(end, 0) for end in ends}
+        starts = {end for end, _ in matches} or {first_end, *ends}
+        self.awards, self.start_indexes = awards[min(starts) :], {i - min(starts) for i in starts}
+        self.release_round, self.is_waived = round_number, False
+        return min((count for _, count in matches), default=None)
+
+    def sum_unaudited(self, after_round: int) -> int:
+        """Return the awards of rounds after `after_round` that no audit can have released."""
+        awards = (item for item in self.awards[max(self.start_indexes) :] if not item.is_refund)
+        return sum(award.amount for award in awards if award.round_number > after_round)
+
+    def may_await_audit(self, last_round: int) -> bool:
+        """Return whether the next audit can be of a tranche from `last_round` or earlier."""
+        numbers = [self.release_round, *(award.round_number for award in self.awards[:1])]
+        return any(0 < number <= last_round for number in numbers)
+
+    def must_await_audit(self, last_round: int, round_number: int) -> bool:
+        """Return whether that is certain, and the audit is too recent to have stalled twice."""
+        if self.is_waived or (start := max(self.start_indexes)) == len(self.awards):
+            return False
+        first_stall_round = (self.release_round or self.awards[0].round_number) + 1
+        is_recent = round_number < first_stall_round + RETRY_BACKOFF_FACTOR
+        return is_recent and self.awards[start].round_number <= last_round
+
+
+def _list_vested_amounts(awards: list[RecordedAward], amount: int, held: int) -> Iterator[int]:
+    """Yield what a passed audit of `awards`, whose sum is `amount`, can vest."""
+    is_single = len(awards) == 1 and not awards[0].is_refund
+    if held >= 0 and held + amount:
+        if is_single:
+            yield held + amount
+        if held or not is_single:
+            yield held + amount - amount // 2

@@ -1,0 +1,209 @@
+"""Consistent records that the holder of the pool key has forged, and honest ones like them."""
+
+import itertools
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from devtools.pay_study import FALSE_WORK, HONEST_WORK
+from devtools.recorded_logs import SCENARIOS, read_log, replay_log
+from devtools.simulation import world
+from hearthline.operations.record_checks import StoredRecord, find_stored_problems
+from hearthline.operations.transfer_checks import PendingAmounts, recompute_rewards
+from hearthline.protocol import entries
+from hearthline.protocol.committees.pay import PayCounter
+from hearthline.protocol.ledger.transfers import TransferReason
+from hearthline.protocol.rounds.established import WorkerStanding
+from tests.protocol.test_evidence import change_value
+from tests.protocol.test_pay import REVISED, create_study
+from tests.support.committees import run_hostile_round
+from tests.support.operations import sign_record
+from tests.support.simulation import create_pool
+
+WORKERS = world.build_keys("worker", 30)
+WORKS = dict.fromkeys(WORKERS, HONEST_WORK) | dict.fromkeys(WORKERS[1::5], FALSE_WORK)
+
+
+def list_problems(genesis_json, records):
+    stored = [StoredRecord(msgspec.json.encode(record)) for record in records]
+    pending, problems = PendingAmounts(), []
+    for previous, record in itertools.pairwise([None, *stored]):
+        problems += find_stored_problems(genesis_json, record, previous)
+        problems += pending.add_round(record.view)
+    return problems
+
+
+@pytest.fixture(scope="module")
+def study():
+    """Four diluted rounds with passed and failed audits, then their audits and refunds."""
+    study = create_study(13, scoring=REVISED, total_budget=10**12, replays_per_validator=6)
+    for _ in range(4):
+        study.run_round(WORKS)
+    study.run_remaining_audits()
+    return study
+
+
+def forge_record(study, record, *changes):
+    """Return the problems of the history up to `record`, with its pay and totals adapted."""
+    for path, change in changes:
+        record = change_value(record, path, change)
+    body, pool = record.body, study.pool
+    units = PayCounter(world.SPEC, body.opening).count_pay(body.challenge.rules, body.evidence)[1]
+    results = [
+        replace(item, pay_units=0 if item.suspension_reason else units[item.key])
+        for item in body.validators
+    ]
+    rewards = recompute_rewards(replace(body, validators=results)).validators
+    results = [replace(item, reward=reward) for item, reward in zip(results, rewards, strict=True)]
+    header = replace(
+        record.header,
+        validator_reward=sum(rewards),
+        passed_audit_count=sum(audit.is_passed for audit in body.audits),
+        failed_audit_count=sum(not audit.is_passed for audit in body.audits),
+        vested_amount=sum(item.vested for item in body.transfers),
+        forfeited_amount=sum(item.forfeited for item in body.transfers),
+        refunded_amount=sum(item.refunded for item in body.transfers) or msgspec.UNSET,
+    )
+    record = replace(record, header=header, body=replace(body, validators=results))
+    record = sign_record(record, pool.secret, pool.machine.pool_id)
+    records = [*study.records[: header.round_number - 1], record]
+    return " ".join(list_problems(pool.genesis_json, records))
+
+
+def find_transfer(study, reason, first_round=2):
+    """Return the first record from `first_round` on with a transfer of `reason`, and its index."""
+    return next(
+        (record, index)
+        for record in study.records[first_round - 1 :]
+        for index, transfer in enumerate(record.body.transfers)
+        if transfer.reason is reason
+    )
+
+
+def remove_items(path, is_removed):
+    return path, lambda items: type(items)(itertools.filterfalse(is_removed, items))
+
+
+def omit_failed_audit(study, *, keeps_replays):
+    record, index = find_transfer(study, TransferReason.AUDIT_FAILED)
+    key, amount = record.body.transfers[index].key, record.body.transfers[index].forfeited
+    return forge_record(
+        study,
+        record,
+        remove_items("body.transfers", lambda item: item.key == key),
+        ("body.refund_inputs.max_amount", lambda max_amount: max_amount - amount),
+        remove_items("body.audits", lambda item: item.target.shard.worker == key),
+        remove_items(
+            "body.evidence.audits", lambda item: item.shard.worker == key and not keeps_replays
+        ),
+    )
+
+
+def test_unchanged_records_verify(study):
+    assert forge_record(study, study.records[-1]) == ""
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_ledgers_of_earlier_versions_verify(version, name):
+    pending = PendingAmounts()
+    assert not any(map(pending.add_round, replay_log(read_log(version, name))[0]))
+
+
+@pytest.mark.xfail(strict=True, reason="a record cannot show what its signer has left out")
+def test_failed_audit_cannot_be_omitted_with_its_replays(study):
+    assert omit_failed_audit(study, keeps_replays=False)
+
+
+def test_first_audit_needs_first_audit_size_replays(study):
+    record, index = find_transfer(study, TransferReason.AUDIT_PASSED)
+    workers = [audit.shard.worker for audit in record.body.evidence.audits]
+    path = f"body.evidence.audits.{workers.index(record.body.transfers[index].key)}.reports"
+    assert "2 replays, expected 6" in forge_record(study, record, (path, lambda items: items[:2]))
+
+
+@pytest.mark.parametrize("change", [lambda _: 0, lambda x: x - 1, lambda x: x + 1])
+def test_passed_audit_vests_only_the_amount_of_its_tranche(study, change):
+    record, index = find_transfer(study, TransferReason.AUDIT_PASSED, first_round=4)
+    assert "can vest" in forge_record(study, record, (f"body.transfers.{index}.vested", change))
+
+
+def test_passed_audit_needs_its_transfer(study):
+    record, index = find_transfer(study, TransferReason.AUDIT_PASSED)
+    change = remove_items("body.transfers", record.body.transfers[index].__eq__)
+    assert "nothing vests" in forge_record(study, record, change)
+
+
+def test_spending_stays_within_the_budget(study):
+    change = ("body.opening.parameters.total_budget", lambda _: 10**9)
+    assert "that total_budget leaves" in forge_record(study, study.records[2], change)
+
+
+def test_refund_cannot_be_withheld_under_a_budget(study):
+    record, _ = find_transfer(study, TransferReason.REFUND)
+    removal = remove_items("body.transfers", lambda item: item.refunded)
+    change = ("body.refund_inputs.max_amount", lambda _: 0)
+    assert "max_amount" in forge_record(study, record, removal, change)
+
+
+def test_period_cannot_end_before_its_audits(study):
+    change = ("body.refund_inputs.period_indexes", lambda _: (0,))
+    assert "refunded periods" in forge_record(study, study.records[0], change)
+
+
+@pytest.mark.parametrize("strategy", ["lie_once", "lie_always", "mixed"])
+def test_real_penalties_verify(strategy):
+    pool = create_pool(30)
+    record = run_hostile_round(pool, strategy, 60)
+    assert any(result.slashed for result in record.body.validators)
+    assert list_problems(pool.genesis_json, [record]) == []
+
+
+def test_waivers_and_absent_auditors_verify():
+    study = create_study(13, scoring=REVISED, replays_per_validator=3)
+    for number in range(1, 13):
+        study.pool.offline = set(study.pool.validator_keys[: number % 4])
+        if number in (4, 7):
+            parameters = replace(study.pool.machine.parameters, last_waived_round=number - 2)
+            study.pool.propose_entry(entries.SetParameters(parameters))
+        study.run_round(WORKS)
+    study.run_remaining_audits()
+    assert find_transfer(study, TransferReason.AUDIT_WAIVED)
+    assert list_problems(study.pool.genesis_json, study.records) == []
+
+
+def apply_aliases(function, aliases):
+    return lambda digest: function(aliases.get(digest, digest))
+
+
+def test_abandoned_round_with_equal_updates_verifies(monkeypatch):
+    keys = {world.compute_update_digest(1, key): key for key in WORKERS}
+    digests = sorted(keys, key=lambda digest: world.compute_true_measurement(digest).gain)
+    aliases = dict.fromkeys(digests, digests[0])
+    for name in ("get_checksum", "compute_update_sketch"):
+        monkeypatch.setattr(world, name, apply_aliases(getattr(world, name), aliases))
+    pool = create_pool(7, scoring=REVISED)
+    pool.is_entry_lost = lambda entry: isinstance(entry, entries.ModelEntry)
+    pool.start_round([keys[digest] for digest in digests])  # the last commit keeps the weight
+    while not pool.machine.get_status().is_overdue:
+        pool.run_batch()
+    pool.propose_entry(entries.AbandonRound(1, "test"))
+    record = pool.run_until_final()
+    assert any(index < equal_index for index, equal_index in record.body.evidence.duplicates)
+    assert list_problems(pool.genesis_json, [record]) == []
+
+
+def test_worker_of_version_1_that_returns_after_four_rounds_verifies():
+    study, key = create_study(), WORKERS[0]
+    first = study.run_round({key: HONEST_WORK})
+    assert first.header.vested_amount == first.header.worker_reward  # as in version 1
+    study.pool.machine.pool.established.standings = {key: WorkerStanding(4, has_vested=True)}
+    for works in ({key: HONEST_WORK}, {}, {}, {}, {}, {key: HONEST_WORK}):
+        study.run_round(works)
+    assert any(study.records[-1].body.audited_key_mask)
+    records = [
+        change_value(first, "body.opening.protocol_version", lambda _: 1),
+        *study.records[1:],
+    ]
+    assert not any(map(PendingAmounts().add_round, records))
