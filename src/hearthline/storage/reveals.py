@@ -1,12 +1,13 @@
 """Resumable uploads of reveals, from the first byte to the logged receipt.
 
 A reveal is stamped once, with the arrival of its last byte. Nothing before that waits for the log,
-for a peer or for another upload.
+for a peer or for another upload. While the node has the bytes, only the seal discards a stamp.
 """
 
 import asyncio
 import contextlib
 from functools import partial
+from typing import Any
 
 from aiohttp import web
 
@@ -114,16 +115,24 @@ class RevealReceiver:
             upload, task = self._complete[key]
             if upload.message.body != message.body:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "another reveal of this key is pending")
-            return await asyncio.shield(task)
+            failure = upload.next_copy_error
+            futures: list[asyncio.Future[Any]] = [task, failure]
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+            if not task.done():
+                raise RefusedError.from_refusal(failure.result().refusal)
+            return task.result()
 
     async def drop_sealed_uploads(self) -> None:
-        """Drop incomplete uploads whenever their round is sealed, until cancelled."""
+        """Drop incomplete uploads and stamps whenever their round is sealed, until cancelled."""
         while True:
             status = self._context.status
             for upload in list(self._incomplete.values()):
                 if _is_sealed(status, upload.message.body.round_number):
                     # Not `reveal_late`: another node may have logged the same reveal.
                     self._drop_upload(upload, "the round is sealed; retry for the result")
+            for key in self._complete:
+                if _is_sealed(status, key[0]):  # a stalled copy must not delay the next round
+                    self._heartbeats.unlogged_arrivals_ms.pop(key, None)
             await self._context.wait_for_change(status.version)
 
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
@@ -140,6 +149,8 @@ class RevealReceiver:
                 self._drop_upload(upload, "the coordinators need no upload; retry for the result")
 
         upload = self._open_upload(message, offset)
+        # A pipelined request can resume the upload with bytes that arrived before earlier ones.
+        prefix_arrival_ms = upload.read_ms
         request[SERVER_TIMING] = upload.stages_ms
         precheck.add_done_callback(drop_if_decided)
         self._unchecked_limit.record_bytes(precheck, upload.file.size)
@@ -153,7 +164,8 @@ class RevealReceiver:
                 self._drop_upload(upload, error.refusal.message)
             self._keep_for_resumption(upload, precheck)
             raise
-        self._heartbeats.unlogged_arrivals_ms[upload.key] = self._ingress.get_arrival_ms(request)
+        arrival_ms = max(prefix_arrival_ms, self._ingress.get_arrival_ms(request))
+        self._heartbeats.unlogged_arrivals_ms[upload.key] = arrival_ms
         upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (self._incomplete.pop(upload.key), task)
@@ -200,7 +212,8 @@ class RevealReceiver:
             receipt = receipt or await self._check_reveal(upload.message)
         finally:
             upload.file.discard()
-            del self._complete[upload.key], self._heartbeats.unlogged_arrivals_ms[upload.key]
+            del self._complete[upload.key]
+            self._heartbeats.unlogged_arrivals_ms.pop(upload.key, None)
         if receipt is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the round is sealed; retry for the result")
         return receipt
@@ -221,29 +234,50 @@ class RevealReceiver:
 
     async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:
         context, reveal = self._context, upload.message.body
+        arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
         location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
         upload.finish_stage("file")
+        while not (stored := await self._store_upload(upload, blob, location, seeds)):
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            if receipt := await self._check_reveal(upload.message):  # refused after the seal
+                return receipt
+        upload.finish_stage("copies")
+        holders, (checksum, sketch), preview = stored
+        entry = RevealEntry(upload.message, arrival_ms, holders, checksum, sketch, preview)
+        outcome = await context.append_entry(entry)
+        upload.finish_stage("log")
+        outcome.raise_refusal()
+        return outcome.receipt
+
+    async def _store_upload(
+        self, upload: Upload, blob: BlobRef, location: Location, seeds: RoundSeeds
+    ) -> tuple[tuple[str, ...], UpdateDescription, BlobRef | None] | None:
+        """Return the holders, description and preview, or None if too few peers took a copy."""
+        context = self._context
+
+        async def store_copies() -> tuple[str, ...]:
+            try:
+                return (await self._replicator.store_copies(blob, location)).holders
+            except RefusedError as error:
+                if context.store.get_path(blob.digest) is None:
+                    raise
+                upload.report_copy_error(error)
+                return ()
+
         slot_count = round(timing.COPY_BACKLOG_S / context.compute_transfer_s(self._update_size))
         slot_count = min(max(2, slot_count), MAX_CONCURRENT_COPIES)
         self._uncopied_count += 1
         try:
             async with self._copy_slots.setdefault(slot_count, asyncio.Semaphore(slot_count)):
                 upload.finish_stage("queue")
-                blob, ((checksum, sketch), preview) = await asyncio.gather(
-                    self._replicator.store_copies(blob, location),
-                    self._describe_upload(upload, seeds),
+                holders, derived = await asyncio.gather(
+                    store_copies(), self._describe_upload(upload, seeds)
                 )
         finally:
             self._uncopied_count -= 1
-        upload.finish_stage("copies")
-        arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
-        entry = RevealEntry(upload.message, arrival_ms, blob.holders, checksum, sketch, preview)
-        outcome = await context.append_entry(entry)
-        upload.finish_stage("log")
-        outcome.raise_refusal()
-        return outcome.receipt
+        return (holders, *derived) if holders else None
 
     async def _describe_upload(
         self, upload: Upload, seeds: RoundSeeds

@@ -43,6 +43,9 @@ class Upload:
         self.key = (message.body.round_number, message.key)
         self.file = context.store.disk.create_partial_file(size)
         self.stages_ms: dict[str, int] = {}  # the duration of each finished stage
+        self.read_ms = 0  # an upper bound of the pool time at which the last chunk was read
+        self.next_copy_error: asyncio.Future[RefusedError] = asyncio.Future()
+        self._coordinator = context.coordinator
         self._stage_start_s = time.monotonic()
         self._disk = context.store.disk
         self._header = header
@@ -60,6 +63,11 @@ class Upload:
         """Record the time since the previous stage as the duration of the stage `name`."""
         start_s, self._stage_start_s = self._stage_start_s, time.monotonic()
         self.stages_ms[name] = round(1000 * (self._stage_start_s - start_s))
+
+    def report_copy_error(self, error: RefusedError) -> None:
+        """Answer the waiting requests with `error`, so that their senders try another node."""
+        self.next_copy_error.set_result(error)
+        self.next_copy_error = asyncio.Future()
 
     def interrupt_request(self, reason: str) -> None:
         """Fail the request that is sending this upload, if any, with a retryable refusal."""
@@ -141,5 +149,6 @@ class Upload:
             gains_offset = max(0, len(self._header) + 2 * self._value_count - file.size)
             self._row_gains_hasher.update(new_bytes[gains_offset:])
             file.append(new_bytes)
+            self.read_ms = self._coordinator.get_max_pool_time_ms() or 0
             if file.size < self.message.body.size:
                 await file.drain()
