@@ -34,7 +34,7 @@ def check_pay(history):
         if category == REFUSED:
             check(
                 "P1",
-                not update["reveal"],
+                not update["reveal"] or history.is_within_extension(number, key),
                 "a late or mismatched reveal is not recorded",
                 behavior,
                 number,

@@ -12,12 +12,6 @@ def get_position(status):
     return [status["round_number"], PHASES.index(status["phase"])]
 
 
-def get_disclosure_position(status):
-    """Merging starts at the reveal deadline, after which no worker can act on what it discloses."""
-    is_late = status["phase"] == "reveal" and status["now_ms"] > status["reveal_deadline_ms"]
-    return get_position(status | {"phase": "score"} if is_late else status)
-
-
 def build_floor(observations):
     """Return a function from a time to the largest (end time, value) value before it, if any."""
     times, values = zip(*sorted(observations), strict=True)
@@ -55,8 +49,9 @@ def check_order(history):
             deadline_ms = history.records[number + 1]["header"]["deadlines"]["reveal_deadline_ms"]
             check(
                 "deadlines",
-                deadline_ms == status["reveal_deadline_ms"],
-                "a passed deadline never moves",
+                deadline_ms == status["reveal_deadline_ms"]
+                or (status["phase"] in ("commit", "reveal") and history.events["fault"]),
+                "a passed deadline moves only before the seal, and only after a fault",
                 deadline_ms,
                 status,
             )
@@ -86,7 +81,9 @@ def check_refusals(history):
     check, statuses = history.check_promise, history.list_successes("/v1/status")
     for event in history.events["request"]:
         check("API", event["status"] != 500, "no response is an internal error", event)
-        if event.get("must_fail"):
+        if event.get("must_fail") and not history.is_within_extension(
+            event["message"]["body"]["round_number"], event["message"]["key"]
+        ):
             check("P1", event["status"] != 200, "a late or mismatched message is refused", event)
         if "expected_codes" in event and event["status"] not in RETRYABLE_STATUSES:
             is_refused = (
@@ -96,7 +93,7 @@ def check_refusals(history):
         if "secret_until" in event:
             is_early = event["status"] == 200 and any(
                 item["start_s"] > event["end_s"]
-                and get_disclosure_position(item["response"]) < event["secret_until"]
+                and get_position(item["response"]) < event["secret_until"]
                 for item in statuses
             )
             check("secrecy", not is_early, "nothing is disclosed before its phase", event)

@@ -53,7 +53,7 @@ class Submitter:
     async def submit_update(self, identity, update):
         data, behavior = self.record_update(identity, update), identity.behavior
         if behavior == "late-committer":
-            await self._wait_for_deadline("commit_deadline_ms")
+            await self._miss_deadline(identity, "commit_deadline_ms")
         attempts = range(3 if behavior == "equivocator" else 1)
         reveals = await asyncio.gather(
             *(self._send_commit(identity, update, data) for _ in attempts)
@@ -107,6 +107,16 @@ class Submitter:
             )
         )
 
+    async def _miss_deadline(self, identity, name):
+        await self._wait_for_deadline(name)
+        self._recorder.append_event(
+            kind="missed-deadline",
+            round_number=self.round_number,
+            key=identity.key,
+            name=name,
+            now_ms=self._observer.status["now_ms"],
+        )
+
     async def _send_commit(self, identity, update, data):
         """Return the `Reveal` if its commitment was acknowledged."""
         reveal = {
@@ -152,7 +162,7 @@ class Submitter:
 
         async def delay_last_byte():
             yield data[:-1]
-            await self._wait_for_deadline("reveal_deadline_ms")
+            await self._miss_deadline(identity, "reveal_deadline_ms")
             yield data[-1:]
 
         async def time_last_byte():
@@ -170,14 +180,14 @@ class Submitter:
         elif behavior == "late-resumer":
             await upload_body(delay_last_byte(), headers=length_header, timeout_s=1)
             state = await recorder.send_request(url, f"/v1/reveals/{self.round_number}/{key}")
-            await self._wait_for_deadline("reveal_deadline_ms")
+            await self._miss_deadline(identity, "reveal_deadline_ms")
             offset = state["response"].get("offset", 0)
             await upload_body(data[offset:], f"/v1/reveals?offset={offset}")
         elif behavior == "blob-restorer":
             path = f"/v1/blobs/{compute_digest(data)}?round_number={self.round_number}&worker={key}"
             await upload_body(data, path)
             await upload_body(b"", f"/v1/reveals?offset={len(data)}")
-            await self._wait_for_deadline("reveal_deadline_ms")
+            await self._miss_deadline(identity, "reveal_deadline_ms")
             await asyncio.gather(upload_body(data, path), upload_body(data))
         elif behavior == "byte-swapper":
             for body in (data[:-1] + bytes([data[-1] ^ 1]), data[:-1], data + b"\0"):

@@ -26,6 +26,10 @@ def find_rules(kind, selector, changes):
     return {violation.rule for violation in check_history(History(history.plan, kept + changed))}
 
 
+def test_reveal_is_not_late_if_an_outage_moved_the_deadline_past_it():
+    assert not find_rules(events.RevealAttempt, WORKER, {"is_late": True, "late_pool_ms": 2000})
+
+
 def test_valid_history_has_no_violation():
     assert check_history(build_valid_history()) == []
 
@@ -38,6 +42,12 @@ def test_valid_history_has_no_violation():
         ("P1/late-acknowledged", events.CommitAttempt, WORKER, {"sent_pool_ms": 1001}),
         ("P1/late-acknowledged", events.RevealAttempt, WORKER, {"scheduled_pool_ms": 2001}),
         ("P1/late-acknowledged", events.RevealAttempt, WORKER, {"is_late": True}),
+        (
+            "P1/late-acknowledged",
+            events.RevealAttempt,
+            WORKER,
+            {"is_late": True, "late_pool_ms": 2001},
+        ),
         ("P1/refused-accepted", events.CommitAttempt, WORKER, {"outcome": "commit_late"}),
         ("P1/refused-accepted", events.RevealAttempt, WORKER, {"outcome": "reveal_late"}),
         ("P1/refused-accepted", events.RevealAttempt, WORKER, None),

@@ -18,13 +18,7 @@ from hearthline.bench.events import FaultInjected
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
-# A pool uses 8 cores in its reveal window. With fewer, the window grows, so that each core has the
-# same load and some reveals are logged before the peak's faults. The rules for short windows
-# then do not apply.
-WINDOW_FACTOR = max(
-    1, 8 / (len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count())
-)
-PEAK = ("reveal_deadline", -0.3 * WINDOW_FACTOR)
+PEAK = ("reveal_deadline", -0.3)
 requires_virtual_hosts = pytest.mark.skipif(
     sys.platform != "linux" or os.geteuid() != 0, reason="virtual hosts need root on Linux"
 )
@@ -32,16 +26,8 @@ requires_virtual_hosts = pytest.mark.skipif(
 
 def check_fault_groups(directory, coordinator_count, *fault_groups):
     faults = [fault for fault_group in fault_groups for fault in schedule_fault_group(*fault_group)]
-    extra_s = 0.3 * (WINDOW_FACTOR - 1)  # a fault at the peak ends equally long after the deadline
-    faults = [
-        replace(fault, duration_s=fault.duration_s + extra_s)
-        if fault.duration_s and (fault.anchor, fault.offset_s) == PEAK
-        else fault
-        for fault in faults
-    ]
     # The commit window follows the measured training time, so slow machines commit too.
     scenario = replace(build_fault_scenario(faults, coordinator_count), commit_window_s=None)
-    scenario = replace(scenario, reveal_window_s=scenario.reveal_window_s * WINDOW_FACTOR)
     report = run_benchmark(scenario, work_directory=directory)
     assert report["violations"] == []
     history = read_history([directory / "output"])
@@ -54,11 +40,7 @@ def test_crashes_pauses_and_lost_disks(tmp_path):
     check_fault_groups(
         tmp_path,
         3,
-        (
-            [Step("pause", "leader", 3 * WINDOW_FACTOR), Step("kill", "reference-0", 0)],
-            1,
-            "commit_deadline",
-        ),
+        ([Step("pause", "leader", 3), Step("kill", "reference-0", 0)], 1, "commit_deadline"),
         ([Step("kill", f"validator-{index}", 2) for index in range(4)], 1, *PEAK),
         ([Step("corrupt_blobs", "storage-0", 0)], 1, "sealed"),
         ([Step("empty_disk", "leader", 1), Step("empty_disk", "storage-0", 1)], 2, *PEAK),
@@ -87,10 +69,6 @@ def test_power_loss_and_failing_disks(tmp_path):
         tmp_path,
         5,
         ([Step("power_loss", name, 0.5) for name in servers], 1, *PEAK),
-        (
-            [Step("slow_disk", "leader", 4), Step("full_disk", "leader+1", 5 + 3 * WINDOW_FACTOR)],
-            2,
-            "opened",
-        ),
+        ([Step("slow_disk", "leader", 4), Step("full_disk", "leader+1", 8)], 2, "opened"),
         ([Step("slow_disk", "storage-0", 4), Step("full_disk", "storage-1", 4)], 2, *PEAK),
     )

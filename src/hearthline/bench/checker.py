@@ -109,10 +109,19 @@ def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Vio
         description = f"the acknowledged reveal of worker {reveal.worker_index}"
         if not reveal.is_valid:
             yield Violation("P1/invalid-acknowledged", f"{description} is invalid")
-        if reveal.is_late or reveal.scheduled_pool_ms > deadlines.reveal_deadline_ms:
+        is_late = reveal.is_late and not _is_within_extension(history, reveal)
+        if is_late or reveal.scheduled_pool_ms > deadlines.reveal_deadline_ms:
             yield Violation("P1/late-acknowledged", f"{description} was sent after the deadline")
         if (result := results.get(reveal.worker_index)) and result.digest != reveal.digest:
             yield Violation("P3/acknowledged-lost", f"{description} is not in the record")
+
+
+def _is_within_extension(history: History, reveal: RevealAttempt | None) -> bool:
+    """Return whether `reveal` was sent after a deadline that an outage then moved past it."""
+    if reveal is None or reveal.late_pool_ms is None:
+        return False
+    final = history.final_rounds.get(reveal.round_number)
+    return final is not None and reveal.late_pool_ms <= final.header.deadlines.reveal_deadline_ms
 
 
 def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Violation]:
@@ -128,7 +137,7 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
             description = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{description} was refused or never sent")
-        if commit.label in unpaid_labels:
+        if commit.label in unpaid_labels and not _is_within_extension(history, reveal):
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
 
@@ -235,6 +244,9 @@ def _check_vesting(history: History) -> Iterator[Violation]:
     for commit in history.select_events(CommitAttempt):
         if commit.commitment:
             labels[commit.worker_index].add(commit.label)
+    for reveal in history.select_events(RevealAttempt):
+        if _is_within_extension(history, reveal):  # a late sender trains honestly
+            labels[reveal.worker_index].add(HONEST)
     for result in history.select_events(ResultRead):
         key_labels = labels.get(result.worker_index, {HONEST})  # a reference worker has none
         description = f"round {result.round_number}: worker {result.worker_index}"

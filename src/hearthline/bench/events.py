@@ -49,6 +49,7 @@ class RevealAttempt(_Event, frozen=True):
     latency_ms: int
     size: int = 0
     is_late: bool = False  # its last byte was sent after a status had shown the deadline as past
+    late_pool_ms: int | None = None  # the time of that status; an outage may move the deadline
     stages_ms: dict[str, int] = {}  # this and `trace` are those of a slow `RevealUpload`
     trace: list[str] = []
 

@@ -54,6 +54,7 @@ class HostedWorker:
         self.key = get_public_key(self.signing_key)
         self._previous_keys: list[PublicKey] = []  # whose rewards may still be pending
         self._context = context
+        self._late_pool_ms: int | None = None  # `RevealAttempt.late_pool_ms` of the latest reveal
         self._watcher = watcher
         self._recorder = recorder
         self._session = session
@@ -115,7 +116,7 @@ class HostedWorker:
         await self.home.wait_for_commit_close(opening.round_number)
         await watcher.wait_for_phase(opening.round_number, Phase.REVEAL)
         is_over = watcher.status.round_number > opening.round_number
-        timely_byte_count = submission_plan.timely_byte_count
+        timely_byte_count, self._late_pool_ms = submission_plan.timely_byte_count, None
         if timely_byte_count is not None:
             lead_time_ms = compute_last_send_margin_ms(opening.parameters.reveal_window_ms)
         scheduled_pool_ms = watcher.status.reveal_deadline_ms - lead_time_ms
@@ -145,6 +146,7 @@ class HostedWorker:
                 latency_ms=_measure_elapsed_ms(scheduled_s),
                 size=len(data),
                 is_late=is_over or submission_plan.is_reveal_late,
+                late_pool_ms=self._late_pool_ms,
                 stages_ms=upload.stages_ms if is_slow else {},
                 trace=upload.trace if is_slow else [],
             )
@@ -215,6 +217,7 @@ class HostedWorker:
             await watcher.wait_for_anchor(round_number, "reveal_deadline", lateness_s)
             status = await watcher.coordinator.get_status()
             if status.round_number > round_number or status.now_ms > status.reveal_deadline_ms:
+                self._late_pool_ms = self._late_pool_ms or status.now_ms
                 return
             await asyncio.sleep((status.reveal_deadline_ms + 1 - status.now_ms) / 1000)
 
