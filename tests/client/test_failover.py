@@ -96,6 +96,12 @@ def test_node_is_stalled_only_if_it_is_much_slower_than_its_peers():
     assert health.confirm_stall(NodeRequest("down", now_s - 2), 1)
 
 
+def test_long_stall_is_confirmed_without_retry_tokens():
+    health, start_s = NodeHealth(), time.monotonic() - 3.5
+    health.record_success(NodeRequest("peer"))
+    assert all(health.confirm_stall(NodeRequest(str(index), start_s), 3.5) for index in range(100))
+
+
 async def test_min_count_suffices_only_when_no_other_node_responds():
     options = {"required_count": 3, "min_count": 2}
     assert len(await ScriptedNodes().run_operation("ok1 ok2 hang1 ok3", **options)) == 3

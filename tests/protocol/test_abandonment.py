@@ -7,9 +7,11 @@ from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
 from hearthline.protocol import entries
+from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.records import Phase, compute_header_digest
 from hearthline.protocol.scoring.measurements import ZeroReason
+from tests.support.committees import run_until
 from tests.support.simulation import (
     advance_time,
     apply_entry,
@@ -123,6 +125,23 @@ def test_slow_round_is_never_overdue(overrides, timing):
     while pool.run_until_final(timeout_ms=1000) is None:
         assert not pool.machine.get_status().is_overdue
     assert pool.machine.time_ms > 2 * OVERDUE_MS
+
+
+def test_rationed_answers_do_not_postpone_the_abandonment_indefinitely():
+    pool, withheld = create_pool(60), []
+    pool.start_round(world.build_keys("worker", 100))
+    run_until(pool, lambda: pool.machine.committees.gradient)
+
+    def withhold_report(entry):
+        withheld.extend([entry] * isinstance(entry, ReportEntry))
+        return isinstance(entry, ReportEntry)
+
+    pool.is_entry_lost = withhold_report
+    for _ in range(25):
+        assert pool.run_until_final(timeout_ms=20_000) is None
+        assert apply_entry(pool.machine, withheld.pop()) is None
+    assert pool.run_until_final(timeout_ms=2000) is None
+    assert pool.machine.get_status().is_overdue
 
 
 def test_extended_window_is_not_overdue_once_the_write_quorum_is_back():

@@ -13,36 +13,15 @@ from hearthline.client import home_transport, storage_reveals
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
-from hearthline.client.reservations import reserve_slot
 from hearthline.client.sessions import create_session
 from hearthline.protocol.crypto import compute_digest, sign_message
-from hearthline.protocol.entries import SetParameters, SetPaused, SetStorageNodes
+from hearthline.protocol.entries import SetStorageNodes
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import compute_commitment
 from hearthline.worker.submission import sign_submission
 from tests.support.fuzzing import generate_bodies
+from tests.support.homes import open_round, reserve_submission
 from tests.support.refusals import get_refusal_code
-from tests.support.storage_cluster import PARAMETERS
-
-
-async def open_round(cluster, home, **overrides):
-    parameters = replace(PARAMETERS, **{"commit_window_ms": 600_000} | overrides)
-    await cluster.coordinator.append_entries([SetParameters(parameters), SetPaused(False)])
-    await cluster.coordinator.append_entries([SetPaused(True)])
-    cluster.round_number += 1
-    status = await home.get_status()
-    while status.round_number < cluster.round_number:
-        status = await home.get_status(status.version)
-    return home.opening
-
-
-async def reserve_submission(cluster, home, signing_key=None):
-    """Return the messages and the file of a key with a slot."""
-    signing_key, data = signing_key or SigningKey.generate(), cluster.build_update()
-    arguments = (signing_key, cluster.pool.pool_id, home.opening)
-    await reserve_slot(home, *arguments)
-    count = home.opening.procedure.shard_sequence_count
-    return sign_submission(*arguments, data, count, salt="0" * 64), data
 
 
 def list_declaration_holders(cluster, messages):

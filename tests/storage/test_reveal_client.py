@@ -12,6 +12,7 @@ from hearthline.client import storage_reveals, timing
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -26,16 +27,21 @@ def short_interval(monkeypatch):
     monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.4)
 
 
-async def upload_to_two_nodes(get_state, has_receipt, send_by_s=-math.inf, deadline_s=math.inf):
-    """Upload `REVEAL` to the nodes "a" and "b", and return those that got a request, in order.
+async def upload_to_two_nodes(
+    get_state, has_receipt, send_by_s=-math.inf, deadline_s=math.inf, names="ab", busy_names=""
+):
+    """Upload `REVEAL` to the nodes `names`, and return those that got a request, in order.
 
     A node answers once `has_receipt(name, upload_names, probe_count)`. The times are relative.
+    `busy_names` have a backlog.
     """
     upload_names, probe_names = [], []
 
     async def receive_reveal(request):
         upload_names.append(name := request.match_info["name"])
         await request.read()
+        if name in busy_names and "max_backlog_ms" in request.query:
+            raise RefusedError(ErrorCode.OVERLOADED, "scripted")
         while not has_receipt(name, upload_names, probe_names.count("a")):
             await asyncio.sleep(0.01)
         return service.encode_response(RECEIPT)
@@ -50,10 +56,10 @@ async def upload_to_two_nodes(get_state, has_receipt, send_by_s=-math.inf, deadl
     application.router.add_put("/{name}/v1/reveals", receive_reveal)
     application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", answer_probe)
     async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
-        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
+        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in names]
         async with StorageClient(nodes) as client:
             times_s = (time.monotonic() + send_by_s, time.monotonic() + deadline_s)
-            upload = RevealUpload(client, REVEAL, bytes(SIZE), "ab", *times_s)
+            upload = RevealUpload(client, REVEAL, bytes(SIZE), names, *times_s)
             assert await upload.obtain_receipt() == RECEIPT
     return upload_names
 
@@ -82,6 +88,36 @@ async def test_client_leaves_a_silent_node_within_a_short_margin(monkeypatch):
     monkeypatch.setattr(timing, "DEFAULT_PARAMETERS", Parameters(failover_ms=80_000))
     names = await upload_to_two_nodes(lambda *_: None, lambda name, *_: name == "b", 0, 20)
     assert names == ["a", "b"]
+
+
+async def test_client_keeps_the_second_transfer_if_both_nodes_fail_their_probes():
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(0, False, True) if name == "c" else None,
+        lambda name, upload_names, count: name == "b" and "c" in upload_names,
+        names="abc",
+    )
+    assert names == ["a", "b", "c"]
+
+
+async def test_client_skips_further_silent_nodes_after_the_second():
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(0, False, True) if name == "e" else None,
+        lambda name, *_: name == "e",
+        names="abcde",
+    )
+    assert names == ["a", "b", "e"]
+
+
+async def test_busy_node_takes_a_reveal_that_has_no_receipt_by_send_by():
+    names = await upload_to_two_nodes(
+        lambda name, count: UploadState(SIZE, True, True),
+        lambda name, *_: name != "a",
+        send_by_s=0.5,
+        deadline_s=600,
+        names="abc",
+        busy_names="bc",
+    )
+    assert names == ["a", "b", "c"]
 
 
 async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator():

@@ -7,6 +7,11 @@ from hearthline.worker.timing import StepTimer, TimeBudget, compute_commit_margi
 WINDOW_S = 120
 
 
+@pytest.mark.parametrize("window_ms", [20_000, 60_000, 420_000])
+def test_commit_is_due_by_the_send_by_time(window_ms):
+    assert compute_commit_margin_s(window_ms) >= 5
+
+
 def test_timer_plans_with_the_longest_step():
     timer = StepTimer(stop_time_s=10.5, clock=iter([0, 1, 5, 6, 7]).__next__)
     assert [timer.finish_step() for _ in range(4)] == [True, True, True, False]

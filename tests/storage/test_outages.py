@@ -1,0 +1,144 @@
+"""Timely commits and reveals count through faults of storage nodes, and late ones stay late."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hearthline.client import home_transport
+from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.records import ExtensionCause
+from tests.support.homes import open_round, reserve_submission
+from tests.support.storage_cluster import (
+    read_raw_response,
+    run_cluster,
+    run_proxied_cluster,
+)
+
+NODE = "storage-0"
+
+
+async def test_restart_of_all_nodes_after_send_by_delays_the_round(cluster):
+    submissions = await cluster.open_reveal_window(2, reveal_window_ms=10_000)
+    await cluster.wait_for_deadline(-4000)
+    for name in cluster.names:
+        cluster.processes.kill_node(name)
+    await cluster.wait_for_status(lambda status: len(status.down_storage_nodes) == 3)
+    await asyncio.sleep(1.5)
+    for name in cluster.names:
+        cluster.processes.restart_node(name)
+    await cluster.upload_reveals(submissions)
+    header = await cluster.finish_round()
+    assert header.reveal_count == 2
+    assert ExtensionCause.NO_WRITE_QUORUM in {item.cause for item in header.extensions}
+
+
+async def test_commit_survives_two_silent_homes_of_five(tmp_path):
+    async with run_cluster(tmp_path, storage_count=5) as cluster:
+        home = await cluster.create_home()
+        await open_round(cluster, home, storage_timeout_ms=600_000)
+        messages, _ = await reserve_submission(cluster, home)
+        for node in home.list_nodes()[:2]:
+            cluster.processes.pause_node(node.name)
+        send_by_ms = home.latest_status.commit_deadline_ms - 5000
+        with (
+            patch.object(home_transport, "NODE_TIMEOUT_S", 600),
+            patch.object(home, "get_pool_time_ms", return_value=send_by_ms),
+        ):
+            receipt = await asyncio.wait_for(home.submit_commit(messages.commit_request), 60)
+        assert receipt.body.commitment == messages.commit.body.commitment
+
+
+async def test_commits_do_not_wait_for_an_unreachable_node_that_sends_heartbeats(proxied_cluster):
+    cluster = proxied_cluster
+    home = await cluster.create_home(NODE)
+    await open_round(cluster, home, storage_timeout_ms=600_000)
+    cluster.proxies["storage-2"].is_forwarding.clear()
+    for index in range(12):
+        messages, _ = await reserve_submission(cluster, home)
+        receipt = await asyncio.wait_for(home.submit_commit(messages.commit_request), 60)
+        assert receipt.body.update_index == index
+
+
+async def test_stamp_outlasts_failed_copies(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        (submission,) = await cluster.open_reveal_window()
+        for name in cluster.names[1:]:
+            cluster.processes.kill_node(name)
+        with pytest.raises(RefusedError, match="unavailable"):
+            await cluster.put_message(NODE, "/v1/reveals", submission.reveal, submission.data)
+        cluster.processes.restart_node("storage-1")
+        await cluster.wait_for_status(lambda status: status.reveal_count == 1)
+        assert cluster.list_holders(submission.blob) == {NODE, "storage-1"}
+
+
+async def test_sender_is_told_of_a_reveal_that_died_with_its_node_after_send_by(proxied_cluster):
+    cluster = proxied_cluster
+    (submission,) = await cluster.open_reveal_window(
+        reveal_window_ms=4000, storage_timeout_ms=20_000, failover_ms=20_000, drain_timeout_ms=5000
+    )
+    reader, writer = await cluster.send_prefix(submission, len(submission.data) - 1)
+    cluster.processes.pause_node(NODE)
+    await cluster.wait_for_deadline(-1500)
+    writer.write(submission.data[-1:])
+    await cluster.wait_for_deadline(1)
+    cluster.processes.kill_node(NODE)
+    assert await reader.read() == b""
+    writer.close()
+    with pytest.raises(RefusedError, match="reveal_late"):
+        await cluster.upload_reveals([submission])
+
+
+async def test_timely_reveals_in_the_accept_queue_of_a_paused_node_count(tmp_path):
+    async with run_cluster(tmp_path, 1, value_count=10_000) as cluster:
+        (submission,) = await cluster.open_reveal_window(
+            reveal_window_ms=8000, storage_timeout_ms=600_000
+        )
+        cluster.processes.pause_node(NODE)
+        idle = await asyncio.gather(*(cluster.connect_to_node(NODE) for _ in range(600)))
+        data = submission.data
+        reader, writer = await cluster.open_upload(
+            NODE, "/v1/reveals", submission.reveal, len(data)
+        )
+        writer.write(data)
+        await cluster.wait_for_deadline(500)
+        cluster.processes.resume_node(NODE)
+        response = await read_raw_response(reader)
+        for _, connection in [*idle, (reader, writer)]:
+            connection.close()
+        assert "signature" in response
+
+
+async def test_stamp_of_a_resumed_upload_covers_the_bytes_of_all_its_requests(single_node_cluster):
+    """The final byte arrives first, pipelined behind a poll, while the node cannot read clocks."""
+    cluster = single_node_cluster
+    (submission,) = await cluster.open_reveal_window(
+        reveal_window_ms=5000, storage_timeout_ms=600_000
+    )
+    data, path = submission.data, f"/v1/reveals?offset={len(submission.data) - 1}"
+    _, first_writer = await cluster.send_prefix(submission, len(data) - 2)
+    _, writer = await cluster.connect_to_node(NODE)
+    cluster.processes.pause_node(NODE)
+    poll = b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n"
+    writer.write(poll + cluster.encode_upload_head(path, submission.reveal, 1) + data[-1:])
+    await cluster.wait_for_deadline(500)
+    first_writer.write(data[-2:-1])
+    cluster.processes.resume_node(NODE)
+    header = await cluster.finish_round()
+    first_writer.close()
+    writer.close()
+    assert header.reveal_count == 0
+
+
+async def test_copy_for_a_crashed_node_stays_in_its_site(tmp_path):
+    async with run_proxied_cluster(tmp_path, 6, sites="aabbcc") as cluster:
+        placement = cluster.client.placement
+        for crashed_name in ("storage-2", "storage-4"):
+            (submission,) = await cluster.open_reveal_window(storage_timeout_ms=600_000)
+            cluster.processes.kill_node(crashed_name)
+            name = min(placement.copysets[crashed_name])
+            await cluster.put_message(name, "/v1/reveals", submission.reveal, submission.data)
+            holders = cluster.list_holders(submission.blob)
+            assert {placement.sites[holder] for holder in holders} == set("abc")
+            cluster.processes.restart_node(crashed_name)
+            await cluster.wait_until_healthy(crashed_name)
