@@ -66,6 +66,13 @@ def compute_products(
     return Products(isqrt(squared_norm), pooled_product, terms * items["scales"])
 
 
+def compute_gradient_norms(row_gradients: RowGradients, value_count: int) -> NDArray[np.float64]:
+    """Return the Euclidean norm of each row's gradient."""
+    items = row_gradients.view(build_row_gradient_dtype(value_count))
+    squares = np.einsum("rgv,rgv->rg", items["codes"], items["codes"], dtype=np.float32)
+    return np.asarray(np.sqrt(np.vecdot(squares, items["scales"].astype(np.float64) ** 2)))
+
+
 def _split_groups(vector: NDArray[Any]) -> NDArray[Any]:
     if padding := -len(vector) % GROUP_LENGTH:
         vector = np.pad(vector, (0, padding))

@@ -9,7 +9,12 @@ from numpy.typing import NDArray
 from hearthline.model.adapter import Adapter
 from hearthline.model.effects import DivergenceEstimator
 from hearthline.model.network import Network, count_targets
-from hearthline.model.row_gradients import RowGradients, compute_products, round_row_gradient
+from hearthline.model.row_gradients import (
+    RowGradients,
+    compute_gradient_norms,
+    compute_products,
+    round_row_gradient,
+)
 from hearthline.model.slices import draw_slice
 from hearthline.protocol.arithmetic.previews import decode_preview
 from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
@@ -17,6 +22,7 @@ from hearthline.protocol.crypto import Seed
 from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.declarations import (
+    MIN_INT8_VALUE_COUNT,
     RowSelection,
     read_row_gains,
     summarize_row_gains,
@@ -24,6 +30,7 @@ from hearthline.protocol.scoring.declarations import (
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     MALFORMED_NORM,
+    ROW_GAIN_RANGE,
     ROW_GAIN_UNIT,
     Measurement,
     RowCheck,
@@ -34,6 +41,8 @@ from hearthline.protocol.tokens import Tokens
 
 _MAX_GAIN = 1000 * LOSS_SCALE  # keeps every field within the range of a report
 _WITNESS_PART_COUNT = 16  # with more signs, the terms would cancel to within the tolerance
+# Eight standard errors of a row's gain, per norm of its gradient and RMS of the largest update.
+_PREVIEW_ERROR_FACTOR, _INT8_ERROR_FACTOR = 1.2, 0.1
 
 
 def compute_gain_gradient(network: Network, adapter: Adapter, tokens: Tokens) -> Adapter:
@@ -156,13 +165,31 @@ class UpdateScorer:
         measurement = Measurement(norm=norm, gain=gain, excess=row_gain - gain, spread=spread)
         if check is None:
             return _Update(values, measurement)
-        return _Update(values, measurement, self._check_terms(check.selection, products.row_terms))
+        limits = self._compute_error_limits(check, is_preview=exact_norm is not None)
+        row_check = self._check_terms(check.selection, products.row_terms, limits)
+        return _Update(values, measurement, row_check)
 
-    def _check_terms(self, selection: RowSelection, row_terms: NDArray[np.float64]) -> RowCheck:
+    def _compute_error_limits(self, check: CheckInputs, *, is_preview: bool) -> NDArray[np.float64]:
+        """Return `max_row_error` for each row, or more if rounding can move its gain further.
+
+        The limits do not depend on the update, with whose shape a worker could widen them.
+        """
+        rules, spec = self._rules, self._network.spec
+        factor = _INT8_ERROR_FACTOR * (spec.value_count >= MIN_INT8_VALUE_COUNT)
+        factor = _PREVIEW_ERROR_FACTOR if is_preview else factor
+        max_rms = rules.max_update_norm * 2.0**-spec.scale_exponent / spec.value_count**0.5
+        norms = compute_gradient_norms(check.gradients, spec.value_count)
+        return np.asarray((factor * max_rms * LOSS_SCALE * norms).clip(min=rules.max_row_error))
+
+    def _check_terms(
+        self, selection: RowSelection, row_terms: NDArray[np.float64], limits: NDArray[np.float64]
+    ) -> RowCheck:
         parts = np.array_split(row_terms, _WITNESS_PART_COUNT, axis=1)
         gains = np.stack([part.sum(axis=1) for part in parts], axis=1)
         gains *= -LOSS_SCALE * 2.0**-self._network.spec.scale_exponent
-        errors = gains.sum(axis=1) - ROW_GAIN_UNIT * np.array(selection.declared_gains, np.int64)
+        declarable_gains = (gains.sum(axis=1) / ROW_GAIN_UNIT).clip(*ROW_GAIN_RANGE)
+        errors = ROW_GAIN_UNIT * (declarable_gains - np.array(selection.declared_gains))
+        errors *= self._rules.max_row_error / limits
         signs = 2 * draw_integers(selection.check_seed, gains.size, 2, "witness") - 1
         return RowCheck(
             error=round(min(np.abs(errors).max(), 4 * self._rules.max_row_error)),

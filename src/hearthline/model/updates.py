@@ -9,14 +9,14 @@ from hearthline.model.adapter import Adapter, dequantize_update
 from hearthline.model.kernels import use_reproducible_kernels
 from hearthline.model.network import Network, compute_token_losses, trim_padding
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_UNIT
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_RANGE, ROW_GAIN_UNIT
 from hearthline.protocol.tokens import Tokens
 
 
 def quantize_row_gains(loss_drops: Tensor, tokens: Tokens) -> NDArray[np.int32]:
     """Convert the drop of each row's total loss to a mean over its tokens, in ROW_GAIN_UNIT."""
     gains = loss_drops.cpu().double().numpy() * (LOSS_SCALE / ROW_GAIN_UNIT / (tokens.shape[1] - 1))
-    return np.asarray(np.rint(np.nan_to_num(gains).clip(-(2**31), 2**31 - 1)), np.int32)
+    return np.asarray(np.rint(np.nan_to_num(gains).clip(*ROW_GAIN_RANGE)), np.int32)
 
 
 @torch.inference_mode(False)

@@ -14,6 +14,7 @@ from hearthline.protocol.settings import describe_setting
 
 LOSS_SCALE = 10**9
 ROW_GAIN_UNIT = 10  # of a gain in an update file, so that int32 reaches 21 nats
+ROW_GAIN_RANGE = (-(2**31), 2**31 - 1)  # a gain beyond it is declared as its limit
 MALFORMED_NORM = -1
 MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
@@ -37,7 +38,7 @@ class Measurement(NamedTuple):
 class RowCheck(NamedTuple):
     """One member's recomputation of the declared gains that its secret seed selects."""
 
-    error: int = 0  # the largest difference from a declared gain
+    error: int = 0  # the largest difference from a declared gain, scaled to `max_row_error`
     witness: int = 0  # a keyed sum of the rows' token gains, which no update file contains
 
 
