@@ -24,6 +24,7 @@ from hearthline.storage.store import BlobKind, Location
 
 MAX_FORWARDED_MESSAGES = 1024  # of each kind at once, so reservations cannot starve commits
 MAX_WEAK_TICKETS = 32  # forwarded at once; only a coordinator knows whose ticket it ignores
+MAX_RESERVATIONS_PER_KEY = 16  # at once
 MAX_ROW_REQUESTS = 512
 
 _MIN_COMMIT_SIZE_LIMIT = 2**16  # a repeated commit may be of a round with longer shards
@@ -39,6 +40,7 @@ class HomeService:
         self._replicator = replicator
         self._relay = PublicationRelay(context.coordinator)
         self._message_limit = ConcurrencyLimit(MAX_FORWARDED_MESSAGES, "forwarded messages")
+        self._key_limit = ConcurrencyLimit(MAX_RESERVATIONS_PER_KEY, "reservations per key")
         self._row_limit = ConcurrencyLimit(MAX_ROW_REQUESTS, "requests for rows")
         self._weak_ticket_slots = asyncio.Semaphore(MAX_WEAK_TICKETS)
         self._declarations: dict[int, dict[PublicKey, Digest]] = {}  # of the latest round
@@ -69,14 +71,10 @@ class HomeService:
         if (size := items.item_size * len(items.indexes)) > MAX_FORWARDED_ITEMS_SIZE:
             text = f"the items have {size} bytes, above the limit of {MAX_FORWARDED_ITEMS_SIZE}"
             raise RefusedError(ErrorCode.TOO_LARGE, text)
-        with self._row_limit.acquire_slot():  # until the response is sent, which bounds memory
+        with self._row_limit.acquire_slot():  # not while sending: a client can prolong that
             blob = await self._find_training_file(request.match_info["digest"])
             selection = (items.offset, items.item_size, items.indexes)
-            response = web.Response(body=await self._context.peers.fetch_items(blob, *selection))
-            with contextlib.suppress(ConnectionError):
-                await response.prepare(request)
-                await response.write_eof()
-            return response
+            return web.Response(body=await self._context.peers.fetch_items(blob, *selection))
 
     async def _find_training_file(self, digest: str) -> BlobRef:
         def find_blob(segments: Iterable[DataSegment]) -> BlobRef | None:
@@ -103,7 +101,12 @@ class HomeService:
         is_weak = opening is None or (
             count_ticket_bits(opening.public_seed, message.key, nonce) < opening.ticket_bits
         )
-        with self._message_limit.acquire_slot((request.path, is_weak)):
+        # An established key needs no ticket, and has usually just committed through this node.
+        is_weak &= not any(message.key in keys for keys in self._declarations.values())
+        with (
+            self._key_limit.acquire_slot(message.key),
+            self._message_limit.acquire_slot((request.path, is_weak)),
+        ):
             async with self._weak_ticket_slots if is_weak else contextlib.nullcontext():
                 slot = await wait_for_coordinator(self._coordinator.submit_reservation(message))
         return service.encode_response(slot)
