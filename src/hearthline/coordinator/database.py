@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-from hearthline.coordinator.changes import Changes, LedgerChange, write_changes
+from hearthline.coordinator.changes import Changes, LedgerChange, read_snapshot, write_changes
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
@@ -77,6 +77,7 @@ class Database:
             raise HearthlineError(f"cannot use the database {path}: {error}") from error
         self._reader = _ConnectionThread(path)
         self._bulk_reader = _ConnectionThread(path)
+        self._snapshot_reader = _ConnectionThread(path)
         self.durable_index = 0
         self.earliest_write_time = 0.0  # of a buffered round; monotonic
         self._changes = Changes()
@@ -87,7 +88,7 @@ class Database:
 
     def close(self) -> None:
         """Close the connections. Buffered changes are recovered from the log at the next start."""
-        for thread in (self._reader, self._bulk_reader, self._writer):
+        for thread in (self._reader, self._bulk_reader, self._snapshot_reader, self._writer):
             thread.close()
 
     @property
@@ -145,13 +146,14 @@ class Database:
         is_bulk: bool = False,
     ) -> T:
         """Run `query` on a state that includes every ledger change added before this call."""
-        version = self._ledger_version
-        while self._durable_ledger_version < version:
-            if self._write_failure is not None:
-                raise RefusedError(ErrorCode.UNAVAILABLE, self._write_failure)
-            await self._waiters.wait_for_topic("flushed")
+        await self._wait_for_flush()
         reader = self._bulk_reader if is_bulk else self._reader
         return await reader.run_transaction(query, *arguments)
+
+    async def read_snapshot(self) -> Snapshot:
+        """Return a snapshot with every earlier ledger change. No public query delays it."""
+        await self._wait_for_flush()
+        return await self._snapshot_reader.run_transaction(read_snapshot)
 
     async def run_flushes(self) -> None:
         """Write buffered changes until cancelled."""
@@ -165,6 +167,13 @@ class Database:
             self.durable_index = max(self.durable_index, changes.last_index)
             self._durable_ledger_version, self._write_failure = version, None
             self._waiters.notify_topic("flushed")
+
+    async def _wait_for_flush(self) -> None:
+        version = self._ledger_version
+        while self._durable_ledger_version < version:
+            if self._write_failure is not None:
+                raise RefusedError(ErrorCode.UNAVAILABLE, self._write_failure)
+            await self._waiters.wait_for_topic("flushed")
 
     async def _write_until_durable(self, changes: Changes) -> None:
         while True:

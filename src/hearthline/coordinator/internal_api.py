@@ -9,7 +9,6 @@ from aiohttp import web
 from hearthline.client.coordinator import Outcome
 from hearthline.client.wire import MAX_ENTRIES_PER_REQUEST, Accepted, WorkerResult
 from hearthline.coordinator import round_tables
-from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.formats import Identifier, Proposal
@@ -185,7 +184,7 @@ async def get_snapshot(coordinator: Coordinator) -> web.Response:
     """Get this coordinator's checkpoint, later log records and payout addresses as MessagePack."""
     if not coordinator.reader.is_replica_verified and coordinator.replica.position != LOG_START:
         coordinator.reader.require_available()
-    snapshot = await coordinator.replica.database.run_query(read_snapshot, is_bulk=True)
+    snapshot = await coordinator.replica.database.read_snapshot()
     return web.Response(body=msgspec.msgpack.encode(snapshot))
 
 

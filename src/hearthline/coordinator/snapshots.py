@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
-from hearthline.coordinator.changes import LedgerChange, read_snapshot
+from hearthline.coordinator.changes import LedgerChange
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Snapshot
 from hearthline.coordinator.ledger_tables import count_settlements, read_summaries
@@ -138,7 +138,7 @@ async def _find_ledger_difference(
         settlement = msgspec.json.decode(data, type=RecordedSettlement | None)
         if settlement is None or settlement.summary != summary:
             return f"a settlement {summary.number}"
-    own = await database.run_query(read_snapshot, is_bulk=True)
+    own = await database.read_snapshot()
     if {*own.address_changes, *own.write_offs} - {*snapshot.address_changes, *snapshot.write_offs}:
         return "a payout address or a write-off"
     return None
