@@ -269,8 +269,9 @@ def test_settlements_are_numbered_and_cover_only_final_rounds(machine):
 @pytest.mark.parametrize(
     ("address", "is_valid"), [("0xab", True), ("0xab\n", False), ("ab", False)]
 )
-def test_payout_address_must_match_the_operators_pattern(address, is_valid):
+def test_payout_address_of_version_3_must_match_the_operators_pattern(address, is_valid):
     machine = open_machine(payout_address_pattern="0x[0-9a-f]+")
+    machine.pool.protocol_version = 3
     entry = entries.PayoutAddressEntry(world.wrap_message(WORKER, PayoutAddress(address, 1)))
     assert (apply_entry(machine, entry) is None) == is_valid
 

@@ -1,12 +1,14 @@
 """Checks messages before they reach the log, and turns outcomes into answers."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from typing import Any
 
 from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.compat.v1.views import decode_update_result
 from hearthline.coordinator import ledger_tables
+from hearthline.coordinator.addresses import check_address_format
 from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
@@ -14,7 +16,7 @@ from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.messages import Report, SumClaim
-from hearthline.protocol.crypto import Signed, is_signature_valid, sign_message
+from hearthline.protocol.crypto import PublicKey, Signed, is_signature_valid, sign_message
 from hearthline.protocol.entries import (
     CommitEntry,
     LeaveEntry,
@@ -62,6 +64,9 @@ class SubmissionHandler:
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
         self._new_key_limiter = RateLimiter("payout addresses of keys without a reward", 2, 200)
+        self._key_limiters: dict[PublicKey, RateLimiter] = defaultdict(
+            lambda: RateLimiter("payout addresses of one key", 0.01, 20)
+        )
 
     async def submit_worker_entry(self, entry: _WorkerEntry) -> Signed[Any]:
         """Return the `Slot` of a reservation or the `Receipt` of a commit, once the log has it."""
@@ -100,9 +105,12 @@ class SubmissionHandler:
         account = await self.read_account(message.key)
         last_number = account.address_sequence_number
         if last_number is None or last_number < message.body.sequence_number:
-            _raise_refusal(self._replica.machine.check_message(message))
             is_known = account.balance > 0 or account.stake is not None
+            if is_known:
+                self._key_limiters[message.key].take_token()
             (self._known_key_limiter if is_known else self._new_key_limiter).take_token()
+            pattern = self._replica.machine.pool.parameters.payout_address_pattern
+            await check_address_format(message.body.address, pattern)
             applied = await self._writer.propose_entries([PayoutAddressEntry(message)])
             _raise_refusal(applied.outcomes[0])
             account = await self.read_account(message.key)

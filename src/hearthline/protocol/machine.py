@@ -38,6 +38,7 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.rounds.finality import FinalityCache, finalize_round
 from hearthline.protocol.rounds.round import Round
+from hearthline.protocol.version import get_rules
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
@@ -367,7 +368,8 @@ class StateMachine:
 
     def _check_payout_address(self, address: str) -> Refusal | None:
         pattern = self.pool.parameters.payout_address_pattern
-        if re.fullmatch(pattern, address, re.ASCII):
+        is_checked = get_rules(self.pool.protocol_version).checks_addresses_before_logging
+        if is_checked or re.fullmatch(pattern, address, re.ASCII):
             return None
         return Refusal(ErrorCode.MALFORMED, f"the address must match the pool's format: {pattern}")
 
