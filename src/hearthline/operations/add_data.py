@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +17,15 @@ from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDirectory
 from hearthline.pool.files import check_stored_file, lock_file
 from hearthline.pool.row_tree import write_row_tree
-from hearthline.pool.segments import SegmentRecord, mark_segment_withdrawn, read_segment_records
+from hearthline.pool.segments import (
+    SegmentRecord,
+    has_segment_files,
+    mark_segment_withdrawn,
+    read_segment_records,
+)
 from hearthline.protocol.arithmetic.tensors import decode_tokens
 from hearthline.protocol.entries import AddData, WithdrawData
-from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import DataSegment, RowTree
 
 
@@ -50,6 +56,7 @@ async def add_data(
     options, report = CorpusOptions(**overrides), DataReport()
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
+        await _withdraw_lost_segments(connection, pool, logged, report)
         records = read_segment_records(pool.path, logged)
         unlogged = (record.segment for record in records[len(logged) :])
         segments = [segment for segment in unlogged if not segment.is_withdrawn]
@@ -67,6 +74,24 @@ async def add_data(
         segments = [await _publish_segment(connection, pool, segment) for segment in segments]
     forecast = await fetch_forecast(connection)
     return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
+
+
+async def _withdraw_lost_segments(
+    connection: PoolClients, pool: PoolDirectory, logged: Sequence[DataSegment], report: DataReport
+) -> None:
+    """Withdraw each unlogged segment that a restore has left without its files."""
+    for record in read_segment_records(pool.path, logged)[len(logged) :]:
+        if (segment := record.segment).is_withdrawn:
+            continue
+        if not (training_path := pool.public_directory / segment.training.digest).exists():
+            with suppress(RefusedError):  # its fingerprints then stand for its public text
+                await connection.storage.download_blob(segment.training, training_path)
+        if not has_segment_files(pool.path, segment):
+            mark_segment_withdrawn(pool.path, segment)
+            report.notes.append(
+                f"The files of data segment {record.segment_index} are lost, so it is withdrawn. "
+                "Its documents count as public"
+            )
 
 
 async def withdraw_data(

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.pool.directory import CORPUS_DIRECTORY
+from hearthline.pool.directory import CORPUS_DIRECTORY, HELD_OUT_DIRECTORY, PUBLIC_DIRECTORY
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
@@ -41,6 +41,12 @@ def write_segment_record(pool_path: Path, record: SegmentRecord) -> None:
     """Create or replace the record of `record.segment`."""
     path = _get_record_path(pool_path, record.segment)
     write_atomically(path, msgspec.json.encode(record), mode=0o600)
+
+
+def has_segment_files(pool_path: Path, segment: DataSegment) -> bool:
+    """Return whether the pool directory has the training file and held-out file of `segment`."""
+    has_training = (pool_path / PUBLIC_DIRECTORY / segment.training.digest).exists()
+    return has_training and (pool_path / HELD_OUT_DIRECTORY / segment.held_out_digest).exists()
 
 
 def mark_segment_withdrawn(

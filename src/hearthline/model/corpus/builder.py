@@ -24,7 +24,7 @@ from hearthline.pool.directory import HELD_OUT_DIRECTORY, PUBLIC_DIRECTORY
 from hearthline.pool.files import check_stored_file, create_temporary_file, move_to_store
 from hearthline.pool.held_out import read_held_out_tokens, write_held_out_file
 from hearthline.pool.row_tree import write_row_tree
-from hearthline.pool.segments import SegmentRecord, write_segment_record
+from hearthline.pool.segments import SegmentRecord, has_segment_files, write_segment_record
 from hearthline.pool.training_set import read_rows, read_training_blocks
 from hearthline.protocol.arithmetic.tensors import build_tokens_header
 from hearthline.protocol.crypto import derive_seed
@@ -235,7 +235,8 @@ class SegmentBuilder:
         for record in self._records:
             if record.segment.is_withdrawn:
                 is_repeated = np.isin(spool.fingerprints, np.frombuffer(record.fingerprints, "<u8"))
-                is_public |= is_repeated & np.isnan(shares)
+                is_lost = not has_segment_files(self._pool_path, record.segment)
+                is_public |= is_repeated & (np.isnan(shares) | is_lost)
         is_known = kept & (exposing | is_public)
         is_new = kept & ~is_known
         # Known files always leave some text that is in neither split: it filled no whole batch.
@@ -274,6 +275,9 @@ class SegmentBuilder:
     def _read_public(self) -> Iterator[Block]:
         directory, length = self._pool_path / PUBLIC_DIRECTORY, self._plan.sequence_length
         for record in self._records:
+            path = directory / record.segment.training.digest
+            if record.segment.is_withdrawn and not path.exists():
+                continue
             row_count = math.ceil(BLOCK_TOKEN_COUNT / length)
             for rows in read_training_blocks(directory, record.segment, length, row_count):
                 yield _convert_rows(rows.reshape(1, -1))  # text continues in the next row
