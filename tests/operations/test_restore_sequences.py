@@ -1,0 +1,308 @@
+"""No sequence of backup, restore, upgrade and settle pays twice or brings back a secret."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from hearthline.coordinator.archive import Archive
+from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
+from hearthline.coordinator.formats import Checkpoint
+from hearthline.coordinator.replication.log import LOG_START
+from hearthline.operations import backup
+from hearthline.operations.connection import connect_operator
+from hearthline.operations.restore import _covers_write_quorums, restore_backup
+from hearthline.operations.settlement import settle_vested_rewards
+from hearthline.operations.storage_tokens import rotate_storage_token
+from hearthline.operations.transfer_checks import PendingAmounts
+from hearthline.operations.upgrade import upgrade_pool
+from hearthline.pool.config import build_local_config
+from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.segments import SegmentRecord, write_segment_record
+from hearthline.pool.settlement_files import find_last_settlement_file, read_settlement_files
+from hearthline.protocol import entries
+from hearthline.protocol.crypto import get_public_key
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.scoring.measurements import ScoringConfig
+from hearthline.protocol.version import PROTOCOL_VERSION
+from tests.coordinator.test_settlements import set_addresses
+from tests.support.simulation import create_pool
+from tests.support.synthetic_pool import (
+    SECRET,
+    TEST_PARAMETERS,
+    build_submission,
+    create_synthetic_pool,
+    derive_key,
+    run_scripted_validator,
+    start_cluster,
+)
+
+ROUND_REWARD = 10**9
+PARAMETERS = replace(
+    TEST_PARAMETERS,
+    commit_window_ms=500,
+    quorum_size=3,
+    round_reward=ROUND_REWARD,
+    total_budget=4 * ROUND_REWARD,
+    full_reward_worker_count=1,  # every round is diluted, so forfeits are refunded
+    scoring=ScoringConfig(gradient_batch_count=1),
+)
+WORKERS = [derive_key("worker", index) for index in range(8)]
+HONEST_COUNT = 4  # the other workers fail every audit
+
+
+def create_old_pool(path, version):
+    """Return a paused pool with one round of `version`, whose pay is pending, and its record."""
+    genesis = create_synthetic_pool(path, parameters=PARAMETERS).genesis
+    stakes = {get_public_key(derive_key("validator", index)): 10**9 for index in range(4)}
+    segment = replace(genesis.data, held_out_batch_count=10**6)
+    genesis = replace(genesis, format_version=version, stakes=stakes, data=segment)
+    (path / "genesis.json").write_bytes(world.encode_genesis(genesis))
+    write_segment_record(path, SegmentRecord(segment, b"", 0, (), ""))
+    pool, simulation = PoolDirectory(path), create_pool(4)
+    machine = simulation.machine = StateMachine(pool.genesis_json, SECRET)
+    simulation.secret, apply_batch = SECRET, machine.apply_batch
+    machine.apply_batch = lambda batch: apply_batch(replace(batch, protocol_version=version))
+    simulation.propose_entry(entries.SetParameters(replace(PARAMETERS, reveal_window_ms=12_000)))
+    keys = list(map(get_public_key, WORKERS))
+    simulation.start_round(keys, dict.fromkeys(keys[HONEST_COUNT:], "copy"))
+    record = simulation.run_until_final()
+    changes = [
+        entries.SetParameters(PARAMETERS),
+        entries.SetStorageNodes(pool.config.storage_nodes),
+    ]
+    machine.apply_batch(entries.Batch(0, [entries.SetPaused(True), *changes]))
+    (directory := pool.get_node_directory("coordinator-0")).mkdir(parents=True)
+    with contextlib.closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id)) as database:
+        Archive(database).add_round(record)
+        database.set_checkpoint(Checkpoint(LOG_START, 1, machine.get_checkpoint(), {}))
+        database.flush_changes()
+    return pool, record
+
+
+def list_batches(record):
+    return {*record.body.score_batches, record.body.step_batch} - {None}
+
+
+class Operator:
+    """Runs the operator's commands, and remembers what all histories of the pool have issued."""
+
+    def __init__(self, cluster, first_record, rng):
+        self.cluster, self.client, self.rng = cluster, cluster.client, rng
+        self.records, self.backup_paths = [first_record], []
+        self.revoked_tokens, self.refusal_count = set(), 0
+
+    async def run_operation(self, operation, *arguments):
+        pool = PoolDirectory(self.cluster.pool.path)
+        async with connect_operator(pool, timeout_s=240) as connection:
+            return await operation(connection, pool, *arguments)
+
+    async def upgrade_pool(self):
+        await self.run_operation(upgrade_pool)
+
+    async def run_round(self, worker_count=0):
+        await self.upgrade_pool()
+        status = await self.client.get_status()
+        if status.stop_reason and not status.pending_amount:
+            return
+        if worker_count and not status.stop_reason:
+            await self.cluster.run_round(worker_count)
+        else:
+            await self._run_audit_round()
+        for header in await self.client.get_headers(status.round_number + 1):
+            record = await self.client.get_record(header.round_number)
+            assert header.round_number > self.records[-1].header.round_number  # which sets the seed
+            last_batch = max(set().union(*map(list_batches, self.records)))
+            assert all(batch > last_batch for batch in list_batches(record))
+            self.records.append(record)
+
+    async def _run_audit_round(self):
+        cluster = self.cluster
+        number = (await cluster.open_round(PARAMETERS.commit_window_ms)).round_number
+        async with asyncio.TaskGroup() as group:
+            for key in cluster.validator_keys:
+                group.create_task(run_scripted_validator(self.client, cluster.pool, key, number))
+            await cluster.close_commits()
+            await cluster.finish_round()
+
+    async def run_audits(self):
+        for _ in range(100):
+            if not (await self.client.get_status()).pending_amount:
+                return
+            await self.run_round()
+        pytest.fail("pay is still pending after 100 rounds")
+
+    async def create_backup(self):
+        path = self.cluster.pool.path.with_name(f"backup-{len(self.backup_paths)}")
+        await self.run_operation(backup.create_backup, path)
+        self.backup_paths.append(path)
+
+    async def restore_backup(self, index=None, is_estimated=True):
+        """Lose the coordinator's disk and the current pool.toml, and restore a backup."""
+        pool = self.cluster.pool
+        path = self.rng.choice(self.backup_paths) if index is None else self.backup_paths[index]
+        self.cluster.processes.kill_node("coordinator-0")
+        shutil.rmtree(pool.get_node_directory("coordinator-0"))
+        pool.config_path.unlink()
+        if index is None:
+            is_estimated = self.rng.random() < 0.5
+        last_round = None if is_estimated else self.records[-1].header.round_number
+        await restore_backup(path, pool.path, last_round)
+        self.cluster.processes.restart_node("coordinator-0")
+        assert self.revoked_tokens.isdisjoint(await self._list_tokens())
+
+    async def rotate_token(self):
+        self.revoked_tokens.update(await self._list_tokens())
+        await self.run_operation(rotate_storage_token, "storage-0")
+        assert self.revoked_tokens.isdisjoint(await self._list_tokens())
+
+    async def _list_tokens(self):
+        (node,) = (await self.client.get_pool()).storage_nodes
+        return [node.token_version, (await self.client.get_storage_keys()).peer_token]
+
+    async def settle_rewards(self):
+        pool = self.cluster.pool
+        await set_addresses(self.cluster, [*self.cluster.validator_keys, *WORKERS[:HONEST_COUNT]])
+        try:
+            await self.run_operation(settle_vested_rewards, 0, find_last_settlement_file(pool))
+        except HearthlineError as error:
+            assert "more than total_budget" in str(error)
+            self.refusal_count += 1
+        paid_amounts = Counter()
+        for settlement in read_settlement_files(pool, 1):
+            paid_amounts.update({item.key: item.amount for item in settlement.payments})
+        assert paid_amounts.total() <= PARAMETERS.total_budget
+        self.awarded_amount = sum(record.header.worker_reward for record in self.records)
+        self.paid_amount = sum(paid_amounts[get_public_key(key)] for key in WORKERS)
+        assert self.paid_amount <= self.awarded_amount
+        results = [result for record in self.records for result in record.body.validators]
+        for key in map(get_public_key, self.cluster.validator_keys):
+            assert paid_amounts[key] <= sum(item.reward for item in results if item.key == key)
+
+    async def finish_history(self):
+        await self.run_audits()
+        await self.settle_rewards()
+        pending = PendingAmounts()
+        for header in await self.client.get_headers():
+            assert pending.add_round(await self.client.get_record(header.round_number)) == []
+
+
+@pytest.fixture
+def start_operator(tmp_path, monkeypatch):
+    async def list_no_models(*_):  # the scripted nodes store no blobs
+        return []
+
+    def build_work(pool_id, opening, index, _):
+        return build_submission(
+            pool_id, opening, index, "update" if index < HONEST_COUNT else "copy"
+        )
+
+    monkeypatch.setattr(backup, "_list_required_models", list_no_models)
+    monkeypatch.setattr("tests.support.synthetic_pool.build_submission", build_work)
+
+    @contextlib.asynccontextmanager
+    async def start_pool(version=PROTOCOL_VERSION, seed=0):
+        pool, record = create_old_pool(tmp_path / "pool", version)
+        async with start_cluster(pool) as cluster:
+            operator = Operator(cluster, record, random.Random(seed))
+            await operator.create_backup()
+            yield operator
+            await operator.finish_history()
+
+    return start_pool
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_random_sequence(start_operator, seed):
+    async with start_operator(version=(3, PROTOCOL_VERSION)[seed % 2], seed=seed) as operator:
+        weights = {
+            (lambda: operator.run_round(len(WORKERS))): 3,
+            operator.run_round: 1,
+            operator.run_audits: 2,
+            operator.settle_rewards: 3,
+            operator.create_backup: 2,
+            operator.restore_backup: 3,
+            operator.upgrade_pool: 1,
+            operator.rotate_token: 1,
+        }
+        for run_step in operator.rng.choices(list(weights), list(weights.values()), k=16):
+            await run_step()
+
+
+@pytest.mark.parametrize("is_settled", [False, True])
+async def test_refund_of_a_lost_round_is_paid_exactly_once(start_operator, is_settled):
+    async with start_operator() as operator:
+        for _ in range(2):
+            await operator.run_audits()
+            if is_settled:
+                await operator.settle_rewards()
+            await operator.restore_backup()
+    assert any(record.header.refunded_amount for record in operator.records)
+    assert 0 <= operator.awarded_amount - operator.paid_amount <= len(WORKERS)  # by rounding
+
+
+async def test_restore_continues_beyond_the_restore_of_an_older_backup(start_operator):
+    async with start_operator() as operator:
+        await operator.run_audits()  # these rounds use no batch, but a restore skips theirs
+        await operator.create_backup()
+        manifest = backup.read_manifest(path := operator.backup_paths[0])
+        backup.write_manifest(path, replace(manifest, unix_time_ms=manifest.unix_time_ms - 10**6))
+        for index in (0, 1):
+            await operator.restore_backup(index)
+            await operator.run_round(len(WORKERS))
+
+
+async def test_two_histories_cannot_both_be_paid_from_one_budget(start_operator):
+    async with start_operator() as operator:
+        for index in (0, 1):
+            while not (await operator.client.get_status()).stop_reason:
+                await operator.run_round(HONEST_COUNT if index else 1)
+            await operator.run_audits()
+            await (operator.settle_rewards() if index else operator.create_backup())
+            await operator.restore_backup(index)
+    assert operator.refusal_count == 1
+
+
+async def test_restore_revives_no_token_and_pauses_the_pool(start_operator):
+    async with start_operator() as operator:
+        await operator.cluster.change_parameters(commit_window_ms=10**6)
+        await operator.client.append_entries([entries.SetPaused(False)])
+        await operator.create_backup()
+        for _ in range(2):
+            await operator.rotate_token()
+            await operator.restore_backup(1)
+            assert (await operator.client.get_status()).is_paused
+
+
+@pytest.mark.xfail(strict=True, reason="only the lost log knew of the retirement")
+async def test_restore_keeps_a_later_retirement(start_operator):
+    async with start_operator() as operator:
+        key = get_public_key(operator.cluster.validator_keys[0])
+        await operator.client.append_entries([entries.RetireValidator(key)])
+        await operator.restore_backup()
+        assert (await operator.client.get_stakes())[key].release_round
+
+
+@pytest.mark.xfail(strict=True, reason="only the lost log and directory knew of the change")
+async def test_restore_without_the_record_of_changes_reuses_no_batch(start_operator):
+    async with start_operator() as operator:
+        await operator.cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=16))
+        await operator.run_round(len(WORKERS))
+        (operator.cluster.pool.path / "usage-limits.json").unlink()
+        await operator.restore_backup(0, is_estimated=False)
+        await operator.run_round(len(WORKERS))
+
+
+@pytest.mark.parametrize(("host_count", "is_covered"), [(1, False), (2, True)])
+def test_running_storage_nodes_bound_the_round_by_their_hosts(host_count, is_covered):
+    config = build_local_config(1, 3, PARAMETERS)
+    nodes = [replace(node, host=node.name) for node in config.storage]
+    nodes[0] = replace(nodes[0], url="http://127.0.0.1:1", listen="127.0.0.1:1", process_count=4)
+    names = {process.name for node in nodes[:host_count] for process in node.list_processes()}
+    assert _covers_write_quorums(replace(config, storage=tuple(nodes)), names) == is_covered
