@@ -77,11 +77,17 @@ pool.app.add_typer(pool_nodes.app)
 app.command("plan")(plan.plan_deployment)
 app.add_typer(bench.app, name="bench")
 
+_NODE_COMMANDS = {"coordinator", "storage", "validator", "worker"}
+
 
 def main() -> None:
     """Run the command line; an expected error prints one line and sets the exit code."""
     if isinstance(sys.stdout, io.TextIOWrapper):  # its encoding may lack a character of a name
         sys.stdout.reconfigure(errors="backslashreplace")
+    if not _NODE_COMMANDS.isdisjoint(sys.argv[1:2]):
+        from hearthline.local.signals import exit_on_signal
+
+        exit_on_signal()
     try:
         app()
     except HearthlineError as error:

@@ -1,6 +1,7 @@
 """Orderly shutdown of a node on SIGINT, SIGTERM or SIGHUP."""
 
 import asyncio
+import os
 import signal
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -29,12 +30,23 @@ def run_until_signal(
         return runner.run(run_task())
 
 
-def _add_signal_handlers(callback: Callable[[], None]) -> None:
-    loop, signal_numbers = asyncio.get_running_loop(), [signal.SIGINT, signal.SIGTERM]
+def exit_on_signal() -> None:
+    """Make a termination signal exit with 0 until `run_until_signal` starts, as during imports."""
+    for signal_number in _list_signal_numbers():
+        signal.signal(signal_number, lambda *_: os._exit(0))
+
+
+def _list_signal_numbers() -> list[signal.Signals]:
+    signal_numbers = [signal.SIGINT, signal.SIGTERM]
     # Windows has no SIGHUP, and nohup ignores it.
     if hasattr(signal, "SIGHUP") and signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
         signal_numbers.append(signal.SIGHUP)
-    for signal_number in signal_numbers:
+    return signal_numbers
+
+
+def _add_signal_handlers(callback: Callable[[], None]) -> None:
+    loop = asyncio.get_running_loop()
+    for signal_number in _list_signal_numbers():
         try:
             loop.add_signal_handler(signal_number, callback)
         except NotImplementedError:  # the event loops of Windows
