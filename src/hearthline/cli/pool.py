@@ -10,6 +10,7 @@ from hearthline.cli.accounts import describe_stake
 from hearthline.cli.connections import change_config, run_as_operator
 from hearthline.cli.options import JsonOption, PoolArgument, parse_digest
 from hearthline.cli.output import print_fields, print_json, print_note, print_result
+from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
@@ -239,6 +240,12 @@ def back_up_pool(
     )
     text = f"Backed up the pool through round {manifest.final_round_number} to {backup_path}."
     print_result(manifest, text, as_json)
+    if manifest.missing_models:
+        raise HearthlineError(
+            f"the backup has the ledger, but lacks {', '.join(manifest.missing_models)}, which no "
+            "storage node returned. Keep your older backups; start the storage nodes or run "
+            "`hearthline pool rebuild`, and back up again"
+        )
 
 
 @app.command("restore")

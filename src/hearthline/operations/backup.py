@@ -49,6 +49,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     unix_time_ms: int
     commit_window_ms: int
     files: dict[str, Digest]
+    missing_models: list[Digest] = []  # that no storage node returned
 
 
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
@@ -62,15 +63,20 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
         record_usage_limit(pool.path, build_usage_limit(state.final_round_number, state.parameters))
+        missing_models = []
         for blob in await _list_required_models(connection, state):
-            blob_path = path / layout.PUBLIC_DIRECTORY / blob.digest
-            await connection.storage.download_blob(blob, blob_path)
+            if not (blob_path := path / layout.PUBLIC_DIRECTORY / blob.digest).exists():
+                try:
+                    await connection.storage.download_blob(blob, blob_path)
+                except RefusedError:  # the ledger cannot be recomputed, so it is saved anyway
+                    missing_models.append(blob.digest)
         manifest = Manifest(
             pool_id=pool.pool_id,
             final_round_number=state.final_round_number,
             opened_round_number=state.next_round_number - 1,
             unix_time_ms=unix_time_ms,
             commit_window_ms=state.parameters.commit_window_ms,
+            missing_models=missing_models,
             files={
                 child.relative_to(path).as_posix(): files.compute_blob_ref(child).digest
                 for child in sorted(filter(Path.is_file, path.rglob("[!.]*")))
@@ -132,9 +138,16 @@ async def _copy_current_database(
     urls = {node.name: node.url for node in pool.config.coordinators}
     async with create_session(pool.config.ca_file) as session:
         peers = Peers(urls, pool.operator_token, session)
-        while time.monotonic() < deadline_s:
+        failures: dict[str, str] = {}
+        while time.monotonic() < deadline_s and len(failures) < len(urls):
             for name, durable_index in (await peers.fetch_durable_indexes()).items():
-                if durable_index >= log_index:
-                    return await copy_database(pool, peers, name, path)
+                if durable_index >= log_index and name not in failures:
+                    try:
+                        return await copy_database(pool, peers, name, path)
+                    except RefusedError as error:
+                        failures[name] = f"; {error.refusal.message}"
+                        deadline_s = time.monotonic() + SILENCE_TIMEOUT_S
+                        path.unlink(missing_ok=True)
             await asyncio.sleep(POLL_INTERVAL_S)
-    raise RefusedError(ErrorCode.UNAVAILABLE, f"no coordinator has stored log index {log_index}")
+    message = f"no coordinator sent its database at log index {log_index}"
+    raise RefusedError(ErrorCode.UNAVAILABLE, message + "".join(failures.values()))
