@@ -14,11 +14,13 @@ from hearthline.operations.administration import (
     apply_storage_nodes,
 )
 from hearthline.operations.connection import PoolClients, connect_operator
+from hearthline.operations.settlement import settle_vested_rewards
 from hearthline.operations.storage_tokens import rotate_storage_token
 from hearthline.pool.config import read_config
 from hearthline.pool.config_editing import write_parameters, write_token_version
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import RefusedError
+from tests.coordinator.test_settlements import set_addresses
 
 
 def copy_pool_directory(pool, path):
@@ -103,3 +105,14 @@ async def test_refused_apply_leaves_the_storage_nodes_unchanged(cluster):
         with pytest.raises(RefusedError, match="has not opened"):
             await apply_config(connection, pool)
     assert (await cluster.client.get_pool()).storage_nodes == connection.info.storage_nodes
+
+
+async def test_only_one_of_two_directories_is_told_to_pay_a_settlement(cluster, tmp_path):
+    await set_addresses(cluster, cluster.validator_keys)
+    await cluster.run_round(2)
+    pools = [cluster.pool, copy_pool_directory(cluster.pool, tmp_path / "copy")]
+    results = await run_with_equal_reads(
+        pools, [lambda *items: settle_vested_rewards(*items, 0)] * 2
+    )
+    assert sorted(isinstance(result, RefusedError) for result in results) == [False, True]
+    assert len(list(tmp_path.glob("*/settlements/*.csv"))) == 1

@@ -182,16 +182,19 @@ def test_waiting_stake_is_drawn_once_every_serving_validator_has_left():
 
 
 def test_released_stake_cannot_back_a_new_seat(machine):
-    returning_key, released_key = machine.get_opening().validators[:2]
-    for key in (returning_key, released_key):
+    leaving_key, released_key = machine.get_opening().validators[:2]
+    apply_entry(machine, entries.SetParameters(replace(machine.pool.parameters, quorum_size=2)))
+    for key in (leaving_key, released_key):
         apply_entry(machine, entries.RetireValidator(key))
-    assert apply_entry(machine, entries.RegisterValidator(returning_key, 1, "deposit-1")) is None
+    stakes = dict(machine.pool.stakes)
+    refusals = [apply_entry(machine, entries.RegisterValidator(leaving_key, 1, "deposit-1"))]
     advance_time(machine, 50_000)
-    refusal = apply_entry(machine, entries.RegisterValidator(released_key, 1, "deposit-2"))
+    assert machine.pool.next_round_number >= stakes[released_key].release_round
+    refusals += [apply_entry(machine, entries.RegisterValidator(released_key, 1, "deposit-2"))]
     advance_time(machine, 110_000)
-    assert returning_key in machine.get_opening().validators
-    assert released_key not in machine.get_opening().validators
-    assert "use a new key" in refusal.message
+    assert {leaving_key, released_key}.isdisjoint(machine.get_opening().validators)
+    assert machine.pool.stakes == stakes
+    assert all("use a new key" in refusal.message for refusal in refusals)
 
 
 def test_drain_times_out_only_when_storage_stops_logging_timely_reveals():
@@ -262,7 +265,7 @@ def test_settlements_are_numbered_and_cover_only_final_rounds(machine):
     advance_time(machine, 3 * REVEAL_DEADLINE_MS + 1000)
     requests = [(1, 2), (1, 3), (3, 3), (2, 1), (2, 4), (2, 3)]
     outcomes = [apply_entry(machine, entries.RecordSettlement(*item)) for item in requests]
-    assert [outcome is None for outcome in outcomes] == [True, True, False, False, False, True]
+    assert [outcome is None for outcome in outcomes] == [True, False, False, False, False, True]
     assert machine.pool.settled_rounds == [2, 3]
 
 

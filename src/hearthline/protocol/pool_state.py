@@ -24,7 +24,12 @@ from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
-from hearthline.protocol.version import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, get_rules
+from hearthline.protocol.version import (
+    MIN_PROTOCOL_VERSION,
+    PROTOCOL_VERSION,
+    ProtocolRules,
+    get_rules,
+)
 
 _CONCURRENT_CHANGE = Refusal(
     ErrorCode.STALE_SEQUENCE_NUMBER, "another command changed the pool first; repeat this one"
@@ -159,7 +164,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             case entries.SetStorageNodes():
                 return self._set_storage_nodes(entry)
             case entries.RegisterValidator():
-                return self._register_validator(entry)
+                return self._register_validator(entry, get_rules(writer_version))
             case entries.RetireValidator():
                 return self.retire_validator(entry.key)
             case entries.AddData():
@@ -168,7 +173,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             case entries.WithdrawData():
                 return self._withdraw_data(entry.segment_index)
             case entries.RecordSettlement():
-                return self._record_settlement(entry)
+                return self._record_settlement(entry, get_rules(writer_version))
             case entries.UpgradeProtocol() | entries.SetProtocolVersion():
                 return self._upgrade_protocol(entry, writer_version)
             case entries.SkipRounds():
@@ -210,10 +215,12 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.data = (*self.data[:index], segment, *self.data[index + 1 :])
         return None
 
-    def _record_settlement(self, entry: entries.RecordSettlement) -> Refusal | None:
+    def _record_settlement(
+        self, entry: entries.RecordSettlement, rules: ProtocolRules
+    ) -> Refusal | None:
         count = len(self.settled_rounds)
         if 1 <= entry.number <= count:
-            return None
+            return _CONCURRENT_CHANGE if rules.refuses_repeated_settlements else None
         if entry.number != count + 1:
             return Refusal(ErrorCode.MALFORMED, f"number is {entry.number}, expected {count + 1}")
         settled_round = self.settled_rounds[-1] if count else 0
@@ -303,13 +310,17 @@ class PoolState(msgspec.Struct, kw_only=True):
             self.storage_health.set_nodes(entry.nodes)
         return None
 
-    def _register_validator(self, entry: entries.RegisterValidator) -> Refusal | None:
+    def _register_validator(
+        self, entry: entries.RegisterValidator, rules: ProtocolRules
+    ) -> Refusal | None:
         if entry.deposit_id in self.deposit_ids:
             return None
         stake = self.stakes.get(entry.key, Stake(0, 0))
         if stake.is_ejected:
             return Refusal(ErrorCode.UNAUTHORIZED, f"key {entry.key} was ejected; use a new key")
-        if stake.release_round is not None and stake.release_round <= self.next_round_number:
+        if stake.release_round is not None and (
+            rules.keeps_retirements or stake.release_round <= self.next_round_number
+        ):
             # The ledger does not record withdrawals, so `stake.amount` may have been refunded.
             message = f"the stake of key {entry.key} is free from round {stake.release_round}"
             return Refusal(ErrorCode.UNAUTHORIZED, f"{message}; use a new key")
