@@ -24,10 +24,11 @@ SEEDS = [f"{index:064x}" for index in range(10)]
 @cache
 def train_with_thai_row(is_steepest=False):
     """Return a round, and the values and row gains of an update whose row 0 is Thai."""
-    options = replace(PRESETS["tiny"], rank=512, shard_sequence_count=32, learning_rate=0.0002)
+    options = replace(PRESETS["tiny"], rank=512, shard_sequence_count=32)
     tiny = calibrate_round(get_preset_directory("tiny"), options)
     study_round = StudyRound(tiny.pool, tiny.state, StudySettings())
     letters = np.random.default_rng(0).integers(0x0E01, 0x0E15, 64)
+    letters[12::13] = ord(" ")
     tokens = tiny.training_tokens[100:132].copy()
     tokens[0] = list("".join(map(chr, letters)).encode()[: tokens.shape[1]])
     inputs = tiny.network, study_round.opening.procedure, tiny.adapter, tiny.training_tokens
