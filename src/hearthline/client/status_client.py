@@ -68,6 +68,10 @@ class StatusClient:
         streams = self._transport.streams
         return streams is None or not streams.is_accepted or streams.is_connected
 
+    def add_urls(self, urls: Iterable[str]) -> None:
+        """Also use the coordinators at `urls`."""
+        self._transport.add_urls(urls)
+
     def replace_urls(self, urls: Iterable[str]) -> None:
         """Forget every coordinator URL except `urls`."""
         self._transport.urls = []

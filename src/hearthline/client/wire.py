@@ -90,6 +90,7 @@ class Publication(Signable, frozen=True):
     header: RoundHeader | None  # of the latest final round
     header_signature: Signature | None
     opening: RoundOpening | None  # of the open round, without `validators`
+    coordinator_urls: tuple[str, ...] = ()  # workers keep no connection that would show a change
 
 
 class WorkerResult(msgspec.Struct, frozen=True):

@@ -122,8 +122,8 @@ async def get_publication(
 
     async def sign_publication() -> Raw:
         header, signature = await read_signed_header(coordinator, number)
-        body = Publication(status, header, signature, opening and replace(opening, validators=()))
-        pool = coordinator.pool
+        pool, worker_opening = coordinator.pool, opening and replace(opening, validators=())
+        body = Publication(status, header, signature, worker_opening, pool.config.coordinator_urls)
         return Raw(msgspec.json.encode(sign_message(pool.signing_key, pool.pool_id, body)))
 
     cache_key, result = ("publication", replica.position.index), None
