@@ -105,13 +105,41 @@ async def test_node_does_not_count_its_own_copy_as_that_of_a_swapped_address(tmp
         assert cluster.list_holders(submission.blob) == {"storage-1"}
 
 
-async def test_cached_last_copy_of_the_model_becomes_permanent(single_node_cluster):
-    cluster, name = single_node_cluster, "storage-0"
-    await cluster.reveal_before_seal(1)
-    model = (await cluster.finish_round()).model
-    cluster.processes.kill_node(name)
-    for path in cluster.find_files(name, model, "[cp]*"):
-        shutil.rmtree(path.parent)
-    assert cluster.list_holders(model, "relayed-*")
-    cluster.processes.restart_node(name)
-    await wait_until(lambda: cluster.list_holders(model, "permanent-0"))
+@pytest.mark.parametrize("storage_count", [1, 7])
+async def test_cached_last_copy_of_the_model_becomes_permanent(tmp_path, storage_count):
+    async with run_cluster(tmp_path, storage_count) as cluster:
+        await cluster.reveal_before_seal(1)
+        model = (await cluster.finish_round()).model
+        last_name = cluster.rank_nodes(model)[-1]
+        await wait_until(lambda: last_name in cluster.list_holders(model, "relayed-*"))
+        for name in cluster.names:
+            cluster.processes.kill_node(name)
+        for name in cluster.names:
+            for path in cluster.find_files(name, model, "[cp]*" if name == last_name else "*"):
+                shutil.rmtree(path.parent)
+            cluster.processes.restart_node(name)
+        holders = set(cluster.rank_nodes(model)[:3])
+        await wait_until(lambda: cluster.list_holders(model, "permanent-0") >= holders)
+
+
+async def test_adding_and_removing_a_second_host_keeps_all_copies(cluster):
+    (old_submission,) = await cluster.reveal_before_seal(1)
+    await cluster.finish_round()
+    await wait_until(lambda: len(cluster.list_holders(old_submission.blob)) == 3)
+    config, spare = cluster.pool.config, build_local_config(1, 1, PARAMETERS).storage[0]
+    config = replace(config, storage=(*config.storage, replace(spare, name="new", host="other")))
+    write_config(cluster.pool.config_path, config)
+    await cluster.coordinator.append_entries([SetStorageNodes(config.storage_nodes)])
+    cluster.processes.start_storage("new")
+    names, cluster.names = cluster.names, [*cluster.names, "new"]
+    await wait_until(lambda: "new" in cluster.list_holders(old_submission.blob))
+
+    async def try_removal():
+        with contextlib.suppress(RefusedError):
+            return await set_nodes(cluster, config.storage_nodes[:3])
+
+    await wait_until(try_removal)
+    assert cluster.list_holders(old_submission.blob) >= set(names)
+    (submission,) = await cluster.open_reveal_window()
+    await cluster.upload_reveals([submission])
+    assert len(cluster.list_holders(submission.blob)) >= 2  # the write quorum of three hosts

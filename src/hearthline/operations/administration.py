@@ -201,6 +201,8 @@ async def _plan_storage_nodes(
     urls = {node.name: node.url for node in nodes}
     changes = list(list_changes("storage", storage.urls, urls))
     old_nodes = connection.info.storage_nodes
+    if len({node.host for node in nodes}) == 1:  # on the only host, each node counts as a host
+        nodes = [msgspec.structs.replace(node, host=msgspec.UNSET) for node in nodes]
     for field_name in ("host", "site"):
         values = (
             {node.name: getattr(node, field_name) or None for node in version}

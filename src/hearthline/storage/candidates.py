@@ -27,20 +27,6 @@ class CandidateCollector:
                 is_final = location.round_number <= context.status.final_round_number
                 if location.kind is BlobKind.CANDIDATE and is_final:
                     await self._collect_location(location)
-                elif location.kind is BlobKind.RELAYED:
-                    await self._retain_cached_outputs(location)
-
-    async def _retain_cached_outputs(self, location: Location) -> None:
-        """Keep a holder's cached copy of the latest model or velocity: it may be the last one."""
-        context, store = self._context, self._context.store
-        for blob in filter(None, (context.status.model, context.velocity)):
-            is_cached = store.get_location(blob.digest) == location
-            down_names = context.peers.health.down_names
-            if is_cached and context.name in self._repairer.list_holders(
-                blob, PERMANENT, down_names
-            ):
-                await store.make_permanent(blob.digest, location)
-                self._repairer.pending_locations.add(PERMANENT)
 
     async def _collect_location(self, location: Location) -> None:
         store, number = self._context.store, location.round_number

@@ -25,7 +25,7 @@ from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import Handover
-from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.store import PERMANENT, BlobKind, Location
 from hearthline.timing import BULK_TIMEOUT_S, CHECK_INTERVAL_S, REQUEST_TIMEOUT_S
 
 MAX_INVENTORY_LENGTH = 2000
@@ -125,6 +125,8 @@ class Repairer:
                 self._schedule_repairs()
             if (counts := self._get_replica_counts()) != previous_counts:
                 self._schedule_repairs()
+            if status.round_number != previous.round_number:  # it may open with a new velocity
+                self.pending_locations.add(PERMANENT)
             if status.final_round_number != previous.final_round_number:
                 self._schedule_repairs(
                     Location(BlobKind.UPDATE, previous.final_round_number + 1).__le__
@@ -223,6 +225,9 @@ class Repairer:
     async def _copy_location(self, location: Location) -> bool:
         """Put each blob on its first `replica_count` live nodes; return whether that succeeded."""
         context, peers = self._context, self._context.peers
+        if location == PERMANENT:
+            for blob in filter(None, (context.status.model, context.velocity)):
+                await self._retain_last_copy(blob)
         down_names = peers.health.down_names
         source_count = COPYSET_SIZE if location.copyset else len(peers.urls)
         concurrency = max(1, _COPIES_PER_TARGET // source_count)
@@ -255,6 +260,22 @@ class Repairer:
 
         return await run_concurrently(copy_to_node, blobs_by_node, _MAX_CONCURRENT_TARGETS)
 
+    async def _retain_last_copy(self, blob: BlobRef) -> None:
+        """Make a cached copy of the published `blob` permanent if all its live holders lack one."""
+        context, location = self._context, self._context.store.get_location(blob.digest)
+        if location is None or location.kind is not BlobKind.RELAYED:
+            return
+        for name in self.list_holders(blob, PERMANENT, context.peers.health.down_names):
+            try:
+                if name != context.name and not await self._find_missing_blobs(
+                    name, Location(BlobKind.CANDIDATE), [blob]
+                ):
+                    return
+            except REQUEST_ERRORS:
+                self.pending_locations.add(PERMANENT)
+                return
+        await context.store.make_permanent(blob.digest, location)
+
     async def _find_missing_blobs(
         self, name: str, location: Location, blobs: list[BlobRef]
     ) -> list[BlobRef]:
@@ -286,9 +307,9 @@ class Repairer:
         async def remove_if_surplus(blob: BlobRef) -> bool:
             await asyncio.sleep(0)
             replica_count, opened_count = self._get_replica_counts()
-            if opened_count is None or replica_count < opened_count:
-                return True
             names = self.list_holders(blob, location)
+            if opened_count is None or len(names) < max(replica_count, opened_count):
+                return True
             if context.name in names or peers.health.down_names.intersection(names):
                 return True
             if not self.is_pool_idle():
