@@ -1,14 +1,17 @@
-"""A backup saves the ledger although a coordinator crashes or a model is lost."""
+"""Backup and restore when a coordinator crashes or restarts empty, or a model is lost."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.coordinator import restore
+from hearthline.local.pool import LocalPool
 from hearthline.operations import backup
 from hearthline.operations.connection import connect_operator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
-from tests.support.operations import invoke_json
-from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
+from tests.support.operations import invoke_json, wait_for_storage
+from tests.support.pools import build_test_parameters, create_tiny_pool
+from tests.support.synthetic_pool import HOUR_MS, create_synthetic_pool, start_cluster
 
 
 async def test_backup_continues_with_another_coordinator(tmp_path, monkeypatch):
@@ -29,11 +32,32 @@ async def test_backup_continues_with_another_coordinator(tmp_path, monkeypatch):
     assert killed_names and state.final_round_number == header.round_number
 
 
-def test_backup_without_a_lost_model_is_kept_but_fails(nodes, tmp_path, monkeypatch):
+def test_backup_survives_a_lost_model_and_fails_only_for_the_latest(nodes, tmp_path, monkeypatch):
+    next_round = invoke_json("status", nodes.urls[0])["status"]["round_number"] + 1
+    round_numbers = {next_round - 1}
+
     async def list_lost_model(*_):
-        return [BlobRef("a" * 64, 1)]
+        return [(BlobRef("a" * 64, 1), round_numbers)]
 
     monkeypatch.setattr(backup, "_list_required_models", list_lost_model)
-    with pytest.raises(HearthlineError, match="a" * 64):
-        invoke_json("pool", "backup", nodes.pool.path, tmp_path / "backup")
-    assert "coordinator.db" in backup.read_manifest(tmp_path / "backup").files
+    manifest = invoke_json("pool", "backup", nodes.pool.path, tmp_path / "first")
+    assert manifest["unauditable_rounds"] == [next_round - 1]
+    round_numbers.add(next_round)
+    with pytest.raises(HearthlineError, match="latest model"):
+        invoke_json("pool", "backup", nodes.pool.path, tmp_path / "second")
+    assert "coordinator.db" in backup.read_manifest(tmp_path / "second").files
+
+
+def test_storage_node_in_round_1_does_not_bound_the_lost_rounds(tmp_path):
+    parameters = build_test_parameters(commit_window_ms=HOUR_MS)
+    pool, path = create_tiny_pool(tmp_path / "pool", parameters=parameters), tmp_path / "backup"
+    with LocalPool(pool) as nodes:
+        nodes.start_servers()
+        wait_for_storage(pool)
+        invoke_json("pool", "backup", pool.path, path)
+        manifest = backup.read_manifest(path)
+        backup.write_manifest(
+            path, replace(manifest, unix_time_ms=manifest.unix_time_ms - 6 * HOUR_MS)
+        )
+        nodes.kill_node("coordinator-0")  # the storage node has seen what an empty one would show
+        assert invoke_json("pool", "restore", tmp_path / "new", path)["next_round_number"] > 7

@@ -240,11 +240,16 @@ def back_up_pool(
     )
     text = f"Backed up the pool through round {manifest.final_round_number} to {backup_path}."
     print_result(manifest, text, as_json)
-    if manifest.missing_models:
+    if manifest.unauditable_rounds:
+        print_note(
+            f"warning: the starting models of rounds {manifest.unauditable_rounds} are missing, so "
+            "their pending pay needs `hearthline pool rebuild --round` or last_waived_round"
+        )
+    if not manifest.has_latest_model:
         raise HearthlineError(
-            f"the backup has the ledger, but lacks {', '.join(manifest.missing_models)}, which no "
-            "storage node returned. Keep your older backups; start the storage nodes or run "
-            "`hearthline pool rebuild`, and back up again"
+            "the backup has the ledger, but no storage node returned the latest model or velocity. "
+            "Keep your older backups; start the storage nodes or run `hearthline pool rebuild`, "
+            "and back up again"
         )
 
 

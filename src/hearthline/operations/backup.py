@@ -49,7 +49,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     unix_time_ms: int
     commit_window_ms: int
     files: dict[str, Digest]
-    missing_models: list[Digest] = []  # that no storage node returned
+    has_latest_model: bool = True  # and its velocity
+    unauditable_rounds: list[int] = []  # with pending pay, but without their starting model
 
 
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
@@ -63,20 +64,21 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
         record_usage_limit(pool.path, build_usage_limit(state.final_round_number, state.parameters))
-        missing_models = []
-        for blob in await _list_required_models(connection, state):
+        missing_rounds: set[int] = set()
+        for blob, round_numbers in await _list_required_models(connection, state):
             if not (blob_path := path / layout.PUBLIC_DIRECTORY / blob.digest).exists():
                 try:
                     await connection.storage.download_blob(blob, blob_path)
                 except RefusedError:  # the ledger cannot be recomputed, so it is saved anyway
-                    missing_models.append(blob.digest)
+                    missing_rounds |= round_numbers
         manifest = Manifest(
             pool_id=pool.pool_id,
             final_round_number=state.final_round_number,
             opened_round_number=state.next_round_number - 1,
             unix_time_ms=unix_time_ms,
             commit_window_ms=state.parameters.commit_window_ms,
-            missing_models=missing_models,
+            has_latest_model=state.next_round_number not in missing_rounds,
+            unauditable_rounds=sorted(missing_rounds - {state.next_round_number}),
             files={
                 child.relative_to(path).as_posix(): files.compute_blob_ref(child).digest
                 for child in sorted(filter(Path.is_file, path.rglob("[!.]*")))
@@ -86,13 +88,17 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
     return manifest
 
 
-async def _list_required_models(connection: PoolClients, state: PoolState) -> list[BlobRef]:
-    """Return the latest model and velocity, and each model that an audit of pending pay needs."""
-    round_numbers = {target.round_number for target in state.vesting.list_samples()}
-    blobs = [state.model, state.velocity]
-    for number in round_numbers:
-        blobs.append((await connection.coordinator.get_worker_opening(number)).model)
-    return list({blob.digest: blob for blob in blobs if blob}.values())
+async def _list_required_models(
+    connection: PoolClients, state: PoolState
+) -> list[tuple[BlobRef, set[int]]]:
+    """Return the blobs from which the next round and audits start, with their rounds' numbers."""
+    starts = [(blob, state.next_round_number) for blob in (state.model, state.velocity) if blob]
+    for number in {target.round_number for target in state.vesting.list_samples()}:
+        starts.append(((await connection.coordinator.get_worker_opening(number)).model, number))
+    models: dict[Digest, tuple[BlobRef, set[int]]] = {}
+    for blob, number in starts:
+        models.setdefault(blob.digest, (blob, set()))[1].add(number)
+    return list(models.values())
 
 
 def write_manifest(path: Path, manifest: Manifest) -> None:

@@ -87,7 +87,9 @@ async def restore_backup(
     if not config_path.exists():
         copy_file(backup_path / CONFIG_FILE, config_path)
     observed_rounds = await _probe_nodes(read_config(config_path))
-    names = {name for name, item in observed_rounds.items() if item >= manifest.opened_round_number}
+    # Round 1 proves nothing: a coordinator that has started without its data opens it too.
+    min_round = max(2, manifest.opened_round_number)
+    names = {name for name, number in observed_rounds.items() if number >= min_round}
     is_estimated = last_opened_round is None and not _covers_write_quorums(config, names)
     last_opened_round = max(
         compute_round_bound(manifest, limits, now_ms) if is_estimated else last_opened_round or 0,
