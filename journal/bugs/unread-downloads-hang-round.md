@@ -24,7 +24,8 @@ not enough. Two runs each, in kB per response:
 | 4, 4 | 16 KiB | 271, 277 |
 | **2, 2** | **16 KiB** | **239, 244** |
 
-**Cost.** Not measured. TLS transfers need more system calls. Beyond 256 concurrent downloads, chunks cost more CPU time, and
+**Cost.** `benchmarks.storage_throughput` with 10 MB updates took 197, 212 and 207 CPU ms per reveal with the smaller TLS buffers, and
+198, 203 and 196 without, in alternating runs on a shared machine. Not measured: beyond 256 concurrent downloads, chunks cost more CPU time, and
 each one from the object store is a request of its own.
 
 **Tests.** `test_no_read_waits_for_the_timeout_of_unread_responses` and

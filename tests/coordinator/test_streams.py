@@ -64,7 +64,9 @@ async def count_connections(cluster, names):
 def open_socket(cluster, key, name="coordinator-0"):
     credential = msgspec.json.encode(sign_message(key, cluster.pool.pool_id, FeedRequest(1)))
     headers = {**VERSION_HEADERS, CREDENTIAL_HEADER: credential.decode()}
-    return cluster.session.ws_connect(cluster.urls[name] + STREAM_PATH, headers=headers)
+    return cluster.session.ws_connect(
+        cluster.urls[name] + STREAM_PATH, headers=headers, max_msg_size=0
+    )
 
 
 async def test_timeouts_and_a_pause_of_all_coordinators_open_no_connection(cluster):
@@ -188,6 +190,20 @@ async def test_validators_cannot_use_up_the_long_polls_of_others(tmp_path):
         async with open_socket(cluster, honest_key) as socket:
             reply = await send_calls(socket, [f"/v1/status?after_version={2**53}&wait_ms=100"])
         assert reply.refusal is None
+
+
+async def test_stream_holds_few_large_replies_at_once(cluster):
+    await cluster.change_parameters(payout_address_pattern=f"(?#{'x' * 900_000})")
+    replies = []
+    async with open_socket(cluster, cluster.validator_keys[0]) as socket:
+        calls = [Call(index, "/v1/parameters", None, "") for index in range(MAX_VALIDATOR_CALLS)]
+        await socket.send_bytes(msgspec.msgpack.encode(CallFrame(calls, False)))
+        while len(replies) < len(calls):
+            frame = await socket.receive_bytes()
+            assert len(frame) < 6_000_000
+            replies += msgspec.msgpack.decode(frame, type=ReplyFrame).replies
+    assert {reply.refusal and reply.refusal.code for reply in replies} <= {None, "overloaded"}
+    assert replies[0].refusal is None
 
 
 async def test_validator_stream_grants_nothing_else_and_closes_on_a_malformed_frame(cluster):

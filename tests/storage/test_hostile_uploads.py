@@ -94,6 +94,18 @@ async def test_unchecked_reveals_take_a_quarter_of_the_disk_at_most(small_disk_c
     await wait_until(lambda: not list_partial_files(cluster))
 
 
+async def test_few_malformed_reveals_wait_for_a_coordinator(small_disk_cluster):
+    cluster = small_disk_cluster
+    model = cluster.pool.genesis.initial_model
+    blob = replace(model, size=2**21)  # no update has this size
+    messages = [cluster.sign_submission(1, model, blob).reveal for _ in range(30)]
+    cluster.processes.pause_node("coordinator-0")
+    count = len(messages) - FREE_SIZE // 4 // 2**20
+    async with hold_uploads(cluster, "/v1/reveals", messages, blob.size, b"", count) as codes:
+        assert codes == {"overloaded"}
+    cluster.processes.resume_node("coordinator-0")
+
+
 async def test_sum_without_a_task_is_refused_before_its_body(single_node_cluster):
     cluster = single_node_cluster
     await cluster.reveal_before_seal(1)

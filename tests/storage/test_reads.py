@@ -94,20 +94,22 @@ async def test_items_and_ranges_of_a_file_that_was_added_after_the_start(single_
     assert blob_path.stat().st_mode == ordinary_path.stat().st_mode
 
 
-def run_storage_without_response_timeout(pool, name):
-    transfers.MAX_ACTIVE_RESPONSES, transfers.BODY_TIMEOUT_S = 8, 3600
+def run_storage_with_few_responses(pool, name, timeout_s):
+    transfers.MAX_ACTIVE_RESPONSES, transfers.BODY_TIMEOUT_S = 8, timeout_s
     run_storage_process(pool, name)
+
+
+def run_cluster_with_few_responses(path, timeout_s, uses_tls=True):
+    def start_storage(processes, name):
+        arguments = {"pool": processes.pool, "name": name, "timeout_s": timeout_s}
+        processes.start_node(name, f"{__name__}:run_storage_with_few_responses", arguments)
+
+    return run_cluster(path, 1, 4_000_000, uses_tls=uses_tls, start_storage=start_storage)
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
 async def test_no_read_waits_for_the_timeout_of_unread_responses(tmp_path, uses_tls):
-    def start_storage(processes, name):
-        target = f"{__name__}:run_storage_without_response_timeout"
-        processes.start_node(name, target, {"pool": processes.pool, "name": name})
-
-    async with run_cluster(
-        tmp_path, 1, value_count=4_000_000, uses_tls=uses_tls, start_storage=start_storage
-    ) as cluster:
+    async with run_cluster_with_few_responses(tmp_path, 3600, uses_tls) as cluster:
         blob, writers = cluster.pool.genesis.initial_model, []
         process = psutil.Process(cluster.processes.get_pid("storage-0"))
         initial_size = process.memory_info().rss
@@ -123,20 +125,9 @@ async def test_no_read_waits_for_the_timeout_of_unread_responses(tmp_path, uses_
             writer.transport.abort()
 
 
-def run_storage_with_few_responses(pool, name):
-    transfers.MAX_ACTIVE_RESPONSES, transfers.BODY_TIMEOUT_S = 8, 0.2
-    run_storage_process(pool, name)
-
-
 @pytest.mark.parametrize("route", ["GET /v1/blobs/{}", "POST /v1/blobs/{}/items"])
 async def test_unread_responses_hold_bounded_memory_and_block_no_reader(tmp_path, route):
-    def start_storage(processes, name):
-        target = f"{__name__}:run_storage_with_few_responses"
-        processes.start_node(name, target, {"pool": processes.pool, "name": name})
-
-    async with run_cluster(
-        tmp_path, 1, value_count=4_000_000, uses_tls=True, start_storage=start_storage
-    ) as cluster:
+    async with run_cluster_with_few_responses(tmp_path, 0.2) as cluster:
         blob, writers = cluster.pool.genesis.initial_model, []
         body = f'{{"offset": 0, "item_size": {2**20}, "indexes": {[0] * 16}}}'
         head = f"{route.format(blob.digest)} HTTP/1.1\r\nHost: test\r\nContent-Length: {len(body)}"

@@ -30,6 +30,7 @@ MAX_STREAMS_PER_KEY = 4  # those of a validator that lost power stay open until 
 # With this many unanswered calls, a stream is not read. A storage node calls for its workers too.
 MAX_VALIDATOR_CALLS = 256
 MAX_TOKEN_CALLS = 2**16
+MAX_UNSENT_SIZE = 2**22  # of the replies that wait on a validator's stream; others are refused
 
 _FRAME_DECODER = msgspec.msgpack.Decoder(CallFrame)
 
@@ -160,6 +161,7 @@ class _StreamSession:
         self._slots = asyncio.Semaphore(max_calls)  # held until the reply is written
         self._tasks: dict[asyncio.Task[None], Call] = {}
         self._replies: list[Reply] = []
+        self._unsent_size = 0  # of the bodies in `_replies`
         self._has_ping = False
         self._sent_s = 0.0
         self._is_frame_due = asyncio.Event()
@@ -198,6 +200,10 @@ class _StreamSession:
 
     async def _answer_call(self, call: Call) -> None:
         reply = await self._server.answer_call(self.handshake, call)
+        if self._principal is None and self._unsent_size > MAX_UNSENT_SIZE:
+            message = f"{self._unsent_size} bytes of replies are waiting on this stream"
+            reply = Reply(call.id, b"", Refusal(ErrorCode.OVERLOADED, message))
+        self._unsent_size += len(reply.body)
         self._replies.append(reply)
         self._is_frame_due.set()
 
@@ -207,6 +213,7 @@ class _StreamSession:
             failure = self._coordinator.reader.describe_failure()
             frame = ReplyFrame(self._replies, self._has_ping, failure)
             self._replies, self._has_ping, self._sent_s = [], False, time.monotonic()
+            self._unsent_size = 0
             with suppress(ConnectionError):
                 await self._socket.send_bytes(msgspec.msgpack.encode(frame))
             for _ in frame.replies:

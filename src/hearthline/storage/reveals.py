@@ -12,6 +12,7 @@ from typing import Any
 from aiohttp import web
 
 from hearthline.client.storage_reveals import UploadState
+from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
@@ -104,13 +105,8 @@ class RevealReceiver:
                 try:
                     await self._receive_upload(request, message, offset, precheck)
                 except RefusedError as error:
-                    # The coordinator's answer takes precedence over this node's refusal.
-                    if (precheck.done() or not error.code.is_retryable) and (
-                        receipt := await precheck
-                    ):
+                    if receipt := await self._resolve_precheck(request, key, precheck, error):
                         return receipt
-                    if self._interrupted.get(key) is not precheck:
-                        precheck.cancel()
                     raise
             upload, task = self._complete[key]
             if upload.message.body != message.body:
@@ -140,6 +136,20 @@ class RevealReceiver:
         outcome = await self._context.check_reveal(message)
         outcome.raise_refusal()
         return outcome.receipt
+
+    async def _resolve_precheck(
+        self, request: web.Request, key: _UploadKey, precheck: _Precheck, error: RefusedError
+    ) -> Signed[Receipt] | None:
+        """Return or raise the coordinator's answer, if it takes precedence over `error`."""
+        try:
+            if error.code.is_retryable and not precheck.done():
+                return None
+            buffered_size = min(request.content_length or 1, 2 * CHUNK_SIZE)
+            await self._unchecked_limit.reserve_bytes(precheck, buffered_size)
+            return await precheck
+        finally:
+            if self._interrupted.get(key) is not precheck:
+                precheck.cancel()
 
     async def _receive_upload(
         self, request: web.Request, message: Signed[Reveal], offset: int, precheck: _Precheck
