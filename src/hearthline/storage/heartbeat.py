@@ -1,10 +1,11 @@
 """Heartbeats, which tell the log that a node is up and which of its reveals are logged."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 
 from hearthline.protocol.entries import HeartbeatEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -22,7 +23,7 @@ class HeartbeatLogger:
     """Logs a heartbeat periodically, and at once when the last timely reveal has been sent."""
 
     def __init__(self, context: NodeContext) -> None:
-        self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal
+        self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal or tracked operation
         self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
         self._context = context
         self._sent_s = self._logged_s = -math.inf
@@ -45,9 +46,23 @@ class HeartbeatLogger:
         is_commit = status.phase is Phase.COMMIT
         return status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
 
-    def report_interruption(self) -> None:
-        """Tell the log that workers' messages may not have reached this node."""
-        self._loss_count += 1
+    @contextlib.contextmanager
+    def track_operation(self) -> Iterator[None]:
+        """Confirm no deadline during a block that workers depend on.
+
+        If it is refused or outlasts `storage_timeout_ms`, the next heartbeat reports lost uploads.
+        """
+        context, key, start_s = self._context, object(), time.monotonic()
+        self.unlogged_arrivals_ms[key] = context.coordinator.get_pool_time_ms()
+        try:
+            yield
+        except RefusedError:
+            self._loss_count += 1
+            raise
+        finally:
+            del self.unlogged_arrivals_ms[key]
+            duration_ms = 1000 * (time.monotonic() - start_s)
+            self._loss_count += duration_ms > context.parameters.storage_timeout_ms
 
     def read_clock_ms(self) -> int:
         """Return an upper bound of the pool time, which logged heartbeats establish."""
@@ -65,10 +80,9 @@ class HeartbeatLogger:
         """Start a heartbeat if one is due, and return the seconds until the next check."""
         context, status = self._context, self._context.status
         if context.store.disk.error is not None or not context.is_member:
-            self.report_interruption()
+            self._loss_count += 1
             return POLL_INTERVAL_S
-        if self._has_missed_heartbeats():
-            self.report_interruption()
+        self._loss_count += self._has_missed_heartbeats()
         now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - NEAR_LATENCY_MS
         deadline_ms, arrivals_ms = self.deadline_ms, self.unlogged_arrivals_ms
         read_ms = max(0, int(min(now_ms, self.read_until_ms)))

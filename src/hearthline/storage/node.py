@@ -46,6 +46,7 @@ from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
+from hearthline.storage.reachability import ReachabilityMonitor
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
@@ -109,7 +110,7 @@ class StorageServer:
         self._heartbeats = HeartbeatLogger(context)
         self._ingress = ingress = Ingress(context, self._heartbeats)
         transfers = TransferQueue(context, ingress)
-        self._replicator = replicator = Replicator(context, transfers)
+        self._replicator = replicator = Replicator(context, transfers, self._heartbeats)
         self._relay = relay = BlobRelay(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
         self._sender = BlobSender(context, transfers, relay, bucket)
@@ -177,6 +178,7 @@ class StorageServer:
             for run_loop in (
                 self._heartbeats.send_heartbeats,
                 self._ingress.advance_read_time,
+                ReachabilityMonitor(self._context, self._heartbeats).probe_own_url,
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,

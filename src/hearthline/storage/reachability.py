@@ -1,0 +1,49 @@
+"""Probes a node's own public URL, which can fail while its heartbeats still reach the log."""
+
+import asyncio
+import contextlib
+import logging
+
+from hearthline.client.failover import REQUEST_ERRORS
+from hearthline.protocol.records import Phase
+from hearthline.storage.context import NodeContext
+from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.timing import CHECK_INTERVAL_S
+
+_logger = logging.getLogger(__name__)
+
+
+class ReachabilityMonitor:
+    """Keeps a node from confirming a deadline before which workers could not reach it.
+
+    It does so only after one probe has succeeded: behind NAT, a node may never reach its own URL.
+    """
+
+    def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
+        self._context = context
+        self._heartbeats = heartbeats
+
+    async def probe_own_url(self) -> None:
+        """Run until cancelled."""
+        context = self._context
+        await self._wait_for_response()
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            timeout_ms = context.parameters.failover_ms + context.parameters.storage_timeout_ms
+            remaining_ms = self._heartbeats.deadline_ms - context.coordinator.get_pool_time_ms()
+            is_open = context.is_member and context.status.phase in (Phase.COMMIT, Phase.REVEAL)
+            if not is_open or remaining_ms > timeout_ms:
+                continue
+            try:
+                with self._heartbeats.track_operation():
+                    await asyncio.wait_for(self._wait_for_response(), timeout_ms / 1000)
+            except TimeoutError:
+                _logger.warning("the URL of %s did not answer for %d ms", context.name, timeout_ms)
+
+    async def _wait_for_response(self) -> None:
+        context = self._context
+        while True:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                await context.peers.send_request(context.name, "GET", "/healthz", dict)
+                return
+            await asyncio.sleep(CHECK_INTERVAL_S)
