@@ -103,7 +103,7 @@ async def test_internal_endpoints_require_the_operator_token(cluster):
     assert internal
     for endpoint in internal:
         path = endpoint.path.format(
-            digest=cluster.pool.genesis.data.held_out_digest, round_number=1
+            key="0" * 64, digest=cluster.pool.genesis.data.held_out_digest, round_number=1
         )
         for token in (None, "0" * 64, "\u00e9", cluster.pool.operator_token[:-1]):
             assert await send_bytes(cluster, endpoint.method, path, token=token) == "unauthorized"

@@ -7,7 +7,7 @@ import pytest
 
 from hearthline.client import home_transport
 from hearthline.protocol.errors import RefusedError
-from hearthline.protocol.records import ExtensionCause
+from hearthline.protocol.records import ExtensionCause, Phase
 from tests.support.homes import open_round, reserve_submission
 from tests.support.storage_cluster import (
     read_raw_response,
@@ -31,6 +31,20 @@ async def test_restart_of_all_nodes_after_send_by_delays_the_round(cluster):
     header = await cluster.finish_round()
     assert header.reveal_count == 2
     assert ExtensionCause.NO_WRITE_QUORUM in {item.cause for item in header.extensions}
+
+
+async def test_round_waits_for_nodes_whose_proxies_hang_while_heartbeats_continue(proxied_cluster):
+    cluster = proxied_cluster
+    submissions = await cluster.open_reveal_window(reveal_window_ms=6000)
+    deadline_ms = (await cluster.wait_for_deadline(-4000)).reveal_deadline_ms
+    for proxy in cluster.proxies.values():
+        proxy.is_forwarding.clear()
+    status = await cluster.wait_for_status(lambda status: status.now_ms > deadline_ms + 3000)
+    assert (status.phase, status.down_storage_nodes) == (Phase.REVEAL, ())
+    for proxy in cluster.proxies.values():
+        proxy.is_forwarding.set()
+    await cluster.upload_reveals(submissions)
+    assert (await cluster.finish_round()).reveal_count == 1
 
 
 async def test_commit_survives_two_silent_homes_of_five(tmp_path):
@@ -110,7 +124,7 @@ async def test_timely_reveals_in_the_accept_queue_of_a_paused_node_count(tmp_pat
 
 
 async def test_stamp_of_a_resumed_upload_covers_the_bytes_of_all_its_requests(single_node_cluster):
-    """The final byte arrives first, pipelined behind a poll, while the node cannot read clocks."""
+    """The final byte arrives in time, pipelined behind another request; an earlier one is late."""
     cluster = single_node_cluster
     (submission,) = await cluster.open_reveal_window(
         reveal_window_ms=5000, storage_timeout_ms=600_000
@@ -128,6 +142,20 @@ async def test_stamp_of_a_resumed_upload_covers_the_bytes_of_all_its_requests(si
     first_writer.close()
     writer.close()
     assert header.reveal_count == 0
+
+
+async def test_lost_reveal_can_be_restored_in_its_open_round(tmp_path):
+    async with run_cluster(tmp_path, storage_count=7) as cluster:
+        (submission,) = await cluster.reveal_before_seal(1)
+        blob, holders = submission.blob, cluster.list_holders(submission.blob)
+        for path in (path for name in holders for path in cluster.find_files(name, blob)):
+            path.unlink()
+        name, route = min(set(cluster.names) - holders), f"/v1/blobs/{blob.digest}"
+        route += f"?round_number={cluster.round_number}&worker="
+        with pytest.raises(RefusedError, match="not_found"):
+            await cluster.put_message(name, route + "0" * 64, None, submission.data)
+        await cluster.put_message(name, route + submission.reveal.key, None, submission.data)
+        assert (await cluster.finish_round()).accepted_count == 1
 
 
 async def test_copy_for_a_crashed_node_stays_in_its_site(tmp_path):

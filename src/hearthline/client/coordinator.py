@@ -268,6 +268,13 @@ class CoordinatorClient(StatusClient):
         """Return whether a reveal is logged, refused or acceptable. Needs a token."""
         return await self.send_request("/internal/v1/reveal-checks", Outcome, message)
 
+    async def get_logged_reveal(self, round_number: int, key: PublicKey) -> Reveal | None:
+        """Return the acknowledged reveal of `key` in an open or a final round. Needs a token."""
+        request = Request(f"/internal/v1/rounds/{round_number}/reveals/{key}")
+        decoder: msgspec.json.Decoder[Reveal | None] = msgspec.json.Decoder(Reveal | None)
+        reveal = await self._transport.send_request(request, decoder.decode)
+        return reveal or (await self.get_update_result(round_number, key)).reveal
+
     async def get_mean_inputs(self, round_number: int, known_version: int) -> MeanInputs:
         """Wait briefly for another version of the mean's inputs. Needs a token."""
         wait_ms = self.choose_wait_ms()

@@ -48,6 +48,11 @@ class _MeanInputsQuery(LongPollQuery):
     known_version: Count = 0
 
 
+class _RevealQuery(msgspec.Struct):
+    round_number: Count
+    key: PublicKey
+
+
 class _FileQuery(msgspec.Struct):
     digest: Digest
 
@@ -105,6 +110,15 @@ async def list_worker_results(
 async def check_reveal(coordinator: Coordinator, message: Signed[Reveal]) -> Outcome:
     """Check a reveal without logging it."""
     return await coordinator.submissions.check_upload(message)
+
+
+@ENDPOINTS.add_endpoint(
+    "GET", "/internal/v1/rounds/{round_number}/reveals/{key}", Reveal | None, caller="storage"
+)
+async def get_logged_reveal(coordinator: Coordinator, parameters: _RevealQuery) -> Reveal | None:
+    """Get a key's acknowledged reveal; null if it has none, or if the round is not open."""
+    await coordinator.reader.wait_for_barrier()
+    return coordinator.replica.machine.get_logged_reveal(parameters.round_number, parameters.key)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/commit-checks", Outcome, caller="storage")

@@ -255,6 +255,14 @@ class StateMachine:
         merge = round_.committees.merge if round_ and round_.number == round_number else None
         return merge.inputs if merge else MeanInputs()
 
+    def get_logged_reveal(self, round_number: int, key: PublicKey) -> Reveal | None:
+        """Return the acknowledged reveal of `key`, or None unless round `round_number` is open."""
+        if self._round is None or self._round.number != round_number:
+            return None
+        submissions = self._round.submissions
+        entry = submissions.reveals.get(submissions.indexes.get(key, -1))
+        return entry.message.body if entry else None
+
     def pop_notified_validators(self) -> set[PublicKey]:
         """Return the validators whose feeds have grown since the last call."""
         return self._round.committees.pop_notified_validators() if self._round else set()

@@ -47,7 +47,7 @@ async def find_recorded_blob(
     coordinator = context.coordinator
     blobs: list[BlobRef | None] = []
     if worker is not None:
-        reveal = (await coordinator.get_update_result(round_number, worker)).reveal
+        reveal = await coordinator.get_logged_reveal(round_number, worker)
         blobs += [BlobRef(reveal.digest, reveal.size)] if reveal else []
     else:
         blobs += await _list_public_blobs(context)
