@@ -120,3 +120,10 @@ def test_proof_of_a_shard_is_smaller_than_its_rows_in_a_large_corpus():
     row_count, row_size = 10**8, 4 * 128
     indexes = np.random.default_rng(0).integers(row_count, size=32).tolist()
     assert NODE_SIZE * len(list_proof_nodes(row_count, indexes)) < row_size * len(indexes)
+
+
+async def test_base_files_are_verified_before_each_load(storage, tmp_path):
+    spec = SimpleNamespace(base_files={"config.json": write_to_store(b"{}", storage.directory)})
+    assets = AssetCache(storage, SimpleNamespace(model=spec), tmp_path / "cache")
+    (await assets.fetch_base_directory() / "config.json").write_bytes(b"[]")
+    assert (await assets.fetch_base_directory() / "config.json").read_bytes() == b"{}"

@@ -211,3 +211,16 @@ def test_modified_batch_is_rejected(store):
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(HearthlineError, match="corrupt"):
         read_held_out_batch(path, spec, segment, 0, 0)
+
+
+@pytest.mark.parametrize(
+    ("line_count", "separator"), [(400, "\n"), (400, " "), (250, " " * 40 + "\n")]
+)
+def test_variants_of_long_texts_are_duplicates(tmp_path, line_count, separator):
+    texts = ["é\n".join(generate_texts(line_count, seed)) for seed in range(6)]
+    variants = [text.upper().replace("É\n", f"E\u0301{separator}") for text in texts]
+    store = SegmentStore(tmp_path / "texts")
+    expected = store.add_texts(texts).segment
+    assert SegmentStore(tmp_path / "both").add_texts(texts + variants).segment == expected
+    with pytest.raises(NoNewDocumentsError):
+        store.add_texts(variants)

@@ -211,3 +211,27 @@ def test_parquet_date_in_a_tool_call_is_refused_with_its_row(tmp_path):
     pyarrow.parquet.write_table(table, tmp_path / "data.parquet")
     with pytest.raises(HearthlineError, match=r"data\.parquet, row 1: a tool call.* date"):
         render_file(tmp_path)
+
+
+@pytest.mark.parametrize("fields", [(), ("chat",)])
+def test_encoded_messages_may_start_with_any_key(render_record, fields):
+    cell = json.dumps([{"email": "private"} | message for message in (QUESTION, ANSWER)])
+    record = {"messages": cell, "chat": cell}
+    assert render_record(record, fields=fields) == "[user]Q$[assistant]«A$»"
+
+
+@pytest.mark.parametrize(
+    "value", [[{"email": "private", "text": "Q"}], {"turns": [ANSWER]}, json.dumps([ANSWER])]
+)
+def test_other_json_in_a_message_field_is_not_published(render_record, value):
+    with pytest.raises(HearthlineError, match=r"needs 'role'|not a list of messages"):
+        render_record({"messages": json.dumps(value)})
+
+
+def test_passage_that_contains_its_answer_is_no_rendering(tmp_path):
+    records = [{"text": "It is red.", "question": "Which color?", "answer": "red"}] * 2
+    path = write_json_lines(tmp_path / "data.jsonl", records)
+    assert render_file(path) == ["«It is red.$»"] * 2
+    write_json_lines(path, [records[0] | {"text": None}, *records])
+    with pytest.raises(HearthlineError, match="line 2: field 'text' may belong to the prompt"):
+        render_file(path)

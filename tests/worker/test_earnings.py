@@ -103,3 +103,11 @@ async def test_every_transfer_reason_is_explained(coordinator, caplog, reason):
     statement = WorkerStatement(STATUS, transfers=(Transfer(KEY, 1, 0, reason, 3),))
     await EarningsTracker(coordinator, ACCOUNT, STATUS).follow_statement(5, statement)
     assert "round 3" in caplog.text
+
+
+async def test_failed_audit_without_pending_pay_is_an_error(coordinator, caplog):
+    transfers = (Transfer(KEY, 0, 0, TransferReason.AUDIT_FAILED, 4),)
+    tracker = EarningsTracker(coordinator, ACCOUNT, STATUS)
+    await tracker.follow_statement(5, WorkerStatement(STATUS, transfers=transfers))
+    assert [record.levelno for record in caplog.records] == [logging.ERROR]
+    assert "round 5: forfeited 0, because" in caplog.text

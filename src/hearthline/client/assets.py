@@ -122,9 +122,10 @@ class AssetCache:
                 await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)
 
     async def fetch_base_directory(self) -> Path:
-        """Return a Hugging Face directory with the base model and its tokenizer."""
+        """Return a Hugging Face directory with the base model and its tokenizer, hashed anew."""
         spec = self._genesis.model
         link_base_directory(spec, self._directory)  # refuses disallowed files before any download
+        self._verified_digests -= {blob.digest for blob in spec.base_files.values()}
         await asyncio.gather(*map(self.fetch_file, spec.base_files.values()))
         return link_base_directory(spec, self._directory)
 

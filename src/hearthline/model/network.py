@@ -72,6 +72,9 @@ def load_base_model(base_directory: Path, model_class: Any = AutoModelForCausalL
             f"the model's files lack {len(missing_names)} of its weights, such as "
             f"{missing_names[0]}; use a complete causal language model"
         )
+    # Weights that need no conversion are mapped from their file, which can change after its check.
+    for tensor in (*model.parameters(), *model.buffers()):
+        tensor.data = tensor.data.clone()
     return model.eval().requires_grad_(False)
 
 

@@ -19,7 +19,7 @@ _WEIGHT_PATTERN = "model*.safetensors"
 _FILE_PATTERNS = [_WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"]
 _FILE_PATTERNS += ["generation_config.json", "tokenizer*", "special_tokens_map.json", "vocab.*"]
 _FILE_PATTERNS += ["added_tokens.json", "merges.txt", "chat_template.*", "*.model", "*.tiktoken"]
-_FILE_PATTERNS += ["tekken.json", "*processor_config.json"]
+_FILE_PATTERNS += ["tekken.json", "*processor_config.json", "adapter_config.json"]
 
 
 def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
@@ -50,6 +50,11 @@ def store_base_files(
 
     `chat_template` replaces the tokenizer's own, so that exports have it too.
     """
+    if (directory / "adapter_config.json").exists():  # any weights beside it are only its base
+        raise HearthlineError(
+            f"{directory} has an adapter_config.json; give a whole Hugging Face model, not an "
+            "adapter, such as the output of `hearthline export --merged`"
+        )
     if not (directory / "config.json").is_file():
         raise HearthlineError(
             f"{directory} has no config.json; give a whole Hugging Face model, not an adapter"

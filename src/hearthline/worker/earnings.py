@@ -33,7 +33,7 @@ def describe_account(account: Account) -> str:
 def _describe_amount(transfer: Transfer) -> str:
     if transfer.refunded:
         return f"refunded {transfer.refunded:,}"
-    if transfer.forfeited:
+    if transfer.reason is TransferReason.AUDIT_FAILED:
         return f"forfeited {transfer.forfeited:,}"
     return f"vested {transfer.vested:,}"
 
@@ -41,7 +41,7 @@ def _describe_amount(transfer: Transfer) -> str:
 def _log_transfers(round_number: int, transfers: Iterable[Transfer]) -> None:
     for transfer in transfers:
         _logger.log(
-            logging.ERROR if transfer.forfeited else logging.INFO,
+            logging.ERROR if transfer.reason is TransferReason.AUDIT_FAILED else logging.INFO,
             "round %d: %s, because %s",
             round_number,
             _describe_amount(transfer),

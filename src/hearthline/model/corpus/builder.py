@@ -13,7 +13,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from hearthline.model.corpus.documents import Document, DocumentKind, compute_fingerprint
+from hearthline.model.corpus.documents import (
+    Document,
+    DocumentKind,
+    SectionHasher,
+    compute_fingerprint,
+)
 from hearthline.model.corpus.loader import read_documents
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.overlap import BlockReader, OverlapFinder
@@ -131,13 +136,16 @@ class SegmentBuilder:
         self._report_progress = report_progress
         self._report_line = report_line
         self._has_answers = False
+        self._known = _FingerprintSet(item for item in records if not item.segment.is_withdrawn)
+        self._long_texts: list[tuple[int, slice]] = []  # a fingerprint, and sections in the spool
         self._has_version_1_data = any(record.format_version == 1 for record in records)
 
     def build_segment(self, sources: Sequence[Source], options: CorpusOptions) -> BuiltSegment:
         """Write the files and the record for the new documents in `sources`."""
         with tempfile.TemporaryFile(dir=self._pool_path) as file:
             spool = Spool(file, self._tokenizer, self._read_new_documents(sources, options))
-            kept = eligible = usable = self._select_documents(spool)
+            distinct, long_fingerprints = self._find_distinct_documents(spool)
+            kept = eligible = usable = self._select_documents(spool, distinct)
             keys = spool.fingerprints
             if self._records:
                 self._report_line("Comparing the new documents with the pool's data")
@@ -147,7 +155,8 @@ class SegmentBuilder:
             self._describe_documents(spool, kept, kept & ~held_out)
         record = SegmentRecord(
             built.segment,
-            spool.fingerprints[usable].tobytes(),  # repeating the call then adds nothing
+            # Repeating the call then adds nothing.
+            spool.fingerprints[usable].tobytes() + long_fingerprints.tobytes(),
             len(self._records),
             options.fields,
             options.text_unit or "file",
@@ -160,19 +169,27 @@ class SegmentBuilder:
         self, sources: Sequence[Source], options: CorpusOptions
     ) -> Iterator[PendingDocument]:
         key = bytes.fromhex(derive_seed(self._secret, "document-fingerprint"))
-        records = [record for record in self._records if not record.segment.is_withdrawn]
-        known = _FingerprintSet(records)
+        hasher, first_index, document_count = SectionHasher(key), 0, 0
         for location, document in self._read_all_documents(sources, options):
             self._has_answers |= document.kind == DocumentKind.CONVERSATION
+            if document.is_first:
+                first_index = document_count
             fingerprint = compute_fingerprint(key, document.content or document.text)
-            if (records and fingerprint in known) or (
+            if (self._records and fingerprint in self._known) or (
                 self._has_version_1_data
                 and document.content
-                and compute_fingerprint(key, document.text) in known
+                and compute_fingerprint(key, document.text) in self._known
             ):
                 self._report.duplicate_count += 1
             else:
+                document_count += 1
                 yield PendingDocument(location, document, fingerprint)
+            if document.kind == DocumentKind.TEXT and not (document.is_first and document.is_last):
+                hasher.add_section(document.text)
+                if document.is_last:
+                    sections = slice(first_index, document_count)
+                    self._long_texts.append((hasher.compute_fingerprint(), sections))
+                    hasher = SectionHasher(key)
 
     def _read_all_documents(
         self, sources: Sequence[Source], options: CorpusOptions
@@ -186,14 +203,29 @@ class SegmentBuilder:
                 yield item
             position = end
 
-    def _select_documents(self, spool: Spool) -> Mask:
-        """Fix the sequence length of `spool`, and return its distinct documents that are usable."""
-        if not spool.lengths.any():
-            raise NoNewDocumentsError
-        kept = np.zeros(len(spool.lengths), np.bool_)
-        kept[np.unique(spool.fingerprints, return_index=True)[1]] = True
+    def _find_distinct_documents(self, spool: Spool) -> tuple[Mask, NDArray[np.uint64]]:
+        """Return the distinct documents of `spool`, and the fingerprints of their long texts.
+
+        Variants of a long text are cut at different lines, so they are also compared whole.
+        """
+        distinct = np.zeros(len(spool.lengths), np.bool_)
+        distinct[np.unique(spool.fingerprints, return_index=True)[1]] = True
+        fingerprints = np.array([fingerprint for fingerprint, _ in self._long_texts], np.uint64)
+        seen, added = set(np.intersect1d(fingerprints, spool.fingerprints).tolist()), []
+        for fingerprint, sections in self._long_texts:
+            if fingerprint in seen or fingerprint in self._known:
+                distinct[sections] = False
+            elif sections.start < sections.stop:
+                added.append(fingerprint)
+            seen.add(fingerprint)
+        return distinct, np.array(added, np.uint64)
+
+    def _select_documents(self, spool: Spool, kept: Mask) -> Mask:
+        """Fix the sequence length of `spool`, and return the usable documents in `kept`."""
         known_count = self._report.duplicate_count
         self._report.duplicate_count += int((~kept).sum())
+        if not spool.lengths[kept].any():
+            raise NoNewDocumentsError
         is_unanswered = spool.kinds == DocumentKind.UNANSWERED
         if self._has_answers:
             kept = self._drop_documents(kept, is_unanswered, "the conversation has no answer")

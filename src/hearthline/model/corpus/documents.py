@@ -1,6 +1,7 @@
 """Documents: the units of deduplication and of the held-out split."""
 
 import itertools
+import re
 import unicodedata
 import zlib
 from collections.abc import Iterable, Iterator
@@ -15,6 +16,9 @@ MAX_UNSPLIT_LENGTH = 2**15
 # Stored fingerprints depend on these, and on MAX_UNSPLIT_LENGTH.
 _MIN_SECTION_LENGTH = 2**11
 _MEAN_BOUNDARY_DISTANCE = 2**13
+
+_WHITESPACE_PATTERN = re.compile(r"\s+")
+_TAIL_LENGTH = 32  # characters whose normal form can depend on the next section
 
 
 class InvalidRecordError(Exception):
@@ -49,6 +53,25 @@ def compute_fingerprint(key: bytes, text: str) -> int:
     """Return a keyed 64-bit hash of `text` that ignores case, whitespace and Unicode form."""
     normalized = " ".join(unicodedata.normalize("NFKC", text).casefold().split())
     return int.from_bytes(blake3(normalized.encode(), key=key).digest(8), "little")
+
+
+class SectionHasher:
+    """Computes `compute_fingerprint` of a long text from its sections, in constant memory."""
+
+    def __init__(self, key: bytes) -> None:
+        self._hasher, self._tail = blake3(key=key), ""
+
+    def add_section(self, section: str) -> None:
+        """Append `section` to the text."""
+        text = _WHITESPACE_PATTERN.sub(" ", unicodedata.normalize("NFKC", self._tail + section))
+        text = text if self._tail else text.lstrip()
+        self._hasher.update(text[:-_TAIL_LENGTH].casefold().encode())
+        self._tail = text[-_TAIL_LENGTH:]
+
+    def compute_fingerprint(self) -> int:
+        """Return the fingerprint of the concatenated sections."""
+        hasher = self._hasher.copy().update(self._tail.rstrip().casefold().encode())
+        return int.from_bytes(hasher.digest(8), "little")
 
 
 def split_sections(lines: Iterable[str]) -> Iterator[Document]:

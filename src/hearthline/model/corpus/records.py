@@ -32,7 +32,15 @@ _ROLE_ALIASES = {
     **dict.fromkeys(("observation", "function", "function_response"), "tool"),
     "human": "user",
 }
-_ENCODED_MESSAGES_PATTERN = re.compile(r"""\s*\[\s*\{\s*["'](role|content|from)["']""")
+_ENCODED_VALUE_PATTERN = re.compile(r"""\s*"?(\[\s*[\[\]{"']|\{\s*\\?["'])""")
+_ENCODED_MESSAGES_PATTERN = re.compile(
+    r"""\s*\[\s*\{(
+        \s*["'](role|content|from)["']
+        | (?=.*["']role["']\s*:) .*["']content["']\s*:
+        | (?=.*["']from["']\s*:) .*["']value["']\s*:
+    )""",
+    re.DOTALL | re.VERBOSE,
+)
 _MAX_LISTED_FIELD_COUNT = 20
 
 
@@ -113,6 +121,9 @@ class RecordConverter:
             messages += _build_messages("assistant", values[-1])
         else:
             messages = _build_prompt(values)
+        may_omit_text = self._is_detected and layout.has_answer and _get_text(record)
+        if may_omit_text and not _is_rendering(_get_text(record), messages):
+            raise InvalidRecordError(_describe_omitted_field("text"))
         return self._add_context(record, messages, needs_template)
 
     def _check_labels(self, record: dict[str, Any]) -> None:
@@ -177,24 +188,48 @@ def _detect_layout(record: dict[str, Any]) -> Layout:
             if not isinstance(text, str):
                 return _build_layout(fields)
             content = RecordConverter(CorpusOptions(fields=fields)).extract_content(record)
-            if not isinstance(content, str) and content.messages[-1]["content"].strip() in text:
+            if not isinstance(content, str) and _is_rendering(_get_text(record), content.messages):
                 return _build_layout(fields)
     if text_field is None:
         raise _build_field_error(record, "'text' or 'messages'")
     return _build_layout(("text",))
 
 
+def _get_text(record: dict[str, Any]) -> str:
+    text = record[name] if (name := _find_field(record, "text")) else None
+    return _join_texts([text]).strip() if isinstance(text, str) else ""
+
+
+def _is_rendering(text: str, messages: list[Message]) -> bool:
+    """Return whether `text` has the last prompt and its answer; a passage has only the answer.
+
+    A rendering can separate the fields of a prompt, so only the prompt's first line is compared.
+    """
+    prompt = next((item["content"] for item in reversed(messages) if item["role"] == "user"), "")
+    parts = (prompt.strip().partition("\n")[0], messages[-1]["content"])
+    return all(part.strip() in text for part in parts)
+
+
+def _describe_omitted_field(name: str) -> str:
+    return f"field {name!r} may belong to the prompt; name each field to publish with --field"
+
+
 def _check_omitted_fields(layout: Layout, record: dict[str, Any]) -> None:
     """Raise if `record` has a field that is either part of the task or private."""
     for field in sorted(_OPTIONAL_FIELDS.difference(layout.fields)):
         if (name := _find_field(record, field)) and record[name]:
-            raise HearthlineError(
-                f"field {name!r} may belong to the prompt; name each field to publish with --field"
-            )
+            raise HearthlineError(_describe_omitted_field(name))
 
 
 def _decode_message_lists(layout: Layout, values: list[Any]) -> list[Any]:
     """Decode message lists that are stored as text. Beside other text, they stay text."""
+    name, cell = layout.fields[0], values[0]
+    is_message_field = len(values) == 1 and (_normalize_name(name),) in _CONVERSATION_LAYOUTS
+    if is_message_field and isinstance(cell, str) and _ENCODED_VALUE_PATTERN.match(cell):
+        # As plain text, it would be published with all its metadata.
+        if not isinstance(messages := _decode_json(cell, f"field {name!r}"), list):
+            raise InvalidRecordError(f"field {name!r} is JSON, but not a list of messages")
+        return [messages]
     is_encoded = [
         isinstance(value, str) and (not value or _ENCODED_MESSAGES_PATTERN.match(value))
         for value in values
