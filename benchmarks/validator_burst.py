@@ -87,7 +87,7 @@ class ScriptedValidatorRound(ValidatorRound):
     async def fetch_rows(self, data, indexes):
         return self.tokens[: len(indexes)]
 
-    async def fetch_training_set(self, data):
+    async def prefetch_segments(self, data):
         """`fetch_rows` needs no file."""
 
     async def submit_report(self, report):

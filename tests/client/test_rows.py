@@ -1,12 +1,14 @@
 import asyncio
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.storage import FileWriteError
 from hearthline.pool.files import write_to_store
 from hearthline.pool.row_tree import NODE_SIZE, list_proof_nodes, write_row_tree
 from hearthline.protocol.arithmetic.tensors import encode_tokens
@@ -27,7 +29,7 @@ class DirectoryStorage:
         segment = DataSegment(blob, len(tokens), "0" * 64, "0" * 64, 0)
         return replace(segment, row_tree=write_row_tree(self.directory, segment, SEQUENCE_LENGTH))
 
-    async def fetch_items(self, blob, offset, item_size, indexes):
+    async def fetch_items(self, blob, offset, item_size, indexes, holder_index=None):
         data = np.fromfile(self.directory / blob.digest, np.uint8, offset=offset)
         items = data.reshape(-1, item_size)[list(indexes)]
         if blob.digest in self.corrupt_digests:
@@ -127,3 +129,24 @@ async def test_base_files_are_verified_before_each_load(storage, tmp_path):
     assets = AssetCache(storage, SimpleNamespace(model=spec), tmp_path / "cache")
     (await assets.fetch_base_directory() / "config.json").write_bytes(b"[]")
     assert (await assets.fetch_base_directory() / "config.json").read_bytes() == b"{}"
+
+
+@pytest.mark.parametrize("has_training_file", [False, True])
+async def test_full_disk_costs_one_download_attempt(storage, assets, has_training_file):
+    segments = [storage.store_segment(tokens := generate_rows(10))]
+    if has_training_file:  # but not its row tree
+        await assets.fetch_file(segments[0].training)
+    storage.download_blob = AsyncMock(side_effect=FileWriteError("No space left on device"))
+    if not has_training_file:
+        await assets.prefetch_segments(segments)
+    for index in range(3):
+        assert np.array_equal(await assets.fetch_rows(segments, [index]), tokens[[index]])
+    assert storage.download_blob.await_count == 1
+
+
+async def test_download_removes_the_partial_file_of_a_killed_one(storage, assets, tmp_path):
+    blob = write_to_store(b"data", storage.directory)
+    (directory := tmp_path / "cache/downloads").mkdir(parents=True)
+    (path := directory / f".{blob.digest}.0123.partial").touch()
+    await assets.fetch_file(blob)
+    assert not path.exists()

@@ -331,3 +331,33 @@ def test_every_name_of_a_test_split_is_skipped(tmp_path, name):
     for stem in ("latest", name):
         write_json_lines(tmp_path / f"{stem}.jsonl", [{"text": stem}])
     assert read_texts(tmp_path) == ["latest"]
+
+
+@pytest.mark.parametrize(("suffix", "module"), [("xz", lzma), ("bz2", bz2), ("gz", gzip)])
+def test_later_compressed_streams_are_never_dropped(tmp_path, suffix, module):
+    path, texts = tmp_path / f"data.txt.{suffix}", ["a" * 100_000, "b"]
+    first, second = (module.compress(f"{text}\n".encode()) for text in texts)
+    for padding in (b"", bytes(4), bytes(2**20)):
+        path.write_bytes(first + padding + second + padding)
+        assert read_texts(path, text_unit="line") == texts
+    for corrupt_stream in (b"?" + second[1:], second[:-1]):
+        path.write_bytes(first + corrupt_stream)
+        with pytest.raises(HearthlineError, match="cannot read"):
+            read_texts(path)
+
+
+@pytest.mark.parametrize(
+    "rows", ["a,private,\nb,private,\n", 'a,private\n"c,private\n5",private\nb,private\n']
+)
+def test_hub_csv_publishes_no_other_column(hub_repository, rows):
+    (hub_repository / "train.csv").write_text(f"text,editor\n{rows}")
+    assert read_texts(Path("owner/name")) == ["a", "b"]
+
+
+def test_hub_csv_with_options_in_its_card_is_neither_retyped_nor_shifted(hub_repository):
+    write_card(hub_repository, configs=[{"config_name": "default", "skiprows": 1}])
+    (hub_repository / "train.csv").write_text("title\ntext,editor\n007,private\n")
+    assert read_texts(Path("owner/name")) == ["007"]
+    (hub_repository / "train.csv").write_text("title\ntext,editor\n1,private,\n2,private,\n")
+    with pytest.raises(HearthlineError, match="more cells than columns"):
+        read_texts(Path("owner/name"))

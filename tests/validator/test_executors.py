@@ -5,6 +5,7 @@ import functools
 import os
 import shutil
 import signal
+from multiprocessing.connection import Connection
 
 import numpy as np
 import pytest
@@ -22,6 +23,17 @@ def get_process_id(_network):
 
 def kill_own_process(_network):
     os.kill(os.getpid(), signal.SIGKILL)
+
+
+def die_inside_first_result(_network, marker_path):
+    def send_prefix(connection, _data):
+        os.write(connection.fileno(), (1000).to_bytes(4) + b"prefix")
+        kill_own_process(None)
+
+    if not marker_path.exists():
+        marker_path.touch()
+        Connection._send_bytes = send_prefix
+    return "result"
 
 
 def keep_array(array, _network):
@@ -70,6 +82,13 @@ async def test_replacement_of_a_child_fetches_the_deleted_base_model(tmp_path):
     shutil.rmtree(directory)
     assert await child.call_with_network(get_process_id) != process_id
     child.close()
+
+
+async def test_child_that_dies_inside_its_result_is_replaced(executor, tmp_path):
+    job = executor.call_with_network(die_inside_first_result, tmp_path / "marker")
+    assert await asyncio.wait_for(job, 240) == "result"
+    with pytest.raises(TypeError, match="has no len"):
+        await executor.call_with_network(len)
 
 
 async def test_waiting_jobs_run_by_priority_and_a_cancelled_one_frees_its_executor():

@@ -74,7 +74,7 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
             result.commit.body.sequence_count,
             result.measurement and f"{result.measurement.gain / LOSS_SCALE:.6f}",
             result.reward,
-            result.zero_reason or "accepted",
+            result.zero_reason or ("accepted" if result.reward else "no_payout"),
         )
         if result
         else (number, None, None, 0, _describe_absence(statement, number, "no commitment"))
@@ -84,6 +84,8 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
     reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
+    if any(row[-1] == "no_payout" for row in rows):
+        typer.echo("no_payout: The update was accepted, but its reward rounds to 0.")
     transfer_rows = [
         (
             entry.round_number,

@@ -1,20 +1,23 @@
 """A content-addressed disk cache of a pool's public files, shared by any number of processes."""
 
 import asyncio
+import itertools
+import logging
 import os
 import re
 import shutil
 import threading
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from hearthline.client.home import HomeClient
-from hearthline.client.storage import StorageClient
+from hearthline.client.storage import FileWriteError, StorageClient, remove_partial_files
 from hearthline.pool.files import (
     compute_blob_ref,
     create_temporary_file,
@@ -32,14 +35,16 @@ from hearthline.protocol.arithmetic.tensors import (
 from hearthline.protocol.crypto import Digest, compute_digest, hash_tagged
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec, RowTree
+from hearthline.protocol.placement import COPYSET_SIZE
 from hearthline.protocol.tokens import Tokens
 
 # Data files only: a pool can make its clients store neither code nor pickles.
 BASE_FILE_PATTERN = re.compile(r"\w[\w.-]*\.(json|safetensors|txt|model|jinja|tiktoken)")
 
 _ROWS_PER_REQUEST = 128
-_ROW_ATTEMPT_COUNT = 16
 _MAX_CACHED_TOKEN_COUNT = 2**21
+
+_logger = logging.getLogger(__name__)
 
 
 def get_default_cache_directory() -> Path:
@@ -101,6 +106,7 @@ class AssetCache:
         self._genesis = genesis
         self._directory = cache_directory or get_default_cache_directory()
         self._verified_digests: set[Digest] = set()
+        self._uncached_digests: set[Digest] = set()  # of training files that could not be stored
         self._recent_rows: OrderedDict[tuple[Digest, int], Tokens] = OrderedDict()
 
     async def fetch_file(self, blob: BlobRef) -> Path:
@@ -118,6 +124,7 @@ class AssetCache:
         download_directory.mkdir(parents=True, exist_ok=True)
         async with lock_file(download_directory / f"{blob.digest}.lock"):
             if not await asyncio.to_thread(_is_file_valid, path, blob):
+                remove_partial_files(download_directory / blob.digest)
                 await self._storage.download_blob(blob, download_directory / blob.digest)
                 await asyncio.to_thread(replace_durably, download_directory / blob.digest, path)
 
@@ -137,6 +144,25 @@ class AssetCache:
         return TrainingSet(
             [map_training_tokens(self._directory, segment, length) for segment in segments]
         )
+
+    async def prefetch_segments(self, segments: Sequence[DataSegment]) -> None:
+        """Cache the files of `segments` if they fit, so that `fetch_rows` needs no request."""
+        for segment in (segment for segment in segments if not segment.is_withdrawn):
+            with self._suppress_disk_errors(segment):
+                for blob in segment.public_blobs:
+                    await self.fetch_file(blob)
+                self._uncached_digests.discard(segment.training.digest)
+
+    @contextmanager
+    def _suppress_disk_errors(self, segment: DataSegment) -> Iterator[None]:
+        """After a disk error, download single rows of `segment` instead of using its files."""
+        try:
+            yield
+        except (FileWriteError, OSError) as error:
+            if segment.row_tree is None:
+                raise
+            _logger.warning("cannot cache a training file; downloading single rows: %s", error)
+            self._uncached_digests.add(segment.training.digest)
 
     async def fetch_rows(self, segments: Sequence[DataSegment], indexes: ArrayLike) -> Tokens:
         """Return the verified sequences at `indexes` of those `segments` that are not withdrawn."""
@@ -161,11 +187,13 @@ class AssetCache:
 
     async def _fetch_segment_rows(self, segment: DataSegment, indexes: list[int]) -> Tokens:
         digest, length = segment.training.digest, self._genesis.model.sequence_length
-        if segment.row_tree is None or (self._directory / digest).exists():
-            await self.fetch_file(segment.training)
-            tokens = map_training_tokens(self._directory, segment, length)[indexes]
-            if await self._check_cached_rows(segment, indexes, tokens):
-                return tokens
+        is_cached = digest not in self._uncached_digests and (self._directory / digest).exists()
+        if segment.row_tree is None or is_cached:
+            with self._suppress_disk_errors(segment):
+                await self.fetch_file(segment.training)
+                tokens = map_training_tokens(self._directory, segment, length)[indexes]
+                if await self._check_cached_rows(segment, indexes, tokens):
+                    return tokens
         assert segment.row_tree is not None
         rows = {
             index: row
@@ -208,13 +236,15 @@ class AssetCache:
     async def _download_rows(
         self, segment: DataSegment, tree: RowTree, indexes: list[int]
     ) -> Tokens:
-        """Fetch rows with their proof. Each attempt reads from random holders of the two files."""
+        """Fetch rows with their proof. After a mismatch, try all pairs of the files' holders."""
         row_count, length = segment.training_sequence_count, self._genesis.model.sequence_length
         header, _ = build_tokens_header(row_count, length)
-        node_indexes, source = list_proof_nodes(row_count, indexes), self._row_source
-        for _ in range(_ROW_ATTEMPT_COUNT):
-            data = await source.fetch_items(segment.training, len(header), 4 * length, indexes)
-            proof = await source.fetch_items(tree.nodes, 0, NODE_SIZE, node_indexes)
+        node_indexes, fetch_items = list_proof_nodes(row_count, indexes), self._storage.fetch_items
+        holders = [partial(fetch_items, holder_index=index) for index in range(COPYSET_SIZE)]
+        nearest = partial(self._row_source.fetch_items)
+        for fetch_data, fetch_proof in [(nearest, nearest), *itertools.product(holders, holders)]:
+            data = await fetch_data(segment.training, len(header), 4 * length, indexes)
+            proof = await fetch_proof(tree.nodes, 0, NODE_SIZE, node_indexes)
             rows = np.frombuffer(data, "<i4").reshape(len(indexes), length)
             if compute_root(segment, indexes, rows, proof) == tree.root:
                 return rows

@@ -5,20 +5,20 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Callable, Sequence
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import REQUEST_ERRORS, cancel_task, describe_error
+from hearthline.client.failover import REQUEST_ERRORS, NodeRequest, cancel_task, describe_error
 from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.sessions import read_response
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
 from hearthline.timing import NODE_TIMEOUT_S, REPORT_INTERVAL_S, RESEND_TIMEOUT_S
@@ -33,6 +33,36 @@ _RACED_NODES_PER_SITE = 2  # one of them may be down
 _logger = logging.getLogger(__name__)
 
 
+class _RefreshingStorageClient(StorageClient):
+    """Retries a read until it is cancelled, and calls `refresh_nodes` while it fails."""
+
+    def __init__(
+        self,
+        nodes: Sequence[StorageNode],
+        session: aiohttp.ClientSession,
+        refresh_nodes: Callable[[], Awaitable[None]],
+    ) -> None:
+        super().__init__(nodes, session=session, timeout_s=RESEND_TIMEOUT_S)
+        self._refresh_nodes = refresh_nodes
+
+    async def _search_blob(
+        self,
+        blob: BlobRef,
+        run_attempt: Callable[[NodeRequest], Coroutine[Any, Any, ResultT]],
+        relay_names: Sequence[str] = (),
+    ) -> ResultT:
+        while True:
+            try:
+                return await super()._search_blob(blob, run_attempt, relay_names)
+            except RefusedError as error:
+                if error.code is not ErrorCode.UNAVAILABLE:
+                    raise
+                if time.monotonic() >= self.health.last_warning_s + REPORT_INTERVAL_S:
+                    self.health.last_warning_s = time.monotonic()
+                    _logger.warning("retrying: %s", error.refusal.message)
+            await self._refresh_nodes()
+
+
 class HomeTransport:
     """Sends every request to the home. Sequential requests therefore share one connection.
 
@@ -42,7 +72,7 @@ class HomeTransport:
     def __init__(
         self, pool: PoolInfo, coordinator: CoordinatorClient, session: aiohttp.ClientSession
     ) -> None:
-        self.storage = StorageClient(pool.storage_nodes, session=session, timeout_s=None)
+        self.storage = _RefreshingStorageClient(pool.storage_nodes, session, self._refresh_nodes)
         self._coordinator = coordinator
         self._session = session
         self._nodes = _shuffle_nodes(pool.storage_nodes)  # the home first
@@ -114,9 +144,13 @@ class HomeTransport:
             if failure_count % len(self._nodes) == 0:
                 if has_fallback:
                     raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
-                with contextlib.suppress(TimeoutError):  # the operator may have replaced them all
-                    async with asyncio.timeout(NODE_TIMEOUT_S):
-                        self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
+                await self._refresh_nodes()
+
+    async def _refresh_nodes(self) -> None:
+        """Ask a coordinator for the nodes, since the operator may have moved them all."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(NODE_TIMEOUT_S):
+                self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
 
     async def send_hedged_request(
         self,

@@ -55,6 +55,10 @@ _CONCURRENT_LISTINGS = 64
 _LISTING_TIMEOUT = aiohttp.ClientTimeout(sock_connect=RESEND_TIMEOUT_S, sock_read=RESEND_TIMEOUT_S)
 
 
+class FileWriteError(HearthlineError):
+    """A download cannot be written to the local disk."""
+
+
 class ItemsRequest(msgspec.Struct, frozen=True):
     """Selects the `item_size` bytes at `offset + index * item_size`, for each of `indexes`."""
 
@@ -163,9 +167,17 @@ class StorageClient(StorageTransport):
         return await self.read_blob(blob, _collect_chunks, part=part)
 
     async def fetch_items(
-        self, blob: BlobRef, offset: int, item_size: int, indexes: Sequence[int]
+        self,
+        blob: BlobRef,
+        offset: int,
+        item_size: int,
+        indexes: Sequence[int],
+        holder_index: int | None = None,
     ) -> bytes:
-        """Return the bytes that `ItemsRequest` selects, from a random holder and not verified."""
+        """Return the bytes that `ItemsRequest` selects, not verified.
+
+        The live holder with `holder_index` is asked first, or else a random near one.
+        """
         if not len(indexes):
             return b""
         body = msgspec.json.encode(ItemsRequest(offset, item_size, list(map(int, indexes))))
@@ -175,7 +187,10 @@ class StorageClient(StorageTransport):
             async with self.open_response(attempt.name, "POST", path, data=body) as response:
                 return await self._read_body(attempt, response, item_size * len(indexes))
 
-        return await self._search_blob(blob, run_attempt)
+        if holder_index is None:
+            return await self._search_blob(blob, run_attempt)
+        names = self.rank_live_nodes(blob.digest)[holder_index : holder_index + 1]
+        return await self._search_blob(blob, run_attempt, names)
 
     async def download_blob(self, blob: BlobRef, path: Path) -> None:
         """Stream `blob` to a file, which appears at `path` only when verified and fsynced."""
@@ -192,7 +207,7 @@ class StorageClient(StorageTransport):
             except (aiohttp.ClientError, TimeoutError, ConnectionError):
                 raise
             except OSError as error:  # another node cannot help
-                raise HearthlineError(f"cannot write {path}: {error}") from error
+                raise FileWriteError(f"cannot write {path}: {error}") from error
             finally:
                 temporary_path.unlink(missing_ok=True)
 
@@ -333,6 +348,12 @@ class StorageClient(StorageTransport):
         return await self._run_with_failover(
             names, run_attempt, f"a record of {path}", stall_timeout_s
         )
+
+
+def remove_partial_files(path: Path) -> None:
+    """Delete what killed downloads to `path` have left. No such download may be running."""
+    for partial_path in path.parent.glob(f".{path.name}.*.partial"):
+        partial_path.unlink()
 
 
 async def _collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:

@@ -13,8 +13,9 @@ import signal
 import threading
 import time
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
 
 from hearthline.model import PINNED_KERNELS
@@ -23,6 +24,7 @@ from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
 from hearthline.model.scorer import UpdateScorer
 from hearthline.protocol.errors import HearthlineError
+from hearthline.validator.child_process import ChildProcess
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
@@ -121,16 +123,14 @@ class ChildExecutor(ModelExecutor):
         fetch_base_files: Callable[[], Awaitable[object]] | None = None,
     ) -> None:
         self._fetch_base_files = fetch_base_files
-        self._context = multiprocessing.get_context("spawn")
         self._create_network = create_network
-        self._shared = self._context.RawArray(
+        self._shared = multiprocessing.RawArray(
             "B", max(_MIN_SHARED_SIZE, 5 * network.spec.value_count)
         )
         super().__init__(network, 1)
 
     def _create_executor(self) -> Executor:
-        arguments = (self._create_network, self._shared)
-        return ProcessPoolExecutor(1, self._context, _initialize_child, arguments)
+        return ChildProcess(partial(_initialize_child, self._create_network, self._shared))
 
     async def _run_job(self, create_scorer: ScorerFactory | None, *call: object) -> Any:
         try:

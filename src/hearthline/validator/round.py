@@ -286,7 +286,7 @@ class ValidatorRound:
         await self._buffers.reserve_memory(count * size + len(commits) * gradients_size)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
         if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * size:
-            await context.assets.fetch_training_set(opening.data)
+            await context.assets.prefetch_segments(opening.data)
         await self._row_checks.precompute_gradients(commits)
 
     def _create_measurer(self) -> Measurer:

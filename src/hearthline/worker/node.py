@@ -10,6 +10,7 @@ from hearthline.client.accounts import warn_about_missing_address
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service import serve_application
 from hearthline.timing import MAX_RETRY_DELAY_S
 from hearthline.worker.api import RoundOutcome, Worker, join_pool
@@ -59,6 +60,12 @@ async def run_worker(
                 outcome = outcome or await _run_round(worker, monitor)
             except OSError as error:
                 _logger.warning("cannot use the disk; retrying: %s", error)
+                await asyncio.sleep(MAX_RETRY_DELAY_S)
+                continue
+            except RefusedError as error:  # such as for rows of which no copy is intact
+                if not (error.code.is_retryable or error.code is ErrorCode.NOT_FOUND):
+                    raise
+                _logger.warning("cannot finish the round; continuing: %s", error)
                 await asyncio.sleep(MAX_RETRY_DELAY_S)
                 continue
             monitor.record_outcome(outcome, worker.earnings)

@@ -100,10 +100,12 @@ def _parse_json_file(path: Path, is_array: bool) -> Iterator[Any]:
         raise HearthlineError(f"{path}: {error}; expected an array of JSON objects") from error
 
 
-def _read_csv(path: Path, is_column_needed: ColumnFilter) -> Records:
+def _read_csv(
+    path: Path, is_column_needed: ColumnFilter, delimiters: str = CSV_DELIMITERS
+) -> Records:
     csv.field_size_limit(MAX_RECORD_LENGTH)
     header_line = next((line for line in read_lines(path) if line.strip()), "")
-    delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + CSV_DELIMITERS, key=header_line.count)
+    delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + delimiters, key=header_line.count)
     has_padding = header_line.count(f"{delimiter} ") == header_line.count(delimiter) > 0
     delimiter_count = header_line.count(delimiter)
     may_be_unquoted = delimiter in _UNQUOTED_DELIMITERS and delimiter_count > 0
@@ -192,12 +194,36 @@ def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
         if builder.name == "json":
             yield from _read_hub_json(name, builder.config, split)
             return
+        if builder.name == "csv" and _has_standard_dialect(builder.config):
+            delimiters = builder.config.sep + CSV_DELIMITERS
+            for path in _download_hub_files(builder.config, split):
+                yield from (record for _, record in _read_csv(path, is_column_needed, delimiters))
+            return
         if builder.name == "csv":  # pandas would read "007" as 7 and "None" as null
             builder.config.converters = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)
             builder.config.keep_default_na = False
             builder.config.features = builder.info.features = None  # a card's are often inferred
         data_set = builder.as_streaming_dataset(split)
-        yield from _list_rows(data_set.with_format("arrow").iter(_ROWS_PER_BATCH), is_column_needed)
+        for table in data_set.with_format("arrow").iter(_ROWS_PER_BATCH):
+            # pandas makes an index of surplus cells, which shifts all columns.
+            if builder.name == "csv" and "__index_level_0__" in table.schema.names:
+                raise HearthlineError(f"{name} has more cells than columns; save it as plain CSV")
+            yield from _list_rows([table], is_column_needed)
+
+
+def _has_standard_dialect(config: Any) -> bool:
+    """Return whether the card of a CSV data set has no option that only pandas can apply."""
+    expected = type(config)(sep=config.sep).pd_read_csv_kwargs
+    return config.sep in list(CSV_DELIMITERS) and config.pd_read_csv_kwargs == expected
+
+
+def _download_hub_files(config: Any, split: str) -> Iterator[Path]:
+    import datasets
+
+    manager = datasets.DownloadManager()
+    for url in config.data_files[split]:
+        path, is_archive = manager.download(url), get_suffix(Path(url)) == ".zip"
+        yield from map(Path, manager.iter_files(manager.extract(path)) if is_archive else [path])
 
 
 def _read_hub_json(name: str, config: Any, split: str) -> Rows:
@@ -205,22 +231,16 @@ def _read_hub_json(name: str, config: Any, split: str) -> Rows:
 
     `datasets` infers one type per field, so "2024-05-01" would gain a time, and 1 become 1.0.
     """
-    import datasets
-
     if not codecs.lookup(config.encoding).name.startswith("utf"):
         raise HearthlineError(f"{name} has the encoding {config.encoding}; save it as UTF-8")
-    manager = datasets.DownloadManager()
-    for url in config.data_files[split]:
-        download = manager.download(url)
-        is_archive = get_suffix(Path(url)) == ".zip"
-        for path in manager.iter_files(manager.extract(download)) if is_archive else [download]:
-            for _, record in _read_json(Path(path)):
-                if config.field is None:
-                    yield record
-                elif isinstance(record, dict) and isinstance(record.get(config.field), list):
-                    yield from record[config.field]
-                else:
-                    yield InvalidRecordError(f"the card's field {config.field!r} is not a list")
+    for path in _download_hub_files(config, split):
+        for _, record in _read_json(path):
+            if config.field is None:
+                yield record
+            elif isinstance(record, dict) and isinstance(record.get(config.field), list):
+                yield from record[config.field]
+            else:
+                yield InvalidRecordError(f"the card's field {config.field!r} is not a list")
 
 
 def _list_rows(tables: Iterable[Any], is_column_needed: ColumnFilter) -> Rows:

@@ -18,6 +18,7 @@ import msgspec
 import pyarrow
 from huggingface_hub import DatasetCard
 
+from hearthline.model.corpus.decompression import open_streams
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.records import DETECTED_FIELDS
 from hearthline.model.library_errors import explain_library_errors, summarize_error
@@ -36,8 +37,8 @@ _RECORD_FORMATS: dict[str, Format] = {
 }
 _DECOMPRESSORS: dict[str, Callable[[Path], Any]] = {
     ".gz": gzip.open,
-    ".bz2": bz2.open,
-    ".xz": lzma.open,
+    ".bz2": partial(open_streams, bz2.BZ2Decompressor),
+    ".xz": partial(open_streams, lzma.LZMADecompressor),
     ".zst": lambda path: pyarrow.input_stream(path, "zstd"),
     ".zstd": lambda path: pyarrow.input_stream(path, "zstd"),
     ".lz4": lambda path: pyarrow.input_stream(path, "lz4"),
