@@ -7,7 +7,8 @@ from pathlib import Path
 from hearthline.pool.config import PoolConfig
 from hearthline.pool.files import lock_directory, sync_path
 from hearthline.protocol.errors import HearthlineError
-from hearthline.storage.store import BLOBS_DIRECTORY, inspect_file
+from hearthline.storage.blob_files import inspect_file
+from hearthline.storage.store import BLOBS_DIRECTORY
 
 _logger = logging.getLogger(__name__)
 

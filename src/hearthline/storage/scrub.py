@@ -7,8 +7,9 @@ from pathlib import Path
 from hearthline.client.retries import compute_backoff_s
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
+from hearthline.storage.blob_files import FileState
 from hearthline.storage.repair import Repairer
-from hearthline.storage.store import BlobKind, BlobStore, FileState, Location
+from hearthline.storage.store import BlobKind, BlobStore, Location
 from hearthline.timing import CHECK_INTERVAL_S
 
 BYTES_PER_S = 20_000_000

@@ -8,28 +8,33 @@ temporary and the file may be the last copy. An intact copy replaces it.
 import asyncio
 import contextlib
 import functools
-import os
 import re
 import shutil
 from collections import defaultdict
 from collections.abc import Callable
-from enum import Enum, IntEnum
+from enum import IntEnum
 from pathlib import Path
 from typing import Annotated
 from weakref import WeakValueDictionary
 
 import msgspec
 
-from hearthline.pool.files import compute_blob_ref, sync_path
+from hearthline.pool.files import sync_path
 from hearthline.protocol.crypto import Count, Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.storage.blob_files import (
+    FileState,
+    inspect_file,
+    link_file,
+    replace_file,
+    scan_directory,
+)
 from hearthline.storage.disk import Disk, PartialFile
 
 BLOBS_DIRECTORY = "blobs-v1"
 
 _CONCURRENT_VERIFICATIONS = 4  # that readers cause; they share their threads with fsync
-_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _LOCATION_PATTERN = re.compile("(sum|relayed|update|candidate|permanent)-([0-9]+)-?(.*)")
 
 Copyset = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.@,-]{0,220}\Z")]  # joined by commas
@@ -58,20 +63,6 @@ class Location(msgspec.Struct, frozen=True, order=True):
 
 
 PERMANENT = Location(BlobKind.PERMANENT)
-
-
-class FileState(Enum):
-    """The result of the latest verification of a file."""
-
-    UNVERIFIED = "unverified"  # since the start; a power loss may have truncated it
-    INTACT = "intact"
-    UNREADABLE = "unreadable"
-    CORRUPT = "corrupt or missing"
-
-    @property
-    def is_damaged(self) -> bool:
-        """Whether the file counts as absent."""
-        return self in (FileState.UNREADABLE, FileState.CORRUPT)
 
 
 class _File(msgspec.Struct, eq=False, gc=False):
@@ -105,7 +96,7 @@ class BlobStore:
         self._locks: WeakValueDictionary[Digest, asyncio.Lock] = WeakValueDictionary()
         self._verifications: dict[Digest, asyncio.Task[None]] = {}
         self._verification_slots = asyncio.Semaphore(_CONCURRENT_VERIFICATIONS)
-        for digest in _scan_directory(public_directory):
+        for digest in scan_directory(public_directory):
             self._index_public_file(digest)
         for path in self._root.iterdir():
             if match := _LOCATION_PATTERN.fullmatch(path.name):
@@ -193,7 +184,7 @@ class BlobStore:
             if not (is_intact and await self._extend_lifetime(blob.digest, location)):
                 location = max(location, previous.location) if previous else location
                 target = self._get_directory(location) / blob.digest
-                store_file = _replace_file if previous else _link_file
+                store_file = replace_file if previous else link_file
                 await self.disk.run_operation(
                     lambda: store_file(file.path, target), is_slow=previous is not None
                 )
@@ -335,7 +326,7 @@ class BlobStore:
 
         def link_source() -> bool:
             with contextlib.suppress(FileNotFoundError):
-                _link_file(source, target)
+                link_file(source, target)
                 return True
             return False
 
@@ -348,7 +339,7 @@ class BlobStore:
     def _index_location(self, location: Location) -> None:
         directory = self._get_directory(location)
         self._files_by_location.setdefault(location, {})
-        for digest, size in _scan_directory(directory).items():
+        for digest, size in scan_directory(directory).items():
             if digest not in self._files or self._files[digest].location < location:
                 file = _File(digest, size, location)
                 if location.kind is BlobKind.RELAYED:  # the relay sends these without a check
@@ -375,43 +366,3 @@ class BlobStore:
     def _unindex_file(self, file: _File) -> None:
         del self._files[file.digest], self._files_by_location[file.location][file.digest]
         self._unverified_files.discard(file)
-
-
-def inspect_file(path: Path) -> tuple[FileState, int]:
-    """Hash the file at `path`, whose name is its digest, and return its state and size."""
-    try:
-        blob = compute_blob_ref(path)
-    except FileNotFoundError:
-        return FileState.CORRUPT, 0
-    except OSError:
-        return FileState.UNREADABLE, 0
-    return FileState.INTACT if blob.digest == path.name else FileState.CORRUPT, blob.size
-
-
-def _scan_directory(directory: Path) -> dict[Digest, int]:
-    sizes = {path.name: 0 for path in directory.glob("*") if _DIGEST_PATTERN.fullmatch(path.name)}
-    for digest in sizes:
-        with contextlib.suppress(OSError):  # the verification reports it
-            sizes[digest] = (directory / digest).stat().st_size
-    return sizes
-
-
-def _link_file(source: Path, target: Path) -> None:
-    """Link `source` to `target`. An intact `target` stays, since it may be the fsynced copy."""
-    with contextlib.suppress(FileExistsError, FileNotFoundError):
-        return os.link(source, target)
-    target.parent.mkdir(parents=True, exist_ok=True)
-    if inspect_file(target)[0].is_damaged:
-        target.unlink(missing_ok=True)
-        target.hardlink_to(source)
-
-
-def _replace_file(source: Path, target: Path) -> None:
-    """Link `source` to `target` after an fsync: the damaged file may have been the durable copy."""
-    sync_path(source)
-    target.parent.mkdir(parents=True, exist_ok=True)
-    (link := source.with_suffix(".link")).hardlink_to(source)
-    try:
-        link.replace(target)
-    finally:
-        link.unlink(missing_ok=True)

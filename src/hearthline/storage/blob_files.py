@@ -1,0 +1,66 @@
+"""Blocking operations on files that are named by their digest."""
+
+import contextlib
+import os
+import re
+from enum import Enum
+from pathlib import Path
+
+from hearthline.pool.files import compute_blob_ref, sync_path
+from hearthline.protocol.crypto import Digest
+
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+
+
+class FileState(Enum):
+    """The result of the latest verification of a file."""
+
+    UNVERIFIED = "unverified"  # since the start; a power loss may have truncated it
+    INTACT = "intact"
+    UNREADABLE = "unreadable"
+    CORRUPT = "corrupt or missing"
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the file counts as absent."""
+        return self in (FileState.UNREADABLE, FileState.CORRUPT)
+
+
+def inspect_file(path: Path) -> tuple[FileState, int]:
+    """Hash the file at `path`, whose name is its digest, and return its state and size."""
+    try:
+        blob = compute_blob_ref(path)
+    except FileNotFoundError:
+        return FileState.CORRUPT, 0
+    except OSError:
+        return FileState.UNREADABLE, 0
+    return FileState.INTACT if blob.digest == path.name else FileState.CORRUPT, blob.size
+
+
+def scan_directory(directory: Path) -> dict[Digest, int]:
+    sizes = {path.name: 0 for path in directory.glob("*") if _DIGEST_PATTERN.fullmatch(path.name)}
+    for digest in sizes:
+        with contextlib.suppress(OSError):  # the verification reports it
+            sizes[digest] = (directory / digest).stat().st_size
+    return sizes
+
+
+def link_file(source: Path, target: Path) -> None:
+    """Link `source` to `target`. An intact `target` stays, since it may be the fsynced copy."""
+    with contextlib.suppress(FileExistsError, FileNotFoundError):
+        return os.link(source, target)
+    target.parent.mkdir(parents=True, exist_ok=True)
+    if inspect_file(target)[0].is_damaged:
+        target.unlink(missing_ok=True)
+        target.hardlink_to(source)
+
+
+def replace_file(source: Path, target: Path) -> None:
+    """Link `source` to `target` after an fsync: the damaged file may have been the durable copy."""
+    sync_path(source)
+    target.parent.mkdir(parents=True, exist_ok=True)
+    (link := source.with_suffix(".link")).hardlink_to(source)
+    try:
+        link.replace(target)
+    finally:
+        link.unlink(missing_ok=True)
