@@ -11,10 +11,15 @@ from msgspec.structs import replace
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.etcd_process import EtcdLauncher
 from hearthline.coordinator.replication.inspection import SERVED_MARKER, inspect_directory
+from hearthline.coordinator.replication.log import MAX_RECORD_SIZE
 from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import EtcdConfig, build_local_config
+from tests.replication import test_log
+from tests.replication.test_log import append_records
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET
+
+config, logs = test_log.config, test_log.logs
 
 
 def start_coordinators(cluster, coordinators, **changes):
@@ -200,3 +205,35 @@ def test_one_of_three_is_no_quorum_after_the_members_of_both_followers_crash(clu
     crash_s = time.monotonic()
     serving = wait_until(lambda: [name for name in names if cluster.list_appends(name, crash_s)])
     check_crash_stops_appends(cluster, [name for name in names if name != serving[0]])
+
+
+def test_coordinator_whose_disk_fails_registers_no_learner(cluster):
+    name, log_path = cluster.member_names[0], cluster.get_log_path(cluster.member_names[0])
+    directory, (member,) = cluster.directory / name, list_etcd_processes(cluster, [name])
+    cluster.pause_node(name)
+    moved = directory.rename(cluster.directory / "moved")
+    directory.touch()  # every write below this path now fails
+    log_path.write_text("")
+    member.kill()
+    cluster.resume_node(name)
+    cluster.wait_for_appends(cluster.member_names[1:], count=60)
+    assert "as a learner" not in log_path.read_text()
+    cluster.kill_node(name)
+    directory.unlink()
+    moved.rename(directory)
+    cluster.restart_node(name)
+    cluster.wait_for_appends([name])
+
+
+@pytest.mark.parametrize("config", [3], indirect=True)
+async def test_recovery_keeps_the_last_append_after_a_snapshot_and_in_a_second_file(logs, tmp_path):
+    while not any(tmp_path.glob("*/etcd-*/member/snap/*.snap")):
+        await append_records(logs[0], 100)
+    while not any(tmp_path.glob(f"*/etcd-*/member/wal/{1:016}-*.wal")):
+        await append_records(logs[0], 2, MAX_RECORD_SIZE)
+        await logs[0].trim_records((await logs[0].read_head()).index)
+    members = [child for child in psutil.Process().children() if child.name() == "etcd"]
+    (record,) = await append_records(logs[0], 1)
+    for member in members:
+        member.kill()
+    assert members and [await log.read_head() for log in logs] == [record.position] * 3

@@ -32,6 +32,7 @@ from hearthline.timing import POLL_INTERVAL_S
 _logger = logging.getLogger(__name__)
 
 DATA_LOSS_MARKER = "accept-data-loss"
+_PROBE_FILE = "write-probe"
 _MIN_FREE_SIZE = 256 * 2**20  # etcd reuses free pages, so only a large excess is defragmented
 _MAX_BACKOFF_EXPONENT = 5
 _MAX_STATUS_FAILURES = 3  # one timeout may only mean that this process was paused or overloaded
@@ -109,7 +110,10 @@ class MemberSupervisor:
         state.stage, state.required_voter_count = Stage.JOINING, contact.required_voter_count
         if state.required_voter_count and state.position is None:
             await self._read_disk()  # deletes the directories of failed attempts
+        # A coordinator whose disk fails must not occupy the only learner position.
+        await asyncio.to_thread(write_atomically, self._directory / _PROBE_FILE, b"\0")
         members = await membership.register_learner(self._peers, serving_name)
+        self._failure_count += 1
         _logger.info("joining the etcd cluster as a learner through %s", serving_name)
         if not state.required_voter_count:
             # A quorum without this member committed the change, so it has every acknowledged write.
@@ -153,11 +157,13 @@ class MemberSupervisor:
         for name in recovery.list_voter_names(self._peers, disk) - states.keys():
             _logger.warning("removed etcd member %s", name)
         state.required_voter_count = recovery.count_required_voters(len(states))
+        self._failure_count += 1
         await self._run_member(disk.directory, {"force-new-cluster": "true"})
 
     async def _start_initial_voter(self) -> None:
         self._peers.state.stage = Stage.JOINING
         _logger.info("starting an empty voter of the new etcd cluster")
+        self._failure_count += 1
         await self._run_empty_member(self._peers.state.peer_urls, "new")
 
     async def _run_empty_member(self, peer_urls: dict[str, str], cluster_state: str) -> None:
@@ -173,7 +179,6 @@ class MemberSupervisor:
 
     async def _run_member(self, directory: Path, options: dict[str, str]) -> None:
         """Run etcd until it exits or must stop, and raise the reason."""
-        self._failure_count += 1
         try:
             async with (
                 self._launcher.run_member(directory, options) as process,
