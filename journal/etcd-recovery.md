@@ -1,5 +1,8 @@
 # Restarting an etcd member without trusting its disk
 
+A recovery no longer starts empty voters, because [they could elect a stale log](bugs/replaced-coordinator-elects-stale-log.md).
+The sections about them describe releases up to 0.3.0.
+
 ## Problem
 
 A member that restarts on an old or empty directory has forgotten what it acknowledged. If the leader
