@@ -6,13 +6,19 @@ from unittest.mock import patch
 import pytest
 
 from hearthline.client import home_transport
+from hearthline.client.models import ModelFollower
 from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import ExtensionCause, Phase
+from hearthline.worker import delivery
+from hearthline.worker.connection import PoolConnection
+from hearthline.worker.state import PendingSubmission
 from tests.support.homes import open_round, reserve_submission
 from tests.support.storage_cluster import (
     read_raw_response,
     run_cluster,
     run_proxied_cluster,
+    wait_until,
 )
 
 NODE = "storage-0"
@@ -156,6 +162,30 @@ async def test_lost_reveal_can_be_restored_in_its_open_round(tmp_path):
             await cluster.put_message(name, route + "0" * 64, None, submission.data)
         await cluster.put_message(name, route + submission.reveal.key, None, submission.data)
         assert (await cluster.finish_round()).accepted_count == 1
+
+
+async def test_worker_restores_its_lost_update_once_the_round_is_overdue(cluster, monkeypatch):
+    monkeypatch.setattr(delivery, "OVERDUE_POLL_INTERVAL_S", 0.2, raising=False)
+    home = await cluster.create_home()
+    await open_round(
+        cluster,
+        home,
+        commit_window_ms=8000,
+        reveal_window_ms=8000,
+        task_timeout_ms=100,
+        evaluation_time_ms=1,
+    )
+    messages, data = await reserve_submission(cluster, home)
+    connection = PoolConnection(await cluster.coordinator.get_pool(), cluster.coordinator, home)
+    pending = PendingSubmission(pool_id=cluster.pool.pool_id, messages=messages, data=data)
+    sender = delivery.SubmissionSender(connection, ModelFollower(home, cluster.spec), pending)
+    task = asyncio.create_task(sender.run_until_final())
+    await cluster.wait_for_status(lambda status: status.reveal_count)
+    blob = BlobRef(messages.reveal.body.digest, len(data))
+    for path in (path for name in cluster.names for path in cluster.find_files(name, blob)):
+        path.unlink()
+    await wait_until(lambda: len(cluster.list_holders(blob)) >= 2)
+    task.cancel()
 
 
 async def test_copy_for_a_crashed_node_stays_in_its_site(tmp_path):

@@ -1,23 +1,28 @@
 """Commit, reveal and outcome of one saved submission. Every step may be repeated after a crash."""
 
 import asyncio
+import contextlib
+import io
 import logging
 import time
 from collections.abc import Awaitable
 
-from hearthline.client.failover import cancel_task
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task
 from hearthline.client.models import ModelFollower
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult, WorkerStatement
 from hearthline.protocol.scoring.credit import explain_zero
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
-from hearthline.timing import COORDINATOR_TIMEOUT_S
+from hearthline.timing import COORDINATOR_TIMEOUT_S, REQUEST_TIMEOUT_S
 from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_limit, describe_reward, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
+
+OVERDUE_POLL_INTERVAL_S = 30.0  # by default, no round is overdue sooner after its deadline
 
 _logger = logging.getLogger(__name__)
 
@@ -80,6 +85,7 @@ class SubmissionSender:
     async def _reveal_until_final(self) -> tuple[WorkerStatement | None, Refusal | None]:
         """Upload the update, but never for so long that the next round would be missed."""
         upload = asyncio.create_task(self._catch_refusal(self._upload_update()))
+        restoration = asyncio.create_task(self._restore_lost_update())
         try:
             status = self._home.latest_status
             if status is not None and status.round_number == self._round_number:
@@ -92,10 +98,38 @@ class SubmissionSender:
             return statement, upload.result() if upload.done() else None
         finally:
             cancel_task(upload)
+            cancel_task(restoration)
 
     async def _upload_update(self) -> None:
         self._upload = self._home.create_upload(self._pending.messages.reveal, self._pending.data)
         self._store_receipt(await self._home.run_upload(self._upload))
+
+    async def _restore_lost_update(self) -> None:
+        """Upload the acknowledged update again whenever an overdue round cannot read it."""
+        storage, reveal = self._home.storage, self._pending.messages.reveal.body
+        query = f"round_number={self._round_number}&worker={self._commit.key}"
+        while True:
+            await asyncio.sleep(OVERDUE_POLL_INTERVAL_S)
+            status = self._home.latest_status
+            if not (self._upload and self._upload.receipt_node and status) or (
+                self._home.get_pool_time_ms()
+                < status.reveal_deadline_ms + 1000 * OVERDUE_POLL_INTERVAL_S
+            ):
+                continue
+            blob = BlobRef(reveal.digest, reveal.size, (self._upload.receipt_node,))
+            with contextlib.suppress(*REQUEST_ERRORS):
+                if (await self._coordinator.get_status()).is_overdue and await self._is_lost(blob):
+                    name, path = self._home.list_nodes()[0].name, f"/v1/blobs/{blob.digest}?{query}"
+                    await storage.send_request(
+                        name, "PUT", path, BlobRef, data=io.BytesIO(self._pending.data)
+                    )
+                    _logger.warning("round %d: restored the lost update", self._round_number)
+
+    async def _is_lost(self, blob: BlobRef) -> bool:
+        with contextlib.suppress(*REQUEST_ERRORS):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                return not await self._home.storage.fetch_items(blob, 0, 1, [0])
+        return True
 
     async def _wait_for_statement(self) -> WorkerStatement | None:
         if (opening := self._home.opening) and opening.round_number == self._round_number:
