@@ -1,14 +1,17 @@
 """Probes a node's own public URL, which can fail while its heartbeats still reach the log."""
 
 import asyncio
-import contextlib
 import logging
 
 from hearthline.client.failover import REQUEST_ERRORS
+from hearthline.client.storage_reveals import UploadState
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.timing import CHECK_INTERVAL_S
+
+_PROBE_PATH = f"/v1/reveals/0/{'0' * 64}"  # a route that every proxy must forward
 
 _logger = logging.getLogger(__name__)
 
@@ -16,7 +19,7 @@ _logger = logging.getLogger(__name__)
 class ReachabilityMonitor:
     """Keeps a node from confirming a deadline before which workers could not reach it.
 
-    It does so only after one probe has succeeded: behind NAT, a node may never reach its own URL.
+    It starts with the first HTTP response: behind NAT, a node may never reach its own URL.
     """
 
     def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
@@ -26,7 +29,7 @@ class ReachabilityMonitor:
     async def probe_own_url(self) -> None:
         """Run until cancelled."""
         context = self._context
-        await self._wait_for_response()
+        await self._wait_for_response(accepts_refusal=True)
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
             timeout_ms = context.parameters.failover_ms + context.parameters.storage_timeout_ms
@@ -40,10 +43,13 @@ class ReachabilityMonitor:
             except TimeoutError:
                 _logger.warning("the URL of %s did not answer for %d ms", context.name, timeout_ms)
 
-    async def _wait_for_response(self) -> None:
+    async def _wait_for_response(self, accepts_refusal: bool = False) -> None:
         context = self._context
         while True:
-            with contextlib.suppress(*REQUEST_ERRORS):
-                await context.peers.send_request(context.name, "GET", "/healthz", dict)
+            try:
+                await context.peers.send_request(context.name, "GET", _PROBE_PATH, UploadState)
                 return
+            except REQUEST_ERRORS as error:
+                if accepts_refusal and context.is_member and isinstance(error, RefusedError):
+                    return
             await asyncio.sleep(CHECK_INTERVAL_S)
