@@ -64,11 +64,17 @@ def test_impossible_deployment_is_refused(options, message):
     ],
 )
 def test_required_storage_nodes_are_the_fewest_that_carry_the_load(name, value):
-    command = ("plan", name, value, "--set=retention_rounds=100")
+    command = ("plan", name, value, "--set=retention_rounds=100", "--committee-size=7")
     count = invoke_json(*command)["required_storage_node_count"]
     assert invoke_json(*command, "--storage-nodes", count)["exceeded_limits"] == []
     with pytest.raises(HearthlineError, match=f"need {name} .* --storage-nodes {count}$"):
         invoke_command(*command, "--storage-nodes", count - 1)
+
+
+@pytest.mark.parametrize("validator_count", [100, 400])
+def test_colluders_decide_a_leaf_in_at_most_one_round_of_5000(validator_count):
+    plan = invoke_json("plan", "--validators", validator_count, "--workers", 50 * validator_count)
+    assert plan["wrong_score_probability_per_round"] <= 1 / 5000
 
 
 def test_retention_replaces_daily_growth_by_a_fixed_disk_size():

@@ -97,6 +97,16 @@ def test_rewarded_keys_keep_their_slots_through_a_flood_and_an_absence():
         assert len(committed) == 20 - len(paid) + len(present)
 
 
+def test_rejected_updates_do_not_evict_keys_that_await_their_first_audit():
+    pool, honest = create_pool(7, max_workers=40, replays_per_validator=1), WORKERS[:12]
+    pool.start_round(honest)
+    pool.run_until_final()
+    for _ in range(7):
+        pool.start_round(WORKERS[:40], dict.fromkeys(WORKERS[12:40], "false-row"))
+        paid = {item.commit.key for item in pool.run_until_final().body.updates if item.reward}
+        assert set() < paid.intersection(honest) <= pool.machine.pool.established.standings.keys()
+
+
 def test_slot_of_an_absent_key_expires():
     pool = create_pool(7)
     pool.start_round(WORKERS[:8])

@@ -8,8 +8,10 @@ import pytest
 from devtools.simulation import world
 from devtools.simulation.checks import is_honest_target
 from hearthline.bench.coalition.view import Coalition
+from hearthline.operations.pay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import AddAssignees
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import (
@@ -34,6 +36,29 @@ def test_a_copy_gets_no_weight_in_its_own_round_if_the_budget_covers_it():
     )
     assert (record.header.passed_audit_count, record.header.failed_audit_count) == (5, 1)
     assert record.header.vested_amount == record.header.worker_reward > 0
+
+
+@pytest.mark.parametrize("offline_count", [0, 1])
+def test_small_pool_merges_no_false_update_however_long_its_replays_take(offline_count):
+    count = fit_small_pool_replays(Parameters(replays_per_validator=2), 3).replays_per_validator
+    training = TrainingConfig(shard_sequence_count=8192)  # a replay outlasts both windows
+    pool = create_pool(3, replays_per_validator=count, training=training)
+    workers = world.build_keys("worker", 12)
+    pool.coalition = Coalition("mixed", frozenset(), frozenset(workers[-1:]))  # it reveals last
+    pool.offline = set(pool.validator_keys[:offline_count])
+    pool.start_round(workers, {workers[-1]: "copy"})
+    while (record := pool.run_batch()) is None:
+        assert not pool.machine.get_status().is_overdue
+    assert (record.header.passed_audit_count, record.header.failed_audit_count) == (11, 1)
+    assert record.body.updates[-1].weight == 0
+
+
+@pytest.mark.parametrize(("validator_count", "worker_count"), [(3, 2), (20, 3)])
+def test_audits_of_earlier_rounds_leave_the_in_round_audits(validator_count, worker_count):
+    pool = create_pool(validator_count, replays_per_validator=2, commit_window_ms=10_000)
+    run_round(pool, 30)
+    audits = run_round(pool, worker_count).body.audits
+    assert sum(audit.target.round_number == 2 for audit in audits) == worker_count
 
 
 def test_open_training_has_no_audits():
@@ -91,10 +116,10 @@ def test_further_draws_do_not_let_colluders_decide_while_honest_auditors_are_abs
 
 def test_replays_that_outlast_a_round_finish_and_do_not_delay_finality():
     options = {"shard_sequence_count": 8192}  # 19 to 38 s per replay, in rounds of 15 s
-    pool = create_pool(4, training=TrainingConfig(**options))
+    pool = create_pool(4, committee_size=3, training=TrainingConfig(**options))
     records = [run_round(pool, 2) for _ in range(6)]
     assert not records[1].body.audits and any(item.header.vested_amount for item in records)
-    open_pool = create_pool(4, training=TrainingConfig(mode="open", **options))
+    open_pool = create_pool(4, committee_size=3, training=TrainingConfig(mode="open", **options))
     assert max(map(get_finality_ms, records)) < get_finality_ms(run_round(open_pool, 2)) + 200
 
 
@@ -135,7 +160,7 @@ def test_unrevealed_commits_neither_end_in_round_audits_nor_get_one():
     pool.start_round(workers[1:])
     pool.run_until_final()
     pool.start_round(flood + workers, unrevealed=flood)
-    run_until(pool, lambda: pool.machine.committees.is_complete)
+    run_until(pool, lambda: pool.machine.committees.is_scored)
     assert {task.shard.worker for _, task in list_events(pool, tasks.AuditTask)} == set(workers)
 
 

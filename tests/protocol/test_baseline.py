@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.scoring.baseline import compute_baseline, compute_recorded_baseline
 from hearthline.protocol.scoring.credit import MIN_WEIGHT
@@ -94,7 +95,7 @@ def test_verification_refuses_a_selection_of_the_reference_updates():
     keys = record.body.opening.parameters.reference_workers
     indexes = [index for leaf in evidence.leaves for index in leaf.update_indexes]
     first, *_, last = (index for index in indexes if record.body.updates[index].commit.key in keys)
-    assert first in evidence.baseline_indexes and last not in evidence.baseline_indexes
+    assert {first, last} < set(evidence.baseline_indexes) and len(evidence.baseline_indexes) == 60
     for index in (first, last):
         forged = replace(
             evidence, baseline_indexes=tuple(sorted({*evidence.baseline_indexes} ^ {index}))
@@ -102,6 +103,14 @@ def test_verification_refuses_a_selection_of_the_reference_updates():
         body = replace(record.body, evidence=forged)
         (problem,) = find_evidence_problems(pool_id, world.SPEC, replace(record, body=body))
         assert "baseline_indexes" in problem
+
+
+def test_reference_that_reveals_last_sets_the_baseline():
+    keys = world.build_keys("worker", 1)
+    pool = create_pool(20, reference_workers=tuple(keys))
+    pool.coalition = Coalition("mixed", frozenset(), frozenset(keys))  # so that it reveals last
+    body = run_round(pool, 200).body
+    assert [body.updates[index].commit.key for index in body.evidence.baseline_indexes] == keys
 
 
 def test_honest_update_with_twice_the_reference_divergence_keeps_its_weight():

@@ -27,7 +27,8 @@ def measure_lock_ms(pool, *offline_sets):
     """Log each of `offline_sets`, and return the time at which all leaves are locked."""
     for validators in offline_sets:
         pool.propose_entry(ValidatorsOffline(1, validators))
-    while not pool.machine.committees.is_scored:
+    attempt = pool.machine.committees.attempt
+    while not attempt.has_all_reveals or attempt.waves.unlocked_count:
         pool.run_batch()
     return pool.machine.time_ms
 

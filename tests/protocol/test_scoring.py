@@ -344,3 +344,9 @@ def test_skipping_declarations_loses_more_than_it_saves(workers_per_validator, s
 
 def test_every_reason_has_its_own_explanation():
     assert len({explain_zero(reason) for reason in ZeroReason}) == len(ZeroReason)
+
+
+@pytest.mark.parametrize("gain", [1, REFERENCE.gain // 50, REFERENCE.gain])
+def test_cap_on_credit_is_three_times_that_of_the_reference_also_near_a_plateau(gain):
+    rules = compute_rules(SPEC, build_opening(reference=replace(REFERENCE, gain=gain)), 50)
+    assert rules.gain_margin and rules.max_credit == 3 * rules.reference_credit

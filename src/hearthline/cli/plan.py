@@ -65,6 +65,7 @@ def plan_deployment(
     )
     from hearthline.operations.plan import compute_plan, estimate_shard_size
     from hearthline.operations.plan_loads import Deployment
+    from hearthline.operations.risk import fit_committee_size
     from hearthline.pool.config_editing import override_parameters
     from hearthline.protocol.parameters import Parameters
 
@@ -77,6 +78,8 @@ def plan_deployment(
         validator_bytes_per_s=validator_mbit * 125_000,
         storage_bytes_per_s=storage_mbit * 125_000,
     )
+    if committee_size is None:
+        parameters = fit_committee_size(parameters, validators)
     deployment = Deployment(
         worker_count=workers,
         validator_count=validators,

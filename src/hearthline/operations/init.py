@@ -20,9 +20,11 @@ from hearthline.operations.base_model import count_parameters, locate_model, sto
 from hearthline.operations.pay_defaults import (
     fit_full_reward_count,
     fit_replay_count,
+    fit_small_pool_replays,
     fit_validator_percent,
 )
 from hearthline.operations.progress import ProgressReporter, format_duration
+from hearthline.operations.risk import fit_committee_size
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, write_config
 from hearthline.pool.directory import PoolDirectory
@@ -92,6 +94,8 @@ def create_pool(
         references = references or _create_keys(path, "reference", reference_count)
         parameters = replace(parameters, reference_workers=tuple(dict.fromkeys(references)))
         validators = [*validator_keys, *_create_keys(path, "validator", validator_count)]
+        if fixed_names.isdisjoint(("committee_size", "quorum_size")):
+            parameters = fit_committee_size(parameters, len(set(validators)))
         if "quorum_size" not in fixed_names:
             parameters = fit_quorum_size(parameters, len(set(validators)), report_progress)
         if "full_reward_worker_count" not in fixed_names:
@@ -286,6 +290,7 @@ class _GenesisBuilder:
             parameters = fit_replay_count(
                 parameters, result.spec.batch_sequence_count, result.evaluation_time_ms
             )
+            parameters = fit_small_pool_replays(parameters, len(set(validators)))
         if "validator_percent" not in fixed_names:
             worker_count = parameters.full_reward_worker_count
             if "max_workers" in fixed_names or not worker_count:

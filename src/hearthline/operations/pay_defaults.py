@@ -2,13 +2,18 @@
 
 from msgspec.structs import replace
 
-from hearthline.protocol.committees.audits import compute_audits_per_round
+from hearthline.protocol.committees.audits import (
+    IN_ROUND_BUDGET_PERCENT,
+    compute_audits_per_round,
+    is_small_pool,
+)
 from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 
 MAX_BUSY_PERCENT = 80  # of a round, for a validator's scoring and audits together
+SMALL_POOL_WORKER_COUNT = 12
 MAX_SCORING_EVALUATION_COUNT = 64  # per round, with votes, disputes and backups
 
 
@@ -22,6 +27,15 @@ def fit_replay_count(
     replay_cost = GRADIENT_PASS_COST * parameters.training.shard_sequence_count
     count = max(1, evaluation_count * batch_sequence_count // replay_cost)
     return replace(parameters, replays_per_validator=min(parameters.replays_per_validator, count))
+
+
+def fit_small_pool_replays(parameters: Parameters, validator_count: int) -> Parameters:
+    """Raise `replays_per_validator` until in-round audits cover SMALL_POOL_WORKER_COUNT workers."""
+    if not (validator_count and is_small_pool(parameters, validator_count)):
+        return parameters
+    total_count = SMALL_POOL_WORKER_COUNT * (validator_count // 2 + 1)
+    count = -(-100 * total_count // (IN_ROUND_BUDGET_PERCENT * validator_count))
+    return replace(parameters, replays_per_validator=max(parameters.replays_per_validator, count))
 
 
 def fit_full_reward_count(parameters: Parameters, validator_count: int) -> Parameters:

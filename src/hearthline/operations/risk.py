@@ -2,8 +2,14 @@
 
 from math import comb
 
+from msgspec.structs import replace
+
+from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.lock import compute_quorum
 from hearthline.protocol.parameters import Parameters
+
+MAX_ROUND_RISK = 1 / 5000
+_COLLUDING_SHARE, _UNRESPONSIVE_SHARE = 0.15, 0.05
 
 
 def compute_leaf_risk(
@@ -27,6 +33,20 @@ def compute_leaf_risk(
             if sum(probabilities) <= 1e-12 * risk:
                 break
     return risk
+
+
+def fit_committee_size(parameters: Parameters, validator_count: int) -> Parameters:
+    """Enlarge committee and quorum until colluders decide a leaf in at most MAX_ROUND_RISK."""
+    counts = [round(share * validator_count) for share in (_COLLUDING_SHARE, _UNRESPONSIVE_SHARE)]
+    while (
+        validator_count
+        and compute_leaf_risk(parameters, validator_count, *counts)
+        * compute_committee_count(parameters, validator_count)
+        > MAX_ROUND_RISK
+    ):
+        size, quorum_size = parameters.committee_size + 2, parameters.quorum_size + 1
+        parameters = replace(parameters, committee_size=size, quorum_size=quorum_size)
+    return parameters
 
 
 def compute_vote_risk(parameters: Parameters, validator_count: int, colluder_count: int) -> float:

@@ -66,7 +66,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     step_candidates: Annotated[
         tuple[Annotated[int, Meta(ge=1, le=1_000_000)], ...],
         Meta(
-            description="Step sizes in thousandths; the largest that lowers the loss is taken.",
+            description="Step sizes in thousandths; the largest near the lowest loss is taken.",
             min_length=1,
             max_length=8,
         ),

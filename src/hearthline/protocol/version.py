@@ -42,6 +42,10 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     limits_audit_backoff: bool  # a stalled audit is deferred for at most `MAX_RETRY_DELAY` rounds
     bounds_leaves: bool  # a wave has further leaves for a committee whose report would be too large
     checks_addresses_before_logging: bool  # the state machine runs no regular expression
+    caps_credit_by_reference: bool  # `max_credit` is a multiple of `reference_credit`
+    counts_accepted_updates: bool  # only they fill a round, and a passed audit regains a slot
+    uses_all_references: bool  # for the baseline, and not only those of the first wave
+    completes_in_round_audits: bool  # they have their own budget, and a small pool awaits them
 
 
 @functools.cache

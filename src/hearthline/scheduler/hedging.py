@@ -9,7 +9,7 @@ from collections import defaultdict
 
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.agreement import Agreement
-from hearthline.protocol.committees.audits import Audit
+from hearthline.protocol.committees.audits import Audit, is_small_pool
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.registry import OpenTask
@@ -43,6 +43,8 @@ def count_auditors(audit: Audit) -> int:
         for validator in audit.awaited
         if _compute_idle_ms(audit, validator) > idle_ms or audit.assigned_ms[validator] < oldest_ms
     }
+    if audit.request is None and is_small_pool(parameters, len(registry.keys)):
+        absent |= audit.awaited & registry.unresponsive  # the round waits for this audit
     return audit.count_missing(absent) if absent else 0
 
 

@@ -37,7 +37,7 @@ def _has_failed(task: asyncio.Task[Any]) -> bool:
 
 
 class AuditRunner:
-    """Runs one replay at a time, and starts at most `replays_per_validator` in a round."""
+    """Runs one replay at a time, and `replays_per_validator` of earlier updates per round."""
 
     def __init__(self, context: ValidatorContext, *, is_exact: bool = True) -> None:
         self._is_exact = is_exact  # whether this machine reproduced the known answer bit for bit
@@ -67,7 +67,8 @@ class AuditRunner:
             inputs = await self.fetch_inputs(*key)  # without the lock: a lost blob never arrives
             await self._lock.acquire()
             try:
-                await self._budget.acquire()
+                if task.round_number != self._round_number:
+                    await self._budget.acquire()
             except asyncio.CancelledError:
                 self._lock.release()
                 raise

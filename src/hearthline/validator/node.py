@@ -132,11 +132,11 @@ class _StatusFollower:
                 _logger.warning("cannot read the pool's status: %s", error)
                 await asyncio.sleep(MAX_RETRY_DELAY_S)
             self._changed.set()
-            # After the seal, sums and transfers need the processor even while the model is idle.
-            is_sealed = self._status.phase in (Phase.SCORE, Phase.MERGE)
+            # Sums and transfers need the processor even while the model is idle.
+            is_merging = self._status.phase is Phase.MERGE
             if self.threads is not None:
-                self.threads.change_pause_count(is_sealed - self._are_replays_paused)
-                self._are_replays_paused = is_sealed
+                self.threads.change_pause_count(is_merging - self._are_replays_paused)
+                self._are_replays_paused = is_merging
 
 
 async def _serve_rounds(

@@ -47,7 +47,7 @@ class ScoredUpdate(NamedTuple):
 class Attempt:
     """One pass from the gradient to the step losses. Nearly every round needs only one."""
 
-    def __init__(self, context: AttemptContext, audits: Audits) -> None:
+    def __init__(self, context: AttemptContext, audits: Audits, reference_count: int) -> None:
         self.assigner = assigner = SumAssigner(context.registry, context.draws)
         self.context = context
         self.gradients = GradientPool(context, assigner)
@@ -61,21 +61,28 @@ class Attempt:
         self.audit_results: list[AuditResult] = []
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self.has_all_reveals = False  # in closed waves, unless a silent storage node returns
+        self.audit_wait_ms = 0  # of the last leaf that waited for in-round audits
         self._audits = audits
-        self._collector = BaselineCollector(context, self.waves)
+        self._collector = BaselineCollector(context, self.waves, reference_count)
         self._duplicate_finder = DuplicateFinder(context.registry.opening, context.rules)
         self._weights = DuplicateWeights()
         self._duplicates: list[tuple[int, int]] = []  # known when their weights were fixed
         self._stage = RevealStage.OPEN
         self._step_search: StepSearch | None = None
         self._unweighted_leaves: list[Leaf] = []  # locked, and awaiting an audit or the baseline
-        self._auditing_leaves: set[Leaf] = set()
+        self._waiting_since_ms: dict[Leaf, int] = {}
         self._reissued_sums: list[Sum] = []
 
     @property
     def is_scored(self) -> bool:
         """Whether every reveal of the round has its weight."""
-        return self.has_all_reveals and not self.waves.unlocked_count
+        return self.has_all_reveals and not (self.waves.unlocked_count or self._unweighted_leaves)
+
+    @property
+    def is_awaiting_audits(self) -> bool:
+        """Whether the round is sealed, and only in-round audits keep it from being scored."""
+        is_locked = self._stage is RevealStage.SEALED and not self.waves.unlocked_count
+        return is_locked and bool(self._unweighted_leaves)
 
     @property
     def is_complete(self) -> bool:
@@ -94,6 +101,7 @@ class Attempt:
         self.has_all_reveals, self.step_losses = False, ()
         self._duplicate_finder.add_update(update.update_index, (update.checksum, update.sketch))
         leaf = self.waves.add_update(update)
+        self._collector.add_update(update, leaf)
         if isinstance(self.merge, RangeMerge):
             self.merge.add_update(update, leaf.leaf_index)
 
@@ -183,6 +191,8 @@ class Attempt:
         """Return which work the attempt is waiting for."""
         if self.context.gradient is None:
             return self.gradients.describe_progress()
+        if self.is_awaiting_audits:
+            return "validators to replay the round's updates"
         if not self.is_scored:
             return self.waves.describe_progress()
         if self.merge.total_weight and self.merge.mean is None:
@@ -224,20 +234,28 @@ class Attempt:
         context.backlog.delay_passes(registry.clock_ms + context.download_ms + preparation_ms)
 
     def _score_leaves(self, advanced_leaves: list[Leaf]) -> None:
-        """Fix the weights of locked leaves. Before the deadline, they wait for in-round audits."""
+        """Fix the weights of locked leaves. They wait for the baseline and in-round audits."""
         leaves = self._unweighted_leaves + [leaf for leaf in advanced_leaves if leaf.results]
         self._unweighted_leaves, is_open = [], self._stage is RevealStage.OPEN
-        is_baseline_final = self._collector.advance_baseline()
+        is_sealed = self._stage is RevealStage.SEALED
+        is_baseline_final = self._collector.advance_baseline(is_sealed=is_sealed)
+        registry, timeout_ms = self.context.registry, self._audits.compute_timeout_ms()
         for leaf in leaves:
-            if not is_baseline_final:
+            wait_ms = registry.clock_ms - self._waiting_since_ms.get(leaf, registry.clock_ms)
+            if not (is_baseline_final or registry.opening.protocol_rules.uses_all_references):
                 self._unweighted_leaves.append(leaf)
-            elif is_open and any(map(self._audits.is_auditing, leaf.update_indexes)):
+            elif not is_baseline_final or (
+                (is_open or wait_ms < timeout_ms)
+                and any(map(self._audits.is_auditing, leaf.update_indexes))
+            ):
                 self._unweighted_leaves.append(leaf)
-                if leaf not in self._auditing_leaves:  # an audit rarely changes a weight
-                    self._auditing_leaves.add(leaf)
+                if leaf not in self._waiting_since_ms:  # either rarely changes a weight
+                    self._waiting_since_ms[leaf] = registry.clock_ms
                     self._start_provisional_sum(leaf, leaf.results)
             else:
                 self._score_leaf(leaf, is_last=self.is_scored and leaf is leaves[-1])
+        if self.is_awaiting_audits:
+            self.audit_wait_ms = registry.clock_ms - max(self._waiting_since_ms.values())
         # With previews, a sum spans many leaves, so it waits for `estimate_weights`.
         if not is_open and isinstance(self.merge, RangeMerge) and not self.merge.has_previews:
             for leaf in advanced_leaves:

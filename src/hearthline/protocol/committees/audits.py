@@ -1,4 +1,4 @@
-"""Replay audits: votes on the sketches of a shard's training result. No round waits for one."""
+"""Replay audits: votes on the sketches of a shard's training result."""
 
 import dataclasses
 import functools
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees.context import RevealedUpdate
-from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
 from hearthline.protocol.committees.draws import BalancedDraw
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
@@ -59,6 +59,11 @@ def compute_audits_per_round(parameters: Parameters, validator_count: int, margi
     """Return how many audits that need `margin` a round ends, if every auditor answers."""
     budget = parameters.replays_per_validator * validator_count
     return max(1, budget // min(margin, validator_count // 2 + 1))
+
+
+def is_small_pool(parameters: Parameters, validator_count: int) -> bool:
+    """Return whether rounds wait for their in-round audits, however long a replay takes."""
+    return validator_count <= parameters.committee_size
 
 
 @functools.lru_cache(maxsize=4096)  # finality repeats the comparison that ended each audit
@@ -214,6 +219,24 @@ class Audits:
         self._open_audits: list[Audit] = []
         self._in_round_audits: dict[int, Audit] = {}  # by update index
 
+    @property
+    def _are_awaited(self) -> bool:
+        registry = self._registry
+        is_small = is_small_pool(registry.parameters, len(registry.keys))
+        return is_small and registry.opening.protocol_rules.completes_in_round_audits
+
+    def compute_timeout_ms(self, parameters: Parameters | None = None) -> int:
+        """Return how long a locked leaf may wait for in-round audits after the reveal deadline."""
+        if not (self._are_awaited and self._in_round_audits):
+            return 0
+        registry, parameters = self._registry, parameters or self._registry.parameters
+        sequence_count = registry.opening.procedure.shard_sequence_count
+        token_count = count_replay_tokens(registry.spec, sequence_count)
+        work_ms = CostModel(registry.spec, parameters).estimate_compute_ms(token_count)
+        # An auditor that answers only other tasks is replaced after `replays_per_validator`.
+        period_count = parameters.replays_per_validator + len(self._in_round_audits)
+        return (period_count + MAX_QUEUE_LENGTH) * (parameters.task_timeout_ms + 2 * work_ms)
+
     def open_requests(self, requests: Iterable[AuditRequest], expected_commit_count: int) -> int:
         """Open the longest prefix of `requests` that the budget allows, and return its length.
 
@@ -320,6 +343,13 @@ class Audits:
         """Audit all of `shards`, by update index, if the budget and the reveal window allow it."""
         budget, count = self._budget, self._count_in_round_replays(len(shards))
         total_count = self._count_in_round_replays(len(self._in_round_audits) + len(shards))
+        registry = self._registry
+        if total_count and count and registry.opening.protocol_rules.completes_in_round_audits:
+            if self._are_awaited:
+                budget.total_count = max(budget.total_count, budget.used_count)
+                budget.total_count += len(shards) * len(registry.keys)
+            elif not self._in_round_audits:
+                budget.total_count += budget.used_count
         if not (total_count and 0 < count <= budget.total_count - budget.used_count):
             return False
         audits = {
@@ -341,6 +371,7 @@ class Audits:
         count = commit_count * self._count_replays(compute_failure_margin(parameters))
         token_count = count_replay_tokens(registry.spec, procedure.shard_sequence_count)
         work_ms = registry.costs.estimate_compute_ms(-(-count // len(registry.keys)) * token_count)
-        limit = self._budget.total_count * IN_ROUND_BUDGET_PERCENT // 100
-        is_covered = count <= limit and work_ms <= parameters.reveal_window_ms
+        total_count = parameters.replays_per_validator * len(registry.keys)
+        is_covered = count <= total_count * IN_ROUND_BUDGET_PERCENT // 100
+        is_covered &= self._are_awaited or work_ms <= parameters.reveal_window_ms
         return count if is_covered and procedure.mode == "replayed" else 0

@@ -1,6 +1,6 @@
 """Collects the measurements that set a round's baseline."""
 
-from hearthline.protocol.committees.context import AttemptContext
+from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.waves import Waves
 from hearthline.protocol.scoring.baseline import compute_baseline
@@ -8,28 +8,33 @@ from hearthline.protocol.scoring.measurements import Baseline
 
 
 class BaselineCollector:
-    """Uses the reference updates of the first wave, so that no later wave waits for one."""
+    """Uses all revealed reference updates; before version 4, only those of the first wave."""
 
-    def __init__(self, context: AttemptContext, waves: Waves) -> None:
+    def __init__(self, context: AttemptContext, waves: Waves, reference_count: int) -> None:
+        self._unrevealed_count = reference_count
         self.baseline: Baseline | None = None
         self.update_indexes: tuple[int, ...] = ()
         self._context = context
         self._waves = waves
         self._keys = set(context.registry.parameters.reference_workers)
-        self._leaves: list[Leaf] | None = None  # with reference updates
+        self._leaves: list[Leaf] = []  # with reference updates
         self._is_final = not context.registry.opening.protocol_rules.has_baseline
 
-    def advance_baseline(self) -> bool:
+    def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
+        """Record that `update` is in `leaf`."""
+        if update.shard.worker in self._keys:
+            self._unrevealed_count -= 1
+            self._leaves.append(leaf)
+
+    def advance_baseline(self, *, is_sealed: bool) -> bool:
         """Set the baseline once its leaves are locked, and return whether weights can be fixed."""
         if self._is_final or not self._waves.closed_count:
             return self._is_final
-        if self._leaves is None:
-            self._leaves = [
-                leaf
-                for leaf in self._waves.leaves
-                if leaf.progress is self._waves.leaves[0].progress
-                and any(update.shard.worker in self._keys for update in leaf.updates)
-            ]
+        if not self._context.registry.opening.protocol_rules.uses_all_references:
+            first_wave = self._waves.leaves[0].progress
+            self._leaves = [leaf for leaf in self._leaves if leaf.progress is first_wave]
+        elif self._unrevealed_count and not is_sealed:
+            return False
         if not all(leaf.results for leaf in self._leaves):
             return False
         samples = {

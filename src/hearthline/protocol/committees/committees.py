@@ -90,6 +90,7 @@ class Committees:
         self._reveals: list[RevealedUpdate] = []
         self._step_batch: BatchId | None = None
         self._retry_ms: int | None = None
+        self._reference_count = 0  # among the commitments
 
     @property
     def clock_ms(self) -> int:
@@ -144,6 +145,8 @@ class Committees:
         precomputation = Precomputation(
             registry, draws, challenge.rules, shards, declarations, established_workers
         )
+        reference_keys = set(registry.parameters.reference_workers)
+        self._reference_count = sum(shard.worker in reference_keys for shard in shards)
         self._inputs = (draws, challenge, score_batches, precomputation)
         self._start_attempt()
         self._audits.open_in_round_audits(shards, established_workers)
@@ -256,7 +259,10 @@ class Committees:
         )
         costs = CostModel(registry.spec, parameters)
         transfer_ms = costs.estimate_transfer_ms(update_count * costs.read_size)
-        return transfer_ms + costs.estimate_compute_ms(token_count)
+        work_ms = transfer_ms + costs.estimate_compute_ms(token_count)
+        if self.attempt:
+            work_ms += min(self.attempt.audit_wait_ms, self._audits.compute_timeout_ms(parameters))
+        return work_ms
 
     def describe_delay(self) -> str | None:
         """Return which validators' work the round is waiting for."""
@@ -374,7 +380,9 @@ class Committees:
     def _start_attempt(self) -> None:
         assert self._inputs is not None
         self._close_tasks()
-        self.attempt = Attempt(AttemptContext(self.registry, *self._inputs), self._audits)
+        self.attempt = Attempt(
+            AttemptContext(self.registry, *self._inputs), self._audits, self._reference_count
+        )
         self.attempt_index += 1
         for update in self._reveals:
             self.attempt.add_update(update)

@@ -376,10 +376,16 @@ class _EvidenceChecker:
             _require(self._evidence.gradient and has_gradients, "a gradient is missing")
 
     def _check_baseline(self) -> None:
-        """Require all reference updates of a first wave: the first leaves, one per committee."""
+        """Require all reference updates; before version 4, those of one leaf per committee."""
         recorded, updates = list(self._evidence.baseline_indexes or ()), self._body.updates
         keys, committees = set(self._parameters.reference_workers), set()
         expected: list[int] = []
+        if self._opening.protocol_rules.uses_all_references:
+            for index, update in enumerate(updates):
+                if update.commit.key in keys and update.measurement and not update.has_false_row:
+                    expected.append(index)
+            _require(expected == recorded, "baseline_indexes are not the reference updates")
+            return
         for _, indexes in sorted(self._leaves) if self._opening.protocol_rules.has_baseline else ():
             if (committee := self._draws.committee_indexes[indexes[0]]) in committees:
                 break

@@ -14,7 +14,7 @@ from hearthline.protocol.records import RoundBody, RoundHeader
 # Holding a slot therefore costs at least a quarter of an honest worker's training.
 SLOT_ROUNDS_PER_SHARD = 4
 MAX_HELD_PERCENT = 95  # of the capacity, so that no set of keys can exclude all newcomers
-FULL_PERCENT = 90  # of the capacity; with this many reveals, a held slot can exclude another key
+FULL_PERCENT = 90  # of the capacity; with this many updates, a held slot can exclude another key
 
 
 class WorkerStanding(msgspec.Struct, array_like=True, gc=False):
@@ -60,7 +60,8 @@ class EstablishedWorkers(msgspec.Struct):
         opening, standings, rules = body.opening, self.standings, body.opening.protocol_rules
         shard_size = opening.procedure.shard_sequence_count
         limit = opening.parameters.slot_retention_rounds
-        is_full = 100 * header.reveal_count >= FULL_PERCENT * opening.capacity
+        count = len(accepted_counts) if rules.counts_accepted_updates else header.reveal_count
+        is_full = 100 * count >= FULL_PERCENT * opening.capacity
         requires_vesting = is_full and rules.renews_only_vested_slots
         elapsed_count = bool(opening.capacity and header.abandon_reason is None)
         new_counts, expired_keys = dict(accepted_counts), []
@@ -78,6 +79,10 @@ class EstablishedWorkers(msgspec.Struct):
         for key, sequence_count in new_counts.items():
             if round_count := SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size:
                 standings[key] = WorkerStanding(min(limit, round_count))
+        for audit in body.audits if rules.counts_accepted_updates else ():
+            shard = audit.target.shard
+            if audit.is_passed and shard.worker in accepted_counts:
+                standings.setdefault(shard.worker, WorkerStanding(min(limit, 1)))
         for transfer in body.transfers:
             if transfer.reason is TransferReason.AUDIT_FAILED:
                 standings.pop(transfer.key, None)

@@ -224,6 +224,8 @@ def build_rules(
     # Gains vary about half as much among held-out rows as among a shard's own.
     gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
     typical_credit = smooth_gain(reference.gain, gain_margin)
+    is_cap_relative = get_rules(version).caps_credit_by_reference
+    base_credit = max(1, typical_credit) if is_cap_relative else reference.gain + gain_margin
     capacity = compute_capacity(spec, parameters, validator_count, version)
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
@@ -256,7 +258,7 @@ def build_rules(
         gain_margin=gain_margin,
         reference_credit=typical_credit,
         reference_sequence_count=typical_count,
-        max_credit=(reference.gain + gain_margin) * config.max_score_percent // 100,
+        max_credit=base_credit * config.max_score_percent // 100,
         full_reward_credit=(parameters.full_reward_worker_count or capacity) * typical_credit,
         full_reward_pay_units=validator_count * budget,
         tolerance=Measurement(norm=0, divergence=reference.divergence // 20 + rounding),

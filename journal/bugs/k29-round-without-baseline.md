@@ -1,0 +1,10 @@
+# K29: a round had no baseline
+
+- **Found by:** a review of the code.
+- **How it showed:** A reference update that missed the first wave was ignored.
+- **Cause:** Only the first wave counted.
+- **Fix:** In version 4, weights wait for every committed reference update or the seal, while sums start under
+  provisional weights. `verify` requires the exact set.
+- **Cost:** A late reference worker delays the final weights, and sums whose weights change are repeated; not
+  measured.
+- **Test:** `tests/protocol/test_baseline.py::test_reference_that_reveals_last_sets_the_baseline`
