@@ -6,10 +6,12 @@ from msgspec.structs import replace
 from hearthline.coordinator import restore
 from hearthline.local.pool import LocalPool
 from hearthline.operations import backup
+from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.connection import connect_operator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
-from tests.support.operations import invoke_json, wait_for_storage
+from tests.support.liveness import wait_until
+from tests.support.operations import invoke_json
 from tests.support.pools import build_test_parameters, create_tiny_pool
 from tests.support.synthetic_pool import HOUR_MS, create_synthetic_pool, start_cluster
 
@@ -18,11 +20,10 @@ async def test_backup_continues_with_another_coordinator(tmp_path, monkeypatch):
     fetch_snapshot, killed_names = restore.fetch_snapshot, []
 
     async def kill_first_source(peers, name):
-        snapshot = await fetch_snapshot(peers, name)
         if not killed_names:
             killed_names.append(name)
             cluster.processes.kill_node(name)
-        return snapshot
+        return await fetch_snapshot(peers, name)
 
     monkeypatch.setattr(restore, "fetch_snapshot", kill_first_source)
     async with start_cluster(create_synthetic_pool(tmp_path / "pool", 3)) as cluster:
@@ -48,16 +49,22 @@ def test_backup_survives_a_lost_model_and_fails_only_for_the_latest(nodes, tmp_p
     assert "coordinator.db" in backup.read_manifest(tmp_path / "second").files
 
 
+async def has_storage_seen_round(connection):
+    reports = await fetch_storage_reports(connection.storage, connection.storage.urls)
+    return any(report.round_number for report in reports.values())
+
+
 def test_storage_node_in_round_1_does_not_bound_the_lost_rounds(tmp_path):
     parameters = build_test_parameters(commit_window_ms=HOUR_MS)
     pool, path = create_tiny_pool(tmp_path / "pool", parameters=parameters), tmp_path / "backup"
     with LocalPool(pool) as nodes:
         nodes.start_servers()
-        wait_for_storage(pool)
+        wait_until(lambda: call_pool(pool, has_storage_seen_round))
         invoke_json("pool", "backup", pool.path, path)
         manifest = backup.read_manifest(path)
         backup.write_manifest(
             path, replace(manifest, unix_time_ms=manifest.unix_time_ms - 6 * HOUR_MS)
         )
         nodes.kill_node("coordinator-0")  # the storage node has seen what an empty one would show
+        assert manifest.opened_round_number == 1
         assert invoke_json("pool", "restore", tmp_path / "new", path)["next_round_number"] > 7

@@ -153,7 +153,8 @@ class Operator:
         if index is None:
             is_estimated = self.rng.random() < 0.5
         last_round = None if is_estimated else self.records[-1].header.round_number
-        await restore_backup(path, pool.path, last_round)
+        result = await restore_backup(path, pool.path, last_round)
+        assert result.next_round_number > self.records[-1].header.round_number
         self.cluster.processes.restart_node("coordinator-0")
         assert self.revoked_tokens.isdisjoint(await self._list_tokens())
 

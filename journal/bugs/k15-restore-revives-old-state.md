@@ -1,0 +1,22 @@
+# A restore revived tokens and validators
+
+**Found by** a review of the code. A rotated storage token and an old peer token worked again, and validators
+that had left or were ejected were drawn at once.
+
+**Cause.** The restore took token versions from whichever `pool.toml` survived, and `storage_version`, from
+which peer tokens derive, from the backup. It also counted storage processes, not hosts, when it asked whether
+the running nodes must have seen the last round.
+
+**Fix.** A restore moves `storage_version` beyond 2^20 per round, gives every node that token version, counts
+hosts, and pauses the pool. A planned move keeps the tokens and does not pause. Rotating only if the directory
+has no record of changes was rejected: the manual copies that record without `pool.toml`.
+
+**Still open.** Only the lost log knew of a `leave` or a slash, so the operator must retire those keys before
+resuming (`test_restore_keeps_a_later_retirement`). If the directory is lost too, nothing knows of changes
+that made rounds use batches faster (`test_restore_without_the_record_of_changes_reuses_no_batch`). Both tests
+are expected to fail.
+
+**Cost.** Every restore needs new `storage-files` and a `pool resume`.
+
+**Test.** `test_restore_revives_no_token_and_pauses_the_pool` and
+`test_running_storage_nodes_bound_the_round_by_their_hosts` in `tests/operations/test_restore_sequences.py`.
