@@ -9,7 +9,10 @@ a change.
 **Fix.** From version 4, it refuses the repetition. A retried request is not affected: its idempotency key
 returns the first outcome.
 
-**Cost.** The second command exits with 4.
+The second command then reports that an earlier one recorded the settlement, as if they had run in turn. A
+first version failed with exit code 4 instead.
+
+**Cost.** None.
 
 **Test.** `test_only_one_of_two_directories_is_told_to_pay_a_settlement` in
 `tests/coordinator/test_operator_commands.py`.

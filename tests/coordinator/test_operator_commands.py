@@ -114,5 +114,5 @@ async def test_only_one_of_two_directories_is_told_to_pay_a_settlement(cluster, 
     results = await run_with_equal_reads(
         pools, [lambda *items: settle_vested_rewards(*items, 0)] * 2
     )
-    assert sorted(isinstance(result, RefusedError) for result in results) == [False, True]
-    assert len(list(tmp_path.glob("*/settlements/*.csv"))) == 1
+    assert sorted(result.is_new for result in results) == [False, True]
+    assert results[0].settlement == results[1].settlement

@@ -11,7 +11,7 @@ from hearthline.operations.connection import connect_operator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from tests.support.liveness import wait_until
-from tests.support.operations import invoke_json
+from tests.support.operations import call_pool, invoke_json
 from tests.support.pools import build_test_parameters, create_tiny_pool
 from tests.support.synthetic_pool import HOUR_MS, create_synthetic_pool, start_cluster
 
@@ -56,7 +56,8 @@ async def has_storage_seen_round(connection):
 
 def test_storage_node_in_round_1_does_not_bound_the_lost_rounds(tmp_path):
     parameters = build_test_parameters(commit_window_ms=HOUR_MS)
-    pool, path = create_tiny_pool(tmp_path / "pool", parameters=parameters), tmp_path / "backup"
+    pool = create_tiny_pool(tmp_path / "pool", parameters=parameters, validator_count=1)
+    path = tmp_path / "backup"
     with LocalPool(pool) as nodes:
         nodes.start_servers()
         wait_until(lambda: call_pool(pool, has_storage_seen_round))

@@ -13,7 +13,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_file, write_atomically
 from hearthline.pool.settlement_files import find_last_settlement_file, get_settlement_path
 from hearthline.protocol.entries import RecordSettlement
-from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.settlements import (
     RecordedSettlement,
     Settlement,
@@ -70,8 +70,8 @@ async def settle_vested_rewards(
             if not history.payable_amount:
                 return SettleResult(None, None, is_new, history, unaddressed_amount)
             await _check_budget(connection, history)
-            number, is_new = number + 1, True
-            await connection.append_entry(RecordSettlement(number, history.last_round))
+            number += 1
+            is_new = await _log_settlement(connection, RecordSettlement(number, history.last_round))
         settlement, csv_path = await _write_settlement(connection, pool, number)
         return SettleResult(
             settlement,
@@ -114,6 +114,17 @@ def _check_history(
                 f"--paid-through-round is {paid_through_round}, but the ledger has already "
                 f"recorded {recorded_round}; omit the option"
             )
+
+
+async def _log_settlement(connection: PoolClients, entry: RecordSettlement) -> bool:
+    """Return False if a command in another directory has logged `entry.number` first."""
+    try:
+        await connection.append_entry(entry)
+    except RefusedError as error:
+        if error.code is not ErrorCode.STALE_SEQUENCE_NUMBER:
+            raise
+        return False
+    return True
 
 
 async def _check_budget(connection: PoolClients, history: SettlementHistory) -> None:
