@@ -1,10 +1,10 @@
 """Calibration: trials that diverge or are shortened, and the time of a shard."""
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from hearthline.model import calibration, tuning
-from hearthline.model.presets import PRESETS, get_preset_directory
+from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
@@ -34,6 +34,16 @@ def test_rate_of_the_operator_is_refused_and_not_changed():
     options = replace(PRESETS["tiny"], learning_rate=DIVERGING_RATE)
     with pytest.raises(HearthlineError, match=f"trial training at learning_rate {DIVERGING_RATE}"):
         calibrate_round(get_preset_directory("tiny"), options)
+
+
+@pytest.mark.usefixtures("diverging_rate")
+def test_update_rms_of_zero_is_kept_while_the_rate_is_lowered():
+    options = ModelOptions(**asdict(PRESETS["tiny"]) | {"update_rms": 0.0})
+    scoring_round = calibrate_round(get_preset_directory("tiny"), options)
+    training = scoring_round.configuration.parameters.training
+    assert training.update_rms == 0
+    assert training.learning_rate < DIVERGING_RATE / 2
+    assert scoring_round.judge_honest_update() is None
 
 
 def test_sampled_row_gains_give_the_reference_of_all_rows(monkeypatch):

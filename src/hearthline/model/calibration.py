@@ -330,7 +330,9 @@ def _retry_at_lower_rates(
         with contextlib.suppress(_DivergedError):
             return configure(training)
         rate = float(f"{training.learning_rate * _BACKOFF_FACTOR:.2g}")
-        training = fit_update_rms(network, replace(training, learning_rate=rate))
+        training = replace(training, learning_rate=rate)
+        if training.update_rms:
+            training = fit_update_rms(network, training)
     return configure(training)
 
 

@@ -49,7 +49,7 @@ def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) 
 
 def choose_scale_exponent(config: TrainingConfig) -> int:
     """Return the `scale_exponent` of a new pool that trains with `config`."""
-    return math.floor(math.log2(UPDATE_RMS_UNITS / config.update_rms))
+    return math.floor(math.log2(UPDATE_RMS_UNITS / (config.update_rms or estimate_update_rms(config))))
 
 
 def choose_batch_size(shard_sequence_count: int) -> int:
@@ -129,7 +129,7 @@ def tune_training(
         training_batch_size=batch_size or choose_batch_size(shard_size),
         learning_rate=options.learning_rate or rate,
     )
-    if options.update_rms:
+    if options.update_rms is not None:
         return replace(config, update_rms=options.update_rms)
     return fit_update_rms(network, config)
 

@@ -24,6 +24,8 @@ class ModelOptions(msgspec.Struct, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
+            if name == "update_rms" and value == 0:  # updates are not scaled
+                continue
             bound = 1 if name == "sequence_length" else 0
             if isinstance(value, int | float) and not bound < value < math.inf:
                 raise HearthlineError(
