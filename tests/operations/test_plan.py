@@ -135,3 +135,7 @@ def test_vesting_waits_match_a_simulated_pool():
     launch_wait = count_rounds_until_vested(workers[:-1])
     assert plan.launch_vesting_rounds <= launch_wait <= 1.5 * plan.launch_vesting_rounds
     assert count_rounds_until_vested(workers) == pytest.approx(plan.newcomer_vesting_rounds, abs=1)
+
+
+def test_plan_states_its_measured_error():
+    assert "errors of -30% to +26%" in " ".join(invoke_command("plan").stdout.split())

@@ -147,6 +147,10 @@ def _print_details(plan: "Plan", parameters: "Parameters") -> None:
                 f"{plan.round_s:,.0f} s, of which {plan.finalization_s:,.0f} s follow the reveal "
                 f"deadline; {rounds_per_day:,.0f} per day"
             ),
+            "Accuracy": (
+                "times and loads are estimates, with errors of -30% to +26% in the latest large "
+                "test run; other hardware and small pools can differ far more"
+            ),
             "Capacity": f"{plan.capacity:,} workers",
             "Storage nodes needed": ", ".join(f"{count:,} for {name}" for name, count in counts),
             "Storage processes": f"{plan.processes_per_storage_node} per machine",

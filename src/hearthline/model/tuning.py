@@ -49,7 +49,9 @@ def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) 
 
 def choose_scale_exponent(config: TrainingConfig) -> int:
     """Return the `scale_exponent` of a new pool that trains with `config`."""
-    return math.floor(math.log2(UPDATE_RMS_UNITS / (config.update_rms or estimate_update_rms(config))))
+    return math.floor(
+        math.log2(UPDATE_RMS_UNITS / (config.update_rms or estimate_update_rms(config)))
+    )
 
 
 def choose_batch_size(shard_sequence_count: int) -> int:
