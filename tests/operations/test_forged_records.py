@@ -1,6 +1,7 @@
 """Consistent records that the holder of the pool key has forged, and honest ones like them."""
 
 import itertools
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -11,8 +12,10 @@ from devtools.recorded_logs import SCENARIOS, read_log, replay_log
 from devtools.simulation import world
 from hearthline.operations.record_checks import StoredRecord, find_stored_problems
 from hearthline.operations.transfer_checks import PendingAmounts, recompute_rewards
+from hearthline.operations.verify import RoundVerifier
 from hearthline.protocol import entries
 from hearthline.protocol.committees.pay import PayCounter
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.rounds.established import WorkerStanding
 from tests.protocol.test_evidence import change_value
@@ -111,6 +114,10 @@ def test_ledgers_of_earlier_versions_verify(version, name):
     assert not any(map(pending.add_round, replay_log(read_log(version, name))[0]))
 
 
+def test_failed_audit_cannot_be_omitted_while_its_replays_are_paid(study):
+    assert "no result" in omit_failed_audit(study, keeps_replays=True)
+
+
 @pytest.mark.xfail(strict=True, reason="a record cannot show what its signer has left out")
 def test_failed_audit_cannot_be_omitted_with_its_replays(study):
     assert omit_failed_audit(study, keeps_replays=False)
@@ -150,6 +157,32 @@ def test_refund_cannot_be_withheld_under_a_budget(study):
 def test_period_cannot_end_before_its_audits(study):
     change = ("body.refund_inputs.period_indexes", lambda _: (0,))
     assert "refunded periods" in forge_record(study, study.records[0], change)
+
+
+@pytest.mark.parametrize("slashed", [0, 5 * 10**8])
+@pytest.mark.parametrize("has_answers", [False, True])
+def test_penalty_needs_a_wrong_answer(study, slashed, has_answers):
+    record = study.records[0]
+    key, evidence = record.body.validators[0].key, record.body.evidence
+    penalty = {"suspension_reason": "forged", "is_slashable": slashed > 0, "slashed": slashed}
+    changes = [("body.validators.0", lambda result: replace(result, **penalty))]
+    if has_answers:
+        tasks = (*(leaf.answers for leaf in evidence.leaves), *evidence.steps)
+        reports = tuple(item for task in tasks for item in task.reports if item.key == key)
+        assert reports
+        changes.append(("body.evidence.penalized_reports", lambda _: reports))
+    assert "without a wrong answer" in forge_record(study, record, *changes)
+
+
+async def test_slash_is_slash_percent_of_the_stake():
+    pool, coordinator = create_pool(30), AsyncMock()
+    body = run_hostile_round(pool, "lie_always", 60).body
+    coordinator.get_stakes.return_value = pool.machine.pool.stakes
+    verifier = RoundVerifier(Mock(), coordinator, None)
+    await verifier._check_slashes(body)
+    results = [replace(result, slashed=2 * result.slashed) for result in body.validators]
+    with pytest.raises(HearthlineError, match="not 50% of"):
+        await verifier._check_slashes(replace(body, validators=results))
 
 
 @pytest.mark.parametrize("strategy", ["lie_once", "lie_always", "mixed"])

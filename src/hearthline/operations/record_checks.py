@@ -10,6 +10,7 @@ from hearthline.compat.v1.checks import compare_values, find_v1_problems
 from hearthline.compat.v1.views import decode_record
 from hearthline.operations.transfer_checks import find_transfer_problems, recompute_rewards
 from hearthline.protocol.committees.evidence import find_evidence_problems
+from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
@@ -78,6 +79,7 @@ def find_stored_problems(
     yield from _check_totals(record)
     yield from _check_step(record)
     yield from find_transfer_problems(body)
+    yield from check_penalties(pool_id, record).problems
     yield from find_evidence_problems(pool_id, genesis.model, record)
 
 

@@ -22,6 +22,7 @@ from hearthline.operations.recomputation import (
 from hearthline.operations.record_checks import StoredRecord, find_stored_problems
 from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.pool.held_out import decode_held_out_batch
+from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
@@ -133,7 +134,8 @@ class RoundVerifier:
         checks = ["vested amounts, refunds, first audits and total_budget; pass --first-round 1"]
         if self._pending is not None:
             checks = self._pending.list_skipped_checks()
-        return checks
+        keys = check_penalties(self._connection.info.pool_id, record).unchecked_keys
+        return checks + [f"the penalty of {key}, which no recorded vote shows" for key in keys]
 
     async def _check_slashes(self, body: RoundBody) -> None:
         """Compare each slash with the remaining stake, which an ejection has frozen."""

@@ -145,7 +145,8 @@ class Audit(Vote):
                 self.publish_assignment(validator)
             else:
                 self.answered_ms[validator] = registry.clock_ms
-                self.add_answer(validator, ReportEntry(auditor.report))
+                self.add_answer(validator, entry := ReportEntry(auditor.report))
+                registry.statistics[validator].answers.append((self, entry))
         self._carried_report_count = len(self.rows)
 
     @property

@@ -298,6 +298,8 @@ class Committees:
             reviews=reviews or UNSET,
             whole_row_indexes=indexes or UNSET,
         )
+        if self.registry.opening.protocol_rules.records_penalized_answers:
+            evidence = self._add_penalized_answers(evidence)
         audits, unfinished_audits = self._audits.list_requested_results()
         evaluation = attempt.evaluation.result if attempt else None
         return CommitteeResults(
@@ -308,6 +310,20 @@ class Committees:
             unfinished_audits=unfinished_audits,
             evidence=evidence,
             evaluation_loss=evaluation.row[0] if evaluation else None,
+        )
+
+    def _add_penalized_answers(self, evidence: Evidence) -> Evidence:
+        entries = [
+            entry
+            for validator in sorted(self._collect_suspensions())
+            for task, entry in self.registry.statistics[validator].answers
+            # Later auditors of an unfinished audit could copy its replays.
+            if not isinstance(task, Audit) or (task.result and task.result.is_conclusive)
+        ]
+        reports = tuple(entry.message for entry in entries if isinstance(entry, ReportEntry))
+        claims = tuple(entry.message for entry in entries if isinstance(entry, SumEntry))
+        return replace(
+            evidence, penalized_reports=reports or UNSET, penalized_claims=claims or UNSET
         )
 
     def _build_validator_results(self, evidence: Evidence) -> list[ValidatorResult]:

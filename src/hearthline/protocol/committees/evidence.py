@@ -21,6 +21,7 @@ from hearthline.protocol.committees.leaves import (
 from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.messages import Report, decode_rows
 from hearthline.protocol.committees.pay import SignedAnswer, iterate_paid_answers
+from hearthline.protocol.committees.penalties import list_suspended
 from hearthline.protocol.committees.records import (
     Answers,
     AuditEvidence,
@@ -76,12 +77,11 @@ class _EvidenceChecker:
         self._indexes = {key: index for index, key in enumerate(keys)}
         self._draws = Draws(self._body.seed, self._parameters, len(keys), len(self._body.updates))
         self._input_digests = InputDigests(self._opening, self._body.challenge)
-        results = list(enumerate(self._body.validators))
-        self._suspended = {index for index, item in results if item.suspension_reason}
+        self._suspended = list_suspended(self._body)
         self._void_checkers: set[int] = set()  # whose failed row checks a leaf may have ignored
         if self._opening.protocol_rules.slashes_only_exact_errors:
-            self._void_checkers = self._suspended
-            self._suspended = {index for index, item in results if item.is_slashable}
+            results = enumerate(self._body.validators)
+            self._void_checkers = {index for index, item in results if item.suspension_reason}
         self._reviewed_rows: dict[tuple[int | None, int], list[int]] = {}
         self._majority = (len(keys) - len(self._suspended)) // 2 + 1
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
@@ -93,7 +93,8 @@ class _EvidenceChecker:
 
     def iterate_problems(self, pool_id: Digest) -> Iterator[str]:
         evidence = self._evidence
-        if not self._body.score_batches and evidence != Evidence(audits=evidence.audits):
+        of_audits = Evidence(audits=evidence.audits, penalized_reports=evidence.penalized_reports)
+        if not self._body.score_batches and evidence != of_audits:
             yield "the round has no score batch, but evidence other than of audits"
             return
         yield from self._run_checks("dispute", self._check_dispute, enumerate(evidence.disputes))
@@ -414,6 +415,14 @@ class _EvidenceChecker:
             )
             is_passed = audits.is_replay_matching(tolerance, tuple(row), target.sketch)
             _require(is_passed == result.is_passed, f"{name} contradicts its signed replays")
+        revealed_keys = {update.commit.key for update in self._body.updates if update.reveal}
+        for number, shard in self._replays:
+            is_unrevealed = (
+                number == self._opening.round_number and shard.worker not in revealed_keys
+            )
+            _require(
+                is_unrevealed, f"the replays of {shard.worker} in round {number} have no result"
+            )
 
     def _decode_loss(self, answers: Answers, vote_index: int, input_digest: Digest) -> int:
         order = self._draws.iterate_loss_voters(vote_index)

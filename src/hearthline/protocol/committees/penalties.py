@@ -1,6 +1,24 @@
-"""The penalties in a round's record."""
+"""Checks that each penalized validator signed an answer that the round's evidence contradicts."""
 
-from hearthline.protocol.records import RoundBody
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from hearthline.protocol.committees.agreement import compute_medians
+from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH, Leaf
+from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
+from hearthline.protocol.committees.pay import SignedAnswer
+from hearthline.protocol.committees.records import LeafEvidence, RepeatEvidence
+from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid
+from hearthline.protocol.records import RoundBody, RoundRecord
+
+
+class PenaltyCheck(NamedTuple):
+    """The false penalties of a round, and the keys whose penalty the record cannot show."""
+
+    problems: list[str]
+    unchecked_keys: list[PublicKey]
 
 
 def list_suspended(body: RoundBody) -> set[int]:
@@ -11,3 +29,95 @@ def list_suspended(body: RoundBody) -> set[int]:
         for index, result in enumerate(body.validators)
         if (result.is_slashable if is_exact else result.suspension_reason)
     }
+
+
+def check_penalties(pool_id: Digest, record: RoundRecord) -> PenaltyCheck:
+    """Compare the penalized validators' answers with the recorded answers to the same tasks.
+
+    A task that the round discarded has none, and neither has any penalty before version 4.
+    """
+    body, check = record.body, PenaltyCheck([], [])
+    results = [result for result in body.validators if result.suspension_reason]
+    if not results or record.header.abandon_reason is not None:
+        return check
+    if not body.opening.protocol_rules.records_penalized_answers:
+        return PenaltyCheck([], [result.key for result in results])
+    answers: defaultdict[PublicKey, list[SignedAnswer]] = defaultdict(list)
+    for group in (body.evidence.penalized_reports, body.evidence.penalized_claims):
+        for answer in group or ():
+            answers[answer.key].append(answer)
+    index = _AnswerIndex(body)
+    for result in results:
+        verdicts = {
+            index.is_contradicted(answer, result.is_slashable)
+            for answer in answers[result.key]
+            if is_signature_valid(pool_id, Signed(answer.body, answer.key, answer.signature))
+        }
+        if verdicts <= {False}:
+            check.problems.append(f"validator {result.key} is penalized without a wrong answer")
+        elif True not in verdicts:
+            check.unchecked_keys.append(result.key)
+    return check
+
+
+def _get_content(answer: SignedAnswer) -> bytes | Digest:
+    return answer.body.values if isinstance(answer.body, Report) else answer.body.digest
+
+
+class _AnswerIndex:
+    """The answers in a round's evidence, by task."""
+
+    def __init__(self, body: RoundBody) -> None:
+        self._evidence = evidence = body.evidence
+        self._round_number = body.opening.round_number
+        self._exact_columns = np.flatnonzero(np.array(body.challenge.rules.tolerance) == 0)
+        self._penalized_keys = {item.key for item in body.validators if item.suspension_reason}
+        self._sums = {(item.body.task_id, item.body.input_digest): item for item in evidence.sums}
+        self._repeats = (*evidence.disputes, *(evidence.reviews or ()))
+        tasks: list[LeafEvidence | RepeatEvidence]
+        tasks = [*evidence.leaves, *evidence.confirmations, *self._repeats]
+        self._update_tasks = {
+            report.body.task_id: task for task in tasks for report in task.answers.reports[:1]
+        }
+        losses = filter(None, (*evidence.steps, evidence.evaluation))
+        votes: list[tuple[SignedAnswer, ...]] = [
+            *evidence.gradients,
+            *(item.reports for item in losses),
+        ]
+        self._votes = {vote[0].body.task_id: vote for vote in votes if vote}
+        replays = (audit.reports for audit in evidence.audits if audit.reports)
+        self._replays = {reports[0].body.input_digest: reports for reports in replays}
+
+    def is_contradicted(self, answer: SignedAnswer, is_slashed: bool) -> bool | None:
+        """Return whether `answer` is wrong, in an exact value if `is_slashed`; None if unknown."""
+        body = answer.body
+        vote = self._replays.get(body.input_digest) or self._votes.get(body.task_id)
+        if body.round_number != self._round_number and body.input_digest not in self._replays:
+            return None if isinstance(body, Report) and not is_slashed else False  # as a replay
+        if vote:
+            contents = {_get_content(item) for item in vote if item.key not in self._penalized_keys}
+            return not is_slashed and _get_content(answer) not in contents
+        if isinstance(body, SumClaim):
+            accepted = self._sums.get((body.task_id, body.input_digest))
+            return accepted.body.digest != body.digest if accepted else None
+        if (task := self._update_tasks.get(body.task_id)) is None:
+            return None
+        if is_slashed:
+            return self._loses_dispute(body, task)
+        row_votes = (item for item in self._repeats if item.checker is not None)
+        return any(set(item.update_indexes) & set(task.update_indexes) for item in row_votes)
+
+    def _loses_dispute(self, report: Report, task: LeafEvidence | RepeatEvidence) -> bool:
+        width = Leaf.column_count if isinstance(task, LeafEvidence) else MEASUREMENT_WIDTH
+        if (rows := decode_rows(report.values, (len(task.update_indexes), width))) is None:
+            return False
+        rows_by_update = dict(zip(zip(task.update_indexes), rows, strict=True))
+        for dispute in self._evidence.disputes:
+            if dispute.checker is None and dispute.update_indexes in rows_by_update:
+                reports = dispute.answers.reports
+                votes = [decode_rows(item.body.values, (1, MEASUREMENT_WIDTH)) for item in reports]
+                if valid_votes := [vote for vote in votes if vote is not None]:
+                    row, columns = rows_by_update[dispute.update_indexes], self._exact_columns
+                    if (row[columns] != compute_medians(valid_votes)[0, columns]).any():
+                        return True
+        return False

@@ -123,6 +123,9 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     duplicates: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
     # The updates among the first `whole_row_reveal_count` reveals; unset if none.
     whole_row_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    # All answers of the penalized validators, except to unfinished audits; unset if none.
+    penalized_reports: tuple[Signed[Report], ...] | msgspec.UnsetType = msgspec.UNSET
+    penalized_claims: tuple[Signed[SumClaim], ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class LeafView(msgspec.Struct, frozen=True):

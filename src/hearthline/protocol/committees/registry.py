@@ -3,7 +3,7 @@
 import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from hearthline.protocol.committees.costs import CostModel
@@ -34,6 +34,7 @@ class ValidatorStatistics:
     token_count: int = 0
     suspension_reason: str | None = None
     is_slashable: bool = False
+    answers: list[tuple["OpenTask", ReportEntry | SumEntry]] = field(default_factory=list)
 
 
 class TaskRegistry:
@@ -131,6 +132,7 @@ class TaskRegistry:
         task, statistics = self.open_tasks[entry.message.body.task_id], self.statistics[validator]
         task.answered_ms[validator] = statistics.last_answer_ms = self.clock_ms
         self.last_answer_ms = self.clock_ms
+        statistics.answers.append((task, entry))
         self.unresponsive.discard(validator)
         self.offline.discard(validator)
         if isinstance(entry, ReportEntry):
