@@ -5,6 +5,5 @@
 - **Cause:** The fingerprint covered only `content` and tool calls.
 - **Fix:** It also covers each other key of a message whose removal changes the rendering.
 - **Failed attempts and wrong guesses:** Covering all keys would let a timestamp hide a duplicate.
-- **Cost:** One rendering per such key. Such conversations of an earlier release are recognized only by their
-  tokens.
+- **Cost:** One rendering per such key.
 - **Test:** `tests/corpus/test_chat.py::test_only_rendered_values_distinguish_conversations`

@@ -224,3 +224,15 @@ def test_variants_of_long_texts_are_duplicates(tmp_path, line_count, separator):
     assert SegmentStore(tmp_path / "both").add_texts(texts + variants).segment == expected
     with pytest.raises(NoNewDocumentsError):
         store.add_texts(variants)
+
+
+def test_conversation_whose_stored_fingerprint_omits_its_reasoning_is_known(store):
+    template = CHAT_TEMPLATE.replace("message.content", "message.plan ~ message.content")
+    store.sequence_length = 256
+    store.add_records(records := build_conversations(TEXTS), template)
+    (record,) = read_segment_records(store.path, [])
+    write_segment_record(store.path, replace(record, format_version=2))
+    for item in records:
+        item["messages"][1]["plan"] = "reasoning"
+    store.add_records(records + build_conversations(NEW_TEXTS), template)
+    assert store.report.duplicate_count == len(TEXTS)

@@ -235,3 +235,12 @@ def test_passage_that_contains_its_answer_is_no_rendering(tmp_path):
     write_json_lines(path, [records[0] | {"text": None}, *records])
     with pytest.raises(HearthlineError, match="line 2: field 'text' may belong to the prompt"):
         render_file(path)
+
+
+@pytest.mark.parametrize("fields", [("topic", "messages"), ("system", "chat")])
+def test_encoded_messages_beside_another_field_are_decoded(render_record, fields):
+    messages = [QUESTION | {"email": "private"}, ANSWER]
+    decoded, encoded = (
+        {fields[0]: "S", fields[1]: item} for item in (messages, json.dumps(messages))
+    )
+    assert render_record(encoded, fields=fields) == render_record(decoded, fields=fields)

@@ -361,3 +361,10 @@ def test_hub_csv_with_options_in_its_card_is_neither_retyped_nor_shifted(hub_rep
     (hub_repository / "train.csv").write_text("title\ntext,editor\n1,private,\n2,private,\n")
     with pytest.raises(HearthlineError, match="more cells than columns"):
         read_texts(Path("owner/name"))
+
+
+@pytest.mark.parametrize("name", ["context", "system", "label"])
+def test_stray_quotes_publish_no_column_of_another_layout(tmp_path, name):
+    (tmp_path / "data.csv").write_text(f'text,{name}\n"c,private\n5",private\na,x\nb,x\n')
+    assert read_texts(tmp_path) == ["a", "b"]
+    assert len(read_texts(tmp_path, fields=("text", name))) == 3

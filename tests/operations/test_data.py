@@ -4,14 +4,17 @@ import json
 import re
 import shutil
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from hearthline.client.assets import AssetCache
 from hearthline.model.standard_library import list_pool_files
+from hearthline.operations.add_data import add_data
 from hearthline.operations.backup import read_manifest
 from hearthline.pool.held_out import read_held_out_tokens
+from hearthline.pool.segments import read_segment_records
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import generate_texts, write_json_lines
@@ -134,6 +137,23 @@ def test_batches_of_earlier_rounds_are_not_held_out_again(nodes, tmp_path):
     for _ in range(2):
         invoke_json("pool", "withdraw-data", pool.path, 1)
     assert not disclosed & set().union(*add_batches())
+
+
+def test_open_round_keeps_its_batches_of_a_withdrawn_segment(nodes):
+    pool, segment = nodes.pool, nodes.pool.genesis.data
+    invoke_json("pool", "set", pool.path, "gradient_batch_count=3", "commit_window_ms=3600000")
+    number = invoke_json("pool", "pause", pool.path)["round_number"] + 1
+    invoke_json("pool", "resume", pool.path)
+    call_pool(pool, lambda connection: connection.coordinator.get_opening(number))
+    invoke_json("pool", "set", pool.path, "gradient_batch_count=1")
+    invoke_json("pool", "withdraw-data", pool.path, 0)
+    (record,) = read_segment_records(pool.path, [segment])
+    assert 0 < record.private_batch_count <= segment.held_out_batch_count - 4
+
+    report_progress = Mock(side_effect=InterruptedError)
+    with pytest.raises(InterruptedError):
+        call_pool(pool, lambda clients: add_data(clients, pool, FILES, {}, None, report_progress))
+    assert f"Waiting for round {number}" in report_progress.call_args.args[0]
 
 
 def test_shard_costs_less_than_twice_its_size(nodes, tmp_path):

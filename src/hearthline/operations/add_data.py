@@ -27,6 +27,7 @@ from hearthline.protocol.arithmetic.tensors import decode_tokens
 from hearthline.protocol.entries import AddData, WithdrawData
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import DataSegment, RowTree
+from hearthline.protocol.records import Phase
 
 
 class DataAddition(msgspec.Struct, frozen=True):
@@ -54,6 +55,8 @@ async def add_data(
     published first: its training file may already be public, so it is never split again.
     """
     options, report = CorpusOptions(**overrides), DataReport()
+    if paths:
+        await _wait_for_withdrawals(connection, report_progress)
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
         await _withdraw_lost_segments(connection, pool, logged, report)
@@ -74,6 +77,23 @@ async def add_data(
         segments = [await _publish_segment(connection, pool, segment) for segment in segments]
     forecast = await fetch_forecast(connection)
     return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
+
+
+async def _wait_for_withdrawals(
+    connection: PoolClients, report_progress: Callable[[str], None]
+) -> None:
+    """Wait until no open round uses a withdrawn segment, whose held-out text may be published."""
+    coordinator = connection.coordinator
+    status = await coordinator.get_status()
+    if status.phase is Phase.FINAL:
+        return
+    opening = await coordinator.get_worker_opening(number := status.round_number)
+    pairs = zip(opening.data, await coordinator.get_segments(), strict=False)
+    if any(logged.is_withdrawn and not opened.is_withdrawn for opened, logged in pairs):
+        report_progress(f"Waiting for round {number}, which still uses withdrawn data")
+        status = await coordinator.get_status()
+        while status.round_number == number and status.phase is not Phase.FINAL:
+            status = await coordinator.get_status(status.version)
 
 
 async def _withdraw_lost_segments(
@@ -118,10 +138,14 @@ async def _log_withdrawal(
     coordinator = connection.coordinator
     parameters, before = await coordinator.get_parameters(), await coordinator.get_status()
     await connection.append_entry(WithdrawData(segment_index))
-    opened_count = (await coordinator.get_status()).round_number - before.round_number
     configs = parameters.scoring, (await coordinator.get_parameters()).scoring
-    fewest, most = sorted(config.gradient_batch_count + 1 for config in configs)
-    unused_count = before.remaining_round_count * fewest - opened_count * most
+    fewest = min(config.gradient_batch_count + 1 for config in configs)
+    unused_count = before.remaining_round_count * fewest
+    # An open round takes its batches later, from the segments of its opening.
+    first_number = before.round_number + (before.phase is Phase.FINAL)
+    for number in range(first_number, (await coordinator.get_status()).round_number + 1):
+        opening = await coordinator.get_worker_opening(number)
+        unused_count -= opening.parameters.scoring.gradient_batch_count + 1
     # Rounds use the batches in order, so later segments have the last unused ones.
     segment, *later = logged[segment_index:]
     unused_count -= sum(item.held_out_batch_count for item in later if not item.is_withdrawn)

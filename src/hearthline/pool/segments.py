@@ -22,7 +22,8 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     fields: tuple[str, ...]  # with `text_unit`, how its files were split into documents
     text_unit: str
     answer_field: str | None = None
-    format_version: Literal[1, 2] = 2  # 1: a conversation's fingerprint covers its rendered text
+    # A conversation's fingerprint covers its rendered text in 1, and omits its reasoning in 2.
+    format_version: Literal[1, 2, 3] = 3
     private_batch_count: int = 0  # of a withdrawn segment: its last batches, which no round used
 
 

@@ -137,6 +137,9 @@ class SegmentBuilder:
         self._report_line = report_line
         self._has_answers = False
         self._known = _FingerprintSet(item for item in records if not item.segment.is_withdrawn)
+        self._known_in_version_2 = _FingerprintSet(
+            item for item in records if item.format_version == 2 and not item.segment.is_withdrawn
+        )
         self._long_texts: list[tuple[int, slice]] = []  # a fingerprint, and sections in the spool
         self._has_version_1_data = any(record.format_version == 1 for record in records)
 
@@ -175,10 +178,8 @@ class SegmentBuilder:
             if document.is_first:
                 first_index = document_count
             fingerprint = compute_fingerprint(key, document.content or document.text)
-            if (self._records and fingerprint in self._known) or (
-                self._has_version_1_data
-                and document.content
-                and compute_fingerprint(key, document.text) in self._known
+            if self._records and (
+                fingerprint in self._known or self._has_legacy_fingerprint(key, document)
             ):
                 self._report.duplicate_count += 1
             else:
@@ -190,6 +191,14 @@ class SegmentBuilder:
                     sections = slice(first_index, document_count)
                     self._long_texts.append((hasher.compute_fingerprint(), sections))
                     hasher = SectionHasher(key)
+
+    def _has_legacy_fingerprint(self, key: bytes, document: Document) -> bool:
+        """Return whether a record of an earlier `format_version` has `document`."""
+        content = document.basic_content
+        if content and compute_fingerprint(key, content) in self._known_in_version_2:
+            return True
+        may_be_known = self._has_version_1_data and bool(document.content)
+        return may_be_known and compute_fingerprint(key, document.text) in self._known
 
     def _read_all_documents(
         self, sources: Sequence[Source], options: CorpusOptions

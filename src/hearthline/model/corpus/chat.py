@@ -68,10 +68,12 @@ class ChatRenderer:
         if not indexes:
             raise InvalidRecordError("the answer is blank")
         has_template = bool(self._template or self._tokenizer.chat_template)
+        basic_content = ""
         if has_template:
             text = self._render_messages(messages, conversation.tools)
             self._check_rendering(conversation, text)
-            content = "\n".join([content, *self._list_extra_texts(conversation, text)])
+            if extra_texts := list(self._list_extra_texts(conversation, text)):
+                basic_content, content = content, "\n".join([content, *extra_texts])
             verbatim = self._locate_verbatim_messages(conversation, indexes, text)
             spans = []
             for index in indexes:
@@ -90,7 +92,16 @@ class ChatRenderer:
         is_open = not text[spans[-1][1] :].strip() and not text.rstrip().endswith(
             tuple(self._special_tokens)
         )
-        return Document(text, not has_template, is_open, kind, has_template, tuple(spans), content)
+        return Document(
+            text,
+            not has_template,
+            is_open,
+            kind,
+            has_template,
+            tuple(spans),
+            content,
+            basic_content,
+        )
 
     def _render_messages(self, messages: list[Message], tools: list[Any] | None = None) -> str:
         try:

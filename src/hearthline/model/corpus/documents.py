@@ -29,6 +29,12 @@ class RejectedAnswerError(InvalidRecordError):
     """A record of preference data is well-formed, but marks its answer as undesirable."""
 
 
+class AmbiguousRow(dict[str, str]):
+    """A CSV row that may be several rows, so that one cell may contain other columns."""
+
+    REASON = "quotes enclose lines that may be separate rows"
+
+
 class DocumentKind(IntEnum):
     """Plain text is packed into sequences; a conversation has a sequence of its own."""
 
@@ -47,6 +53,7 @@ class Document(NamedTuple):
     has_special_tokens: bool = False  # in plain text, "</s>" stays text
     scored_spans: tuple[tuple[int, int], ...] = ()  # character ranges of a conversation
     content: str = ""  # of a conversation: its messages without template and system prompt
+    basic_content: str = ""  # `content` without reasoning and other extra keys, if it has any
 
 
 def compute_fingerprint(key: bytes, text: str) -> int:

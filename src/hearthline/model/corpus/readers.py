@@ -10,7 +10,7 @@ from typing import Any
 
 import pyarrow
 
-from hearthline.model.corpus.documents import MAX_RECORD_LENGTH, InvalidRecordError
+from hearthline.model.corpus.documents import MAX_RECORD_LENGTH, AmbiguousRow, InvalidRecordError
 from hearthline.model.corpus.sources import CSV_DELIMITERS, Source, get_suffix, open_text
 from hearthline.model.hub import access_hub
 from hearthline.protocol.errors import HearthlineError
@@ -35,7 +35,7 @@ def read_records(source: Source, is_column_needed: ColumnFilter) -> Records:
         case "json":
             return _read_json(source.path)
         case "csv":
-            return _read_csv(source.path, is_column_needed)
+            return _read_csv(source.path)
         case "parquet":
             return _number_rows(_read_parquet(source.path, is_column_needed))
         case "arrow":
@@ -100,9 +100,7 @@ def _parse_json_file(path: Path, is_array: bool) -> Iterator[Any]:
         raise HearthlineError(f"{path}: {error}; expected an array of JSON objects") from error
 
 
-def _read_csv(
-    path: Path, is_column_needed: ColumnFilter, delimiters: str = CSV_DELIMITERS
-) -> Records:
+def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
     csv.field_size_limit(MAX_RECORD_LENGTH)
     header_line = next((line for line in read_lines(path) if line.strip()), "")
     delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + delimiters, key=header_line.count)
@@ -134,12 +132,15 @@ def _read_csv(
             location = f"line {reader.line_num}"
             complete_line_count = delimiter_counts.count(delimiter_count)
             may_be_merged = complete_line_count > max(1, len(delimiter_counts) / 2)
-            if may_be_merged and (may_be_unquoted or not all(map(is_column_needed, names))):
-                yield location, InvalidRecordError("quotes enclose lines that may be separate rows")
+            if may_be_merged and may_be_unquoted:
+                yield location, InvalidRecordError(AmbiguousRow.REASON)
             elif len(row) < len(names) or any(row[len(names) :]):
                 yield location, InvalidRecordError("not as many cells as columns")
             elif row != names:  # concatenated files repeat the header
-                yield location, dict(zip(names, row, strict=False))
+                yield (
+                    location,
+                    (AmbiguousRow if may_be_merged else dict)(zip(names, row, strict=False)),
+                )
             delimiter_counts.clear()
     except csv.Error as error:  # after a stray quote, cells of other columns could be selected
         raise HearthlineError(
@@ -197,7 +198,7 @@ def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
         if builder.name == "csv" and _has_standard_dialect(builder.config):
             delimiters = builder.config.sep + CSV_DELIMITERS
             for path in _download_hub_files(builder.config, split):
-                yield from (record for _, record in _read_csv(path, is_column_needed, delimiters))
+                yield from (record for _, record in _read_csv(path, delimiters))
             return
         if builder.name == "csv":  # pandas would read "007" as 7 and "None" as null
             builder.config.converters = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)

@@ -1,11 +1,12 @@
 """Interprets a record's fields as plain text or as a conversation."""
 
+import itertools
 import json
 import re
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from hearthline.model.corpus.documents import InvalidRecordError, RejectedAnswerError
+from hearthline.model.corpus.documents import AmbiguousRow, InvalidRecordError, RejectedAnswerError
 from hearthline.model.corpus.options import CorpusOptions
 from hearthline.protocol.errors import HearthlineError
 
@@ -102,9 +103,15 @@ class RecordConverter:
         if not isinstance(record, dict):
             raise InvalidRecordError(f"expected an object, got {type(record).__name__}")
         content = self.extract_content(record)
+        if isinstance(record, AmbiguousRow) and not all(map(self._is_published, record)):
+            raise InvalidRecordError(AmbiguousRow.REASON)
         if isinstance(content, Conversation):
             self._check_labels(record)
         return content
+
+    def _is_published(self, name: str) -> bool:
+        fields = self._layout.fields if self._layout else ()
+        return name in self.used_fields or _normalize_name(name) in map(_normalize_name, fields)
 
     def extract_content(self, record: dict[str, Any]) -> str | Conversation:
         """Return the content of the selected fields of `record`, whatever its label is."""
@@ -222,24 +229,30 @@ def _check_omitted_fields(layout: Layout, record: dict[str, Any]) -> None:
 
 
 def _decode_message_lists(layout: Layout, values: list[Any]) -> list[Any]:
-    """Decode message lists that are stored as text. Beside other text, they stay text."""
-    name, cell = layout.fields[0], values[0]
-    is_message_field = len(values) == 1 and (_normalize_name(name),) in _CONVERSATION_LAYOUTS
-    if is_message_field and isinstance(cell, str) and _ENCODED_VALUE_PATTERN.match(cell):
-        # As plain text, it would be published with all its metadata.
-        if not isinstance(messages := _decode_json(cell, f"field {name!r}"), list):
-            raise InvalidRecordError(f"field {name!r} is JSON, but not a list of messages")
-        return [messages]
-    is_encoded = [
-        isinstance(value, str) and (not value or _ENCODED_MESSAGES_PATTERN.match(value))
+    """Decode message lists that are stored as text. Beside a prompt's text, they stay text."""
+    values = list(map(_decode_message_field, layout.fields, values))
+    is_text = [
+        isinstance(value, str) and value and not _ENCODED_MESSAGES_PATTERN.match(value)
         for value in values
     ]
-    if layout.fields == ("text",) or not all(is_encoded[: len(values) - layout.has_answer]):
+    prompt_fields = layout.fields[: len(values) - layout.has_answer]
+    text_fields = set(map(_normalize_name, itertools.compress(prompt_fields, is_text)))
+    if layout.fields == ("text",) or text_fields.difference(_CONTEXT_FIELDS):
         return values
     return [
-        _decode_json(value, f"field {field!r}") if value and is_list else value
-        for field, value, is_list in zip(layout.fields, values, is_encoded, strict=True)
+        _decode_json(value, f"field {field!r}") if value and not is_plain else value
+        for field, value, is_plain in zip(layout.fields, values, is_text, strict=True)
     ]
+
+
+def _decode_message_field(field: str, value: Any) -> Any:
+    """Decode JSON in a field such as `messages`; as text, its metadata would be published."""
+    is_message_field = (_normalize_name(field),) in _CONVERSATION_LAYOUTS
+    if not (is_message_field and isinstance(value, str) and _ENCODED_VALUE_PATTERN.match(value)):
+        return value
+    if not isinstance(messages := _decode_json(value, f"field {field!r}"), list):
+        raise InvalidRecordError(f"field {field!r} is JSON, but not a list of messages")
+    return messages
 
 
 def _exclude_from_loss(messages: list[Message]) -> list[Message]:

@@ -1,8 +1,8 @@
 # Loaded base weights changed with their cached file
 
-- **Found by:** a review of the code.
-- **How it showed:** After a float32 model was loaded, zeroing its file changed all 21 tensors. It was not run on a
-  pool.
+- **Found by:** a review of the code, and then a tester who did not write it.
+- **How it showed:** After a float32 model was loaded, zeroing its file changed all 21 tensors.
+  On a pool, one zeroed block made three honest keys fail their audits.
 - **Cause:** transformers keeps weights that need no conversion mapped from their file. A replaced scoring process
   also loaded the files without a new hash.
 - **Fix:** The weights are copied after loading, and the files are hashed before each replacement. Logits and input
