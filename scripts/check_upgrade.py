@@ -124,7 +124,7 @@ class Release:
 
     def read_settlement(self, url: str, is_recorded: bool) -> str:
         options = ["--number=1"] if is_recorded else ["--first-round=1", "--last-round=3"]
-        return self.run_command("settlement", url, *options)
+        return self.run_command("settlement", url, *options, "--allow-revoked-addresses")
 
 
 def wait_until(predicate: Callable[[], object]) -> None:

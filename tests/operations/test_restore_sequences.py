@@ -48,6 +48,7 @@ PARAMETERS = replace(
     TEST_PARAMETERS,
     commit_window_ms=500,
     quorum_size=3,
+    replays_per_validator=7,  # too few to audit all workers in their round
     round_reward=ROUND_REWARD,
     total_budget=4 * ROUND_REWARD,
     full_reward_worker_count=1,  # every round is diluted, so forfeits are refunded
