@@ -1,5 +1,7 @@
 """Backup and restore when a coordinator crashes or restarts empty, or a model is lost."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from hearthline.local.pool import LocalPool
 from hearthline.operations import backup
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.connection import connect_operator
+from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from tests.support.liveness import wait_until
@@ -69,3 +72,16 @@ def test_storage_node_in_round_1_does_not_bound_the_lost_rounds(tmp_path):
         nodes.kill_node("coordinator-0")  # the storage node has seen what an empty one would show
         assert manifest.opened_round_number == 1
         assert invoke_json("pool", "restore", tmp_path / "new", path)["next_round_number"] > 7
+
+
+def test_change_in_a_restored_directory_does_not_make_it_the_original_one(nodes, tmp_path):
+    invoke_json("pool", "backup", nodes.pool.path, tmp_path / "backup")
+    nodes.kill_node("coordinator-0")
+    command = ("pool", "restore", tmp_path / "new", tmp_path / "backup", "--last-opened-round=999")
+    skip_count = invoke_json(*command)["future_skip_count"]
+    with LocalPool(pool := PoolDirectory(tmp_path / "new")) as restored:
+        restored.start_coordinator("coordinator-0")
+        call_pool(pool, lambda connection: connection.coordinator.get_status())
+        invoke_json("pool", "set", pool.path, "round_reward=5")
+    shutil.rmtree(pool.get_node_directory("coordinator-0"))
+    assert invoke_json(*command)["future_skip_count"] >= skip_count > 0

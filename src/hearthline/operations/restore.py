@@ -1,6 +1,7 @@
 """Restores a pool from a backup, and skips every round that the lost pool may have opened."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
@@ -78,8 +79,12 @@ async def restore_backup(
     _check_target(manifest, pool_path, config)
     final_round = manifest.final_round_number
     limits = read_usage_limits(pool_path, final_round)
-    # Only the directory from which the backup was taken has an entry for its round.
-    has_records = assume_no_changes or any(limit.round_number == final_round for limit in limits)
+    # Only the backup's own directory has an entry for its round before any later restore's.
+    original_limits = itertools.takewhile(
+        lambda limit: not limit.restore_point or limit.round_number == final_round, limits
+    )
+    round_numbers = {limit.round_number for limit in original_limits}
+    has_records = assume_no_changes or final_round in round_numbers
     point = next((limit.restore_point for limit in reversed(limits) if limit.restore_point), None)
     if point and point.next_round_number > manifest.opened_round_number:
         manifest = _advance_manifest(manifest, point)
