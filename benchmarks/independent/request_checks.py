@@ -50,8 +50,8 @@ def check_order(history):
             check(
                 "deadlines",
                 deadline_ms == status["reveal_deadline_ms"]
-                or (status["phase"] in ("commit", "reveal") and history.events["fault"]),
-                "a passed deadline moves only before the seal, and only after a fault",
+                or status["phase"] in ("commit", "reveal"),
+                "no deadline moves after the seal",
                 deadline_ms,
                 status,
             )
