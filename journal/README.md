@@ -1,6 +1,7 @@
 # Journal
 
 One file per design decision, with the options tried, their numbers, and the wrong guesses.
+[`bugs/`](bugs/) has one file per bug.
 
 ## Protocol version 3
 
