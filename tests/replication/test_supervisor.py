@@ -1,4 +1,5 @@
 import asyncio
+import shlex
 import ssl
 import subprocess
 import time
@@ -15,10 +16,18 @@ from hearthline.coordinator.replication.inspection import SERVED_MARKER
 from hearthline.coordinator.replication.supervisor import DATA_LOSS_MARKER
 from hearthline.coordinator.replication.wal import read_wal_state
 from hearthline.local.processes import is_process_alive
-from hearthline.pool.config import build_local_config
+from hearthline.pool.config import EtcdConfig, build_local_config
 from hearthline.pool.files import write_atomically
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET, LogCluster
+
+# Without a quorum, a member of etcd 3.5 takes this long to start.
+SLOW_VOTER_SCRIPT = """#!/bin/sh
+case "$*" in
+  *cluster-state=existing*) sleep 7 ;;
+esac
+exec {binary} "$@"
+"""
 
 with_five_members = pytest.mark.parametrize("cluster", [5], indirect=True)
 with_each_disk_fault = pytest.mark.parametrize(
@@ -63,6 +72,20 @@ def test_restart_of_all_members_keeps_the_last_append(cluster):
         cluster.kill_members(cluster.member_names)
         cluster.start_members(cluster.member_names)
         cluster.wait_for_appends(cluster.member_names)
+
+
+def test_recovery_waits_for_a_voter_that_starts_as_slowly_as_etcd_3_5(cluster, tmp_path):
+    binary, wrapper = find_binary("etcd"), tmp_path / "slow-etcd"
+    wrapper.write_text(SLOW_VOTER_SCRIPT.format(binary=shlex.quote(binary)))
+    wrapper.chmod(0o700)
+    cluster.kill_members(cluster.member_names)
+    config = msgspec.structs.replace(cluster.config, etcd=EtcdConfig(str(wrapper)))
+    for name in cluster.member_names:
+        cluster.get_log_path(name).write_text("")
+    cluster.start_members(cluster.member_names, config)
+    cluster.wait_for_appends(cluster.member_names)
+    logs = "".join(cluster.get_log_path(name).read_text() for name in cluster.member_names)
+    assert logs.count("recovering the etcd cluster") == 1
 
 
 def test_remaining_member_takes_part_in_recovery_after_loss_of_a_majority(cluster):
