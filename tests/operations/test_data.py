@@ -4,20 +4,18 @@ import json
 import re
 import shutil
 import time
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from hearthline.client.assets import AssetCache
 from hearthline.model.standard_library import list_pool_files
-from hearthline.operations.add_data import add_data
 from hearthline.operations.backup import read_manifest
 from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from tests.support.corpus import generate_texts, write_json_lines
+from tests.support.corpus import find_markers, generate_texts, write_json_lines
 from tests.support.operations import call_pool, invoke_json, run_training_round, wait_for_storage
 
 FILES = list_pool_files()
@@ -139,21 +137,29 @@ def test_batches_of_earlier_rounds_are_not_held_out_again(nodes, tmp_path):
     assert not disclosed & set().union(*add_batches())
 
 
-def test_open_round_keeps_its_batches_of_a_withdrawn_segment(nodes):
-    pool, segment = nodes.pool, nodes.pool.genesis.data
+def test_open_round_keeps_its_batches_of_a_withdrawn_segment(nodes, tmp_path):
+    pool, records = nodes.pool, [{"text": text[:62] + "."} for text in generate_texts(30_000)]
+    command = ("pool", "add-data", pool.path, write_json_lines(tmp_path / "data.jsonl", records))
+    invoke_json(*command)
+    invoke_json("pool", "withdraw-data", pool.path, 0)
     invoke_json("pool", "set", pool.path, "gradient_batch_count=3", "commit_window_ms=3600000")
     number = invoke_json("pool", "pause", pool.path)["round_number"] + 1
     invoke_json("pool", "resume", pool.path)
     call_pool(pool, lambda connection: connection.coordinator.get_opening(number))
     invoke_json("pool", "set", pool.path, "gradient_batch_count=1")
-    invoke_json("pool", "withdraw-data", pool.path, 0)
-    (record,) = read_segment_records(pool.path, [segment])
-    assert 0 < record.private_batch_count <= segment.held_out_batch_count - 4
+    invoke_json("pool", "withdraw-data", pool.path, 1)
+    assert invoke_json(*command)["document_count"] > 29_000
+    assert invoke_json(*command)["segments"] == []
 
-    report_progress = Mock(side_effect=InterruptedError)
-    with pytest.raises(InterruptedError):
-        call_pool(pool, lambda clients: add_data(clients, pool, FILES, {}, None, report_progress))
-    assert f"Waiting for round {number}" in report_progress.call_args.args[0]
+    def read_markers(segment, count):
+        path = pool.held_out_directory / segment.held_out_digest
+        batches = read_held_out_tokens(path, count, (pool.genesis.model.batch_sequence_count, 64))
+        return find_markers(np.concatenate(list(batches)))
+
+    _, withdrawn, added = (record.segment for record in read_segment_records(pool.path, []))
+    assert (markers := read_markers(withdrawn, 4))
+    assert not markers & read_markers(added, added.held_out_batch_count)
+    assert not markers & find_markers(map_training_tokens(pool.public_directory, added, 64))
 
 
 def test_shard_costs_less_than_twice_its_size(nodes, tmp_path):

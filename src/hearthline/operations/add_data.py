@@ -55,8 +55,6 @@ async def add_data(
     published first: its training file may already be public, so it is never split again.
     """
     options, report = CorpusOptions(**overrides), DataReport()
-    if paths:
-        await _wait_for_withdrawals(connection, report_progress)
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
         await _withdraw_lost_segments(connection, pool, logged, report)
@@ -68,6 +66,7 @@ async def add_data(
                 _build_segments,
                 pool,
                 records,
+                await _fetch_open_segments(connection),
                 paths,
                 options,
                 chat_template,
@@ -79,21 +78,13 @@ async def add_data(
     return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
 
 
-async def _wait_for_withdrawals(
-    connection: PoolClients, report_progress: Callable[[str], None]
-) -> None:
-    """Wait until no open round uses a withdrawn segment, whose held-out text may be published."""
-    coordinator = connection.coordinator
-    status = await coordinator.get_status()
+async def _fetch_open_segments(connection: PoolClients) -> list[DataSegment]:
+    """Return the segments that the open round uses, even if they have been withdrawn since."""
+    status = await connection.coordinator.get_status()
     if status.phase is Phase.FINAL:
-        return
-    opening = await coordinator.get_worker_opening(number := status.round_number)
-    pairs = zip(opening.data, await coordinator.get_segments(), strict=False)
-    if any(logged.is_withdrawn and not opened.is_withdrawn for opened, logged in pairs):
-        report_progress(f"Waiting for round {number}, which still uses withdrawn data")
-        status = await coordinator.get_status()
-        while status.round_number == number and status.phase is not Phase.FINAL:
-            status = await coordinator.get_status(status.version)
+        return []
+    opening = await connection.coordinator.get_worker_opening(status.round_number)
+    return [segment for segment in opening.data if not segment.is_withdrawn]
 
 
 async def _withdraw_lost_segments(
@@ -126,30 +117,36 @@ async def withdraw_data(
             )
         if not logged[segment_index].is_withdrawn:
             mark_segment_withdrawn(pool.path, logged[segment_index])
-            batch_count = await _log_withdrawal(connection, logged, segment_index)
-            mark_segment_withdrawn(pool.path, logged[segment_index], batch_count)
+            batch_counts = await _log_withdrawal(connection, logged, segment_index)
+            mark_segment_withdrawn(pool.path, logged[segment_index], *batch_counts)
     return await fetch_forecast(connection)
 
 
 async def _log_withdrawal(
     connection: PoolClients, logged: Sequence[DataSegment], segment_index: int
-) -> int:
-    """Return a lower bound on the batches at the segment's end that no round has used."""
+) -> tuple[int, int]:
+    """Return lower bounds for the segment's `private_batch_count` and `final_batch_count`."""
     coordinator = connection.coordinator
     parameters, before = await coordinator.get_parameters(), await coordinator.get_status()
     await connection.append_entry(WithdrawData(segment_index))
     configs = parameters.scoring, (await coordinator.get_parameters()).scoring
-    fewest = min(config.gradient_batch_count + 1 for config in configs)
+    fewest, most = sorted(config.gradient_batch_count + 1 for config in configs)
     unused_count = before.remaining_round_count * fewest
+    max_nonfinal_count = (before.remaining_round_count + 1) * most
     # An open round takes its batches later, from the segments of its opening.
     first_number = before.round_number + (before.phase is Phase.FINAL)
     for number in range(first_number, (await coordinator.get_status()).round_number + 1):
         opening = await coordinator.get_worker_opening(number)
         unused_count -= opening.parameters.scoring.gradient_batch_count + 1
+        max_nonfinal_count += opening.parameters.scoring.gradient_batch_count + 1
     # Rounds use the batches in order, so later segments have the last unused ones.
     segment, *later = logged[segment_index:]
-    unused_count -= sum(item.held_out_batch_count for item in later if not item.is_withdrawn)
-    return min(max(0, unused_count), segment.held_out_batch_count)
+    later_count = sum(item.held_out_batch_count for item in later if not item.is_withdrawn)
+    private_count, nonfinal_count = (
+        min(max(0, count - later_count), segment.held_out_batch_count)
+        for count in (unused_count, max_nonfinal_count)
+    )
+    return private_count, segment.held_out_batch_count - nonfinal_count
 
 
 async def publish_row_trees(connection: PoolClients, pool: PoolDirectory) -> tuple[RowTree, ...]:
@@ -188,6 +185,7 @@ def _inherit_options(records: Sequence[SegmentRecord], options: CorpusOptions) -
 def _build_segments(
     pool: PoolDirectory,
     records: Sequence[SegmentRecord],
+    open_segments: Sequence[DataSegment],
     paths: Sequence[Path],
     options: CorpusOptions,
     chat_template: str | None,
@@ -215,6 +213,7 @@ def _build_segments(
         SegmentPlan(batch_sequence_count=row_count, sequence_length=length),
         report,
         records=records,
+        open_segments=open_segments,
         evaluation_batches=[decode_tokens(row_count, length, evaluation_set)],
         report_progress=ProgressReporter("Tokenizing", report_progress).report_share,
         report_line=report_progress,

@@ -25,6 +25,7 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     # A conversation's fingerprint covers its rendered text in 1, and omits its reasoning in 2.
     format_version: Literal[1, 2, 3] = 3
     private_batch_count: int = 0  # of a withdrawn segment: its last batches, which no round used
+    final_batch_count: int = 0  # and its first batches, which no open round can use
 
 
 def _get_record_path(pool_path: Path, segment: DataSegment) -> Path:
@@ -51,12 +52,16 @@ def has_segment_files(pool_path: Path, segment: DataSegment) -> bool:
 
 
 def mark_segment_withdrawn(
-    pool_path: Path, segment: DataSegment, private_batch_count: int = 0
+    pool_path: Path, segment: DataSegment, private_batch_count: int = 0, final_batch_count: int = 0
 ) -> None:
     """Record the withdrawal of `segment`, so that a restore repeats it."""
     if (path := _get_record_path(pool_path, segment)).exists():
         withdrawn = replace(segment, is_withdrawn=True)
-        record = replace(_read_record(path), private_batch_count=private_batch_count)
+        record = replace(
+            _read_record(path),
+            private_batch_count=private_batch_count,
+            final_batch_count=final_batch_count,
+        )
         write_segment_record(pool_path, replace(record, segment=withdrawn))
 
 

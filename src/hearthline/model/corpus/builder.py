@@ -5,6 +5,7 @@ import math
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -111,6 +112,7 @@ class SegmentBuilder:
 
     `report` receives what is kept and dropped, and `report_progress` the share of the input that
     has been read, with the seconds spent on it. `report_line` announces later steps.
+    `open_segments` are those of the open round, whose batches stay private despite a withdrawal.
     """
 
     def __init__(
@@ -122,6 +124,7 @@ class SegmentBuilder:
         report: DataReport,
         *,
         records: Sequence[SegmentRecord] = (),
+        open_segments: Sequence[DataSegment] = (),
         evaluation_batches: Sequence[Tokens] = (),
         report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
         report_line: Callable[[str], None] = lambda line: None,
@@ -132,6 +135,7 @@ class SegmentBuilder:
         self._plan = plan
         self._report = report
         self._records = records
+        self._open_digests = {segment.held_out_digest for segment in open_segments}
         self._evaluation_batches = evaluation_batches
         self._report_progress = report_progress
         self._report_line = report_line
@@ -325,10 +329,16 @@ class SegmentBuilder:
 
     def _read_held_out(self) -> Iterator[Block]:
         yield from map(_convert_rows, self._evaluation_batches)
-        for segment in (record.segment for record in self._records):
-            if not segment.is_withdrawn:
+        for record in self._records:
+            if not (segment := record.segment).is_withdrawn:
                 check_stored_file(self._get_held_out_path(segment))
                 yield from self._read_batches(segment, segment.held_out_batch_count)
+            elif segment.held_out_digest in self._open_digests:
+                with suppress(FileNotFoundError, HearthlineError):  # may be why it was withdrawn
+                    check_stored_file(self._get_held_out_path(segment))
+                    count = segment.held_out_batch_count - record.private_batch_count
+                    batches = self._read_batches(segment, count)
+                    yield from itertools.islice(batches, record.final_batch_count, None)
 
     def _get_held_out_path(self, segment: DataSegment) -> Path:
         return self._pool_path / HELD_OUT_DIRECTORY / segment.held_out_digest
