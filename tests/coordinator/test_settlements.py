@@ -134,12 +134,15 @@ async def test_restore_repeats_no_payment_and_no_export(replicated_cluster, tmp_
 async def test_range_that_was_paid_before_a_restore_is_not_paid_again(cluster, tmp_path):
     keys = [*cluster.validator_keys, *(derive_key("worker", index) for index in range(4))]
     await set_addresses(cluster, keys)
-    assert (await cluster.run_round(4)).worker_reward  # pending until the next round's audits
+    await cluster.change_parameters(replays_per_validator=3)  # too few for four in-round audits
+    first_header = await cluster.run_round(4)
+    assert first_header.worker_reward > first_header.vested_amount == 0
     await back_up_database(cluster, tmp_path / "backup")
     lost_header = await cluster.run_round(1)
-    assert lost_header.vested_amount
+    assert lost_header.vested_amount > lost_header.worker_reward
     restore_database(cluster, tmp_path / "backup", lost_header.round_number, keep_addresses=False)
     header = await cluster.run_round(1)
+    assert header.vested_amount > header.worker_reward  # its own award, and the backup's again
     await set_addresses(cluster, keys)
 
     request = cluster.client.get_settlement(header.round_number, header.round_number)
@@ -147,5 +150,5 @@ async def test_range_that_was_paid_before_a_restore_is_not_paid_again(cluster, t
     result = await settle_rewards(
         cluster, paid_through_round=lost_header.round_number, last_settlement=0
     )
-    assert result.settlement.total_amount == header.validator_reward
+    assert result.settlement.total_amount == header.validator_reward + header.worker_reward
     assert result.unaddressed_amount > 0
