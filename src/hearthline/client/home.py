@@ -204,7 +204,8 @@ class HomeClient(HomeTransport):
             self.latest_status, self.opening = status, response.publication.body.opening
             self._clock.observe_clock(response.now_ms, send_ms)
             self.storage.health.down_names = frozenset(status.down_storage_nodes)
-            if urls := response.publication.body.coordinator_urls:
+            urls = response.publication.body.coordinator_urls
+            if urls and urls != self._pool.coordinator_urls:
                 self._coordinator.add_urls(urls)
             if status.protocol_version > PROTOCOL_VERSION:
                 await self._coordinator.get_pool()  # raises the instruction to upgrade
