@@ -71,6 +71,8 @@ def prepare_unstable_mean(round_):
     """Make one leading token of the step batch and the next round unstable, at a lower loss."""
     network, adapter, trained = round_.network, round_.adapter, round_.train_update("crafted")
     _, step_batch, next_batch = read_batches(round_)
+    # The audit budget covers a lone commitment, which would be replayed before the merge.
+    round_.add_worker("saturated", np.full(round_.spec.value_count, -32768))
     for token in sorted({*step_batch[:, 0]} & {*next_batch[:, 0]}, reverse=True):
         values = cancel_layer_output(network, adapter, trained, token, 0.4 * round_.max_norm, 0)
         loss = network.compute_loss(apply_step(round_.spec, adapter, values, 1000), step_batch)
