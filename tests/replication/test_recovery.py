@@ -43,6 +43,11 @@ def wait_for_any_message(cluster, *texts):
     wait_until(lambda: any(text in path.read_text() for path in paths for text in texts), 120)
 
 
+def find_source(cluster):
+    texts = {name: cluster.get_log_path(name).read_text() for name in cluster.member_names}
+    return next(name for name in texts if "recovering the etcd cluster" in texts[name])
+
+
 def list_etcd_processes(cluster, names):
     return [child for name in names for child in psutil.Process(cluster.get_pid(name)).children()]
 
@@ -126,8 +131,7 @@ def test_recovery_acknowledges_and_deletes_nothing_while_the_source_is_the_only_
     assert all(directory.exists() for directory in directories)
     assert not any(cluster.list_appends(name, restart_s) for name in cluster.member_names)
     cluster.kill_members(cluster.member_names)
-    logs = {name: cluster.get_log_path(name).read_text() for name in cluster.member_names}
-    cluster.erase_disk(next(name for name in logs if "recovering the etcd cluster" in logs[name]))
+    cluster.erase_disk(find_source(cluster))
     cluster.start_members(cluster.member_names)
     cluster.wait_for_appends(cluster.member_names)
 
@@ -237,3 +241,23 @@ async def test_recovery_keeps_the_last_append_after_a_snapshot_and_in_a_second_f
     for member in members:
         member.kill()
     assert members and [await log.read_head() for log in logs] == [record.position] * 3
+
+
+def test_source_of_interrupted_recoveries_does_not_win_after_a_later_recovery(cluster):
+    names = cluster.member_names
+    for _ in range(2):
+        cluster.kill_members(names)
+        for name in names:
+            cluster.get_log_path(name).write_text("")
+            start_learner(cluster, name)
+        wait_for_any_message(cluster, "running as a learner")
+    cluster.kill_members(names)
+    source = find_source(cluster)
+    (cluster.directory / source).rename(cluster.directory / f"{source}.copy")
+    cluster.start_members(names)
+    cluster.wait_for_appends(names)
+    cluster.kill_members(names)
+    cluster.restore_disk(source)
+    cluster.start_members(names)
+    cluster.wait_for_appends(names)
+    cluster.check_history()

@@ -62,7 +62,7 @@ async def _open_etcd_log(
     launcher = EtcdLauncher(config.etcd, own, credentials)
     connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
     async with aiohttp.ClientSession(connector=connector) as session:
-        peers = PeerGroup(session, config.coordinators, own)
+        peers = PeerGroup(session, config.coordinators, own, directory)
         log = EtcdLog(peers.get_client(name), config.etcd.election_ms)
         supervisor = MemberSupervisor(peers, launcher, log, directory, config.etcd.election_ms)
         async with (

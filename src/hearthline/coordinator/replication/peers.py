@@ -6,6 +6,7 @@ import ssl
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from enum import StrEnum
+from pathlib import Path
 from typing import Literal
 
 import aiohttp
@@ -18,6 +19,7 @@ from hearthline.coordinator.replication.etcd_process import get_listen_url
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.wal import RaftPosition
 from hearthline.pool.config import CoordinatorConfig
+from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import NODE_TIMEOUT_S
@@ -42,6 +44,7 @@ class PeerState(msgspec.Struct):
     is_erased: bool = False  # the disk shows no trace of a voter
     cluster_id: int = 0  # of the cluster in which the disk last voted; 0 if unknown
     reserved_by: str | None = None  # the attempt that has most recently started a recovery
+    reserved_term: int = 0  # the highest that any recovery has reserved; stored on the disk
     creates_cluster: bool = False  # the supervisors that this attempt reserved may start voters
     required_voter_count: int = 0  # during a recovery; the log is closed until there are as many
     format_version: Literal[3] = 3
@@ -55,15 +58,29 @@ class PeerGroup:
         session: aiohttp.ClientSession,
         coordinators: Sequence[CoordinatorConfig],
         own: CoordinatorConfig,
+        directory: Path,
     ) -> None:
         self.session = session
         self.coordinators = {coordinator.name: coordinator for coordinator in coordinators}
         self.own = own
         self.state = PeerState({item.name: item.etcd_peer_url for item in coordinators})
+        self._term_path = directory / "reserved-term"
+        with suppress(FileNotFoundError, ValueError):  # as on an empty disk
+            self.state.reserved_term = int(self._term_path.read_text())
 
     def reset_state(self) -> None:
         """Start a new attempt. No etcd member of this supervisor may be running."""
-        self.state = PeerState(self.state.peer_urls, cluster_id=self.state.cluster_id)
+        self.state = PeerState(
+            self.state.peer_urls,
+            cluster_id=self.state.cluster_id,
+            reserved_term=self.state.reserved_term,
+        )
+
+    def reserve_term(self, term: int) -> None:
+        """Record durably that a recovery may write entries of `term`."""
+        if term > self.state.reserved_term:
+            write_atomically(self._term_path, b"%d" % term)
+            self.state.reserved_term = term
 
     def get_client(self, name: str) -> EtcdClient:
         """Return a client of the etcd member of coordinator `name`."""
@@ -83,10 +100,12 @@ class PeerGroup:
             state.peer_urls == self.state.peer_urls for state in states.values()
         )
 
-    async def fetch_states(self, reserve_for: str | None = None) -> dict[str, PeerState]:
+    async def fetch_states(
+        self, reserve_for: tuple[str, int] | None = None
+    ) -> dict[str, PeerState]:
         """Return the states of all reachable supervisors, including this one.
 
-        With `reserve_for`, each stopped peer is first reserved for that attempt.
+        With `reserve_for`, each stopped peer is first reserved for that attempt ID and term.
         """
         states = {self.own.name: self.state}
 
@@ -125,9 +144,10 @@ class PeerGroup:
 
     async def _handle_reservation(self, request: web.Request) -> web.Response:
         try:
-            attempt_id = msgspec.json.decode(await request.read(), type=str)
+            attempt_id, term = msgspec.json.decode(await request.read(), type=tuple[str, int])
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise web.HTTPBadRequest(text=f"expected an attempt ID: {error}") from error
+            raise web.HTTPBadRequest(text=f"expected an attempt ID and a term: {error}") from error
         if self.state.stage is Stage.STOPPED:
+            self.reserve_term(term)
             self.state.reserved_by = attempt_id
         return await self._handle_read(request)

@@ -14,6 +14,7 @@ from hearthline.coordinator.replication.membership import INACTIVE_VOTER_URL
 from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
 
 BOOTSTRAP_TERM = 1  # entries of this term hold only the initial member list
+_TERMS_PER_RECOVERY = 2**20  # more than the elections of a recovery that never finishes
 
 
 def choose_source(peers: PeerGroup, states: dict[str, PeerState]) -> str:
@@ -90,10 +91,15 @@ async def reserve_peers(peers: PeerGroup, states: dict[str, PeerState]) -> None:
     """Confirm that no member ran since `states` was read, and void all earlier configurations.
 
     The caller leaves `Stage.STOPPED` first, so at most one of two concurrent callers succeeds.
+    All store the term in which this recovery starts. If it is interrupted, the next one then has a
+    higher term even without the source's disk, which therefore cannot win if it returns.
     """
     peers.state.stage = Stage.JOINING
     attempt_id = peers.state.attempt_id
-    replies = await peers.fetch_states(reserve_for=attempt_id)
+    terms = [state.position.term for state in states.values() if state.position]
+    term = max(*terms, *(state.reserved_term for state in states.values())) + _TERMS_PER_RECOVERY
+    peers.reserve_term(term)
+    replies = await peers.fetch_states(reserve_for=(attempt_id, term))
     for name in states.keys() - {peers.own.name}:
         reply = replies.get(name)
         expected = (states[name].attempt_id, attempt_id)

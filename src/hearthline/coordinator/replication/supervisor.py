@@ -156,6 +156,7 @@ class MemberSupervisor:
         _logger.info("recovering the etcd cluster from this log at %s", state.position)
         for name in recovery.list_voter_names(self._peers, disk) - states.keys():
             _logger.warning("removed etcd member %s", name)
+        await asyncio.to_thread(commit_all_entries, disk.directory, state.reserved_term)
         state.required_voter_count = recovery.count_required_voters(len(states))
         self._failure_count += 1
         await self._run_member(disk.directory, {"force-new-cluster": "true"})

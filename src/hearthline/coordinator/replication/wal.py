@@ -64,16 +64,17 @@ def read_wal_state(directory: Path) -> WalState:
     return WalState(member_id, cluster_id, term, position, commit_index, snapshot.entry_index)
 
 
-def commit_all_entries(directory: Path) -> None:
+def commit_all_entries(directory: Path, min_term: int = 0) -> None:
     """Append a `raftpb.HardState` that commits the last entry in the member `directory`.
 
     etcd saves its commit index lazily, so the entries after it can include acknowledged writes.
+    The member continues in `min_term`, or in its own term if that is higher.
     """
     state, path = read_wal_state(directory), list_wal_files(directory)[-1]
-    if state.commit_index >= state.position.entry_index:
+    if state.commit_index >= state.position.entry_index and state.term >= min_term:
         return
     last = max(_read_records(path), key=lambda record: record.end_offset)
-    data = _encode_message({1: state.term, 3: state.position.entry_index})
+    data = _encode_message({1: max(state.term, min_term), 3: state.position.entry_index})
     record = _encode_message({1: _HARD_STATE, 2: _update_checksum(last.checksum, data), 3: data})
     padding_size = -len(record) % _LENGTH_SIZE
     length = len(record) | (padding_size and 0x80 | padding_size) << 56
