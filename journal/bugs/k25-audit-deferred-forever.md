@@ -10,4 +10,4 @@ the remedies. A timeout must not vest, forfeit or draw again, because colluders 
 
 **Cost.** A hopeless audit takes its auditors' share of the budget every 27 rounds.
 
-**Test.** The last two tests in `tests/protocol/test_waivers.py`.
+**Test.** The two tests of stalled audits in `tests/protocol/test_waivers.py`.

@@ -17,6 +17,9 @@ round before the upgrade, unless they have one award.
 | Audit the rest by its latest update | A worker can predict that sample. |
 | Keep every award's target | About 270 bytes per key and round. |
 
+The first version left the new samples' models out of backups, as a review found
+(`test_backup_covers_the_round_that_is_audited_after_a_waiver`).
+
 **Cost.** With 20,000 keys and 25 unaudited awards each, the ledger's part of a checkpoint grows from 12 to 48
 MB. In three alternating runs, adding a round's awards took 108-116 ms of CPU instead of 28-47, and encoding
 148-189 ms instead of 27-38.

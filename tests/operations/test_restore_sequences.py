@@ -308,3 +308,10 @@ def test_running_storage_nodes_bound_the_round_by_their_hosts(host_count, is_cov
     nodes[0] = replace(nodes[0], url="http://127.0.0.1:1", listen="127.0.0.1:1", process_count=4)
     names = {process.name for node in nodes[:host_count] for process in node.list_processes()}
     assert _covers_write_quorums(replace(config, storage=tuple(nodes)), names) == is_covered
+
+
+async def test_refused_assignment_leaves_the_pool_at_its_version(start_operator):
+    async with start_operator(version=3) as operator:
+        with pytest.raises(HearthlineError, match="has not opened"):
+            await operator.run_operation(upgrade_pool, ["last_waived_round=999"])
+        assert (await operator.client.get_status()).protocol_version == 3

@@ -106,3 +106,11 @@ def test_status_names_the_round_of_stalled_audits_until_they_are_waived():
     advance_time(machine, machine.time_ms + 10 * 15_000)
     status = machine.get_status()
     assert (status.audit_warning, status.pending_amount) == (None, 0)
+
+
+def test_backup_covers_the_round_that_is_audited_after_a_waiver():
+    ledger = VestingLedger()
+    add_awards(ledger, {1: 10**9, 2: 1})
+    samples = ledger.list_samples()
+    start_audit(ledger)
+    assert ledger.waive_audits(1) and start_audit(ledger).target in samples

@@ -31,6 +31,7 @@ from hearthline.pool.config_editing import (
 )
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import SetParameters, SetProtocolVersion, UpgradeProtocol
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import Configuration, count_training_sequences
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
@@ -71,10 +72,10 @@ async def upgrade_pool(
         changes = await apply_assignments(connection, pool, assignments)
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])
     previous, notes = await coordinator.get_parameters(), []
+    _check_assignments(previous, status, assignments)
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
-        override_parameters(previous, assignments)  # refuses a bad one before anything is logged
         if status.protocol_version == 2:
             await _upgrade_version_2(connection, pool, previous)
         else:
@@ -83,6 +84,13 @@ async def upgrade_pool(
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
     changes = list_parameter_changes(previous, await coordinator.get_parameters())
     return UpgradeResult(PROTOCOL_VERSION, changes, notes)
+
+
+def _check_assignments(previous: Parameters, status: Status, assignments: Sequence[str]) -> None:
+    """Refuse bad `assignments` before the upgrade, which cannot be undone, is logged."""
+    number = override_parameters(previous, assignments).last_waived_round
+    if number > max([status.round_number, *(last for _, last in status.lost_rounds)]):
+        raise RefusedError(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
 
 
 def list_version_3_assignments(previous: Parameters, batch_sequence_count: int) -> list[str]:

@@ -259,6 +259,7 @@ class VestingLedger(msgspec.Struct):
         for account in self.accounts.values():
             for tranche in account.tranches:
                 samples += tranche.samples
+                samples += (part.sample for part in tranche.parts if part.sample)
         return samples
 
     def _awaits_audit(self, key: PublicKey, last_round: int) -> bool:
