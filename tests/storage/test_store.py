@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import functools
 import itertools
 import os
 
@@ -9,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
 from tests.support.storage_cluster import wait_until
@@ -132,3 +133,16 @@ async def test_restart_deletes_a_cached_blob_that_lost_unsynced_writes(tmp_path,
         store.get_whole_file(corrupt_blob.digest)
     await add_bytes(store, b"velocity", location)
     assert store.get_whole_file(corrupt_blob.digest).read_bytes() == b"velocity"
+
+
+async def test_directory_that_cannot_be_listed_does_not_count_as_empty(tmp_path, monkeypatch):
+    def deny_listing(list_directory, path):
+        if str(path).endswith(str(PERMANENT)):
+            raise OSError(errno.EACCES, os.strerror(errno.EACCES))
+        return list_directory(path)
+
+    await add_bytes(open_store(tmp_path), b"model", PERMANENT)
+    for name in ("listdir", "scandir"):
+        monkeypatch.setattr(os, name, functools.partial(deny_listing, getattr(os, name)))
+    with pytest.raises(HearthlineError, match=r"permanent-0: Permission denied"):
+        open_store(tmp_path)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from hearthline.pool.files import compute_blob_ref, sync_path
 from hearthline.protocol.crypto import Digest
+from hearthline.protocol.errors import HearthlineError
 
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
@@ -38,7 +39,14 @@ def inspect_file(path: Path) -> tuple[FileState, int]:
 
 
 def scan_directory(directory: Path) -> dict[Digest, int]:
-    sizes = {path.name: 0 for path in directory.glob("*") if _DIGEST_PATTERN.fullmatch(path.name)}
+    """Return the size of each blob in `directory`, which may be absent but not unreadable."""
+    try:
+        names = [path.name for path in directory.iterdir()]  # `glob` would hide a PermissionError
+    except (FileNotFoundError, NotADirectoryError):
+        return {}
+    except OSError as error:
+        raise HearthlineError(f"cannot list the blobs in {directory}: {error.strerror}") from error
+    sizes = dict.fromkeys(filter(_DIGEST_PATTERN.fullmatch, names), 0)
     for digest in sizes:
         with contextlib.suppress(OSError):  # the verification reports it
             sizes[digest] = (directory / digest).stat().st_size
