@@ -244,3 +244,11 @@ def test_encoded_messages_beside_another_field_are_decoded(render_record, fields
         {fields[0]: "S", fields[1]: item} for item in (messages, json.dumps(messages))
     )
     assert render_record(encoded, fields=fields) == render_record(decoded, fields=fields)
+
+
+@pytest.mark.parametrize(("field", "prefix"), [("completion", []), ("chosen", [QUESTION])])
+def test_encoded_answer_to_a_text_prompt_is_decoded(render_record, field, prefix):
+    record = {"prompt": "Q", field: [*prefix, ANSWER | {"email": "private"}]}
+    encoded = record | {field: json.dumps(record[field])}
+    options = {"fields": ("prompt",), "answer_field": field}
+    assert render_record(encoded, **options) == render_record(record, **options)

@@ -368,3 +368,16 @@ def test_stray_quotes_publish_no_column_of_another_layout(tmp_path, name):
     (tmp_path / "data.csv").write_text(f'text,{name}\n"c,private\n5",private\na,x\nb,x\n')
     assert read_texts(tmp_path) == ["a", "b"]
     assert len(read_texts(tmp_path, fields=("text", name))) == 3
+
+
+def test_stray_quotes_are_noticed_despite_trailing_delimiters(tmp_path):
+    (tmp_path / "data.csv").write_text('text,editor\n"c,private,\n5",private,\na,x,\nb,x,\n')
+    assert read_texts(tmp_path) == ["a", "b"]
+
+
+def test_splits_of_a_card_are_relative_to_its_data_dir(tmp_path):
+    for name in ("a", "b"):
+        write_json_lines(tmp_path / "en" / f"{name}.jsonl", [{"text": name}])
+    files = [{"split": "train", "path": "a.jsonl"}, {"split": "test", "path": "b.jsonl"}]
+    write_card(tmp_path, configs=[{"config_name": "en", "data_dir": "en", "data_files": files}])
+    assert read_texts(tmp_path) == ["a"]

@@ -31,7 +31,9 @@ def measure_row_gains(
     direction = network.split_adapter(network.load_vector(dequantize_update(network.spec, values)))
 
     def differentiate_losses(rows: Tokens) -> Tensor:
-        steps = torch.zeros(len(rows), device=network.device, requires_grad=True)
+        steps = torch.zeros(
+            len(rows), dtype=network.model.dtype, device=network.device, requires_grad=True
+        )
         with network.bound_normalization(), network.add_direction(direction, steps):
             losses = compute_token_losses(network.compute_logits(factors, rows), rows)
         if len(rows) > 1 and not network.has_kept_order(rows):

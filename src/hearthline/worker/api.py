@@ -177,10 +177,7 @@ class Worker:
         """
         start_s = time.monotonic()
         self._check_update(training_round, update, proof)
-        if pending := self._directory.load_pending(self.pool_id):
-            raise HearthlineError(
-                f"the submission of round {pending.round_number} is pending; call resume_submission"
-            )
+        self._check_not_pending()
         if proof < len(training_round.tokens):
             _logger.warning(
                 "round %d: the shard was cut short at %d of %d sequences, which lowers the reward; "
@@ -192,6 +189,7 @@ class Worker:
         data = await asyncio.to_thread(
             self._builder.build_file, training_round, update, proof, read_rows
         )
+        self._check_not_pending()  # a concurrent call may have saved its salt meanwhile
         salt = secrets.token_hex(32)
         messages = sign_submission(signing_key, self.pool_id, opening, data, proof, salt=salt)
         pending = PendingSubmission(self.pool_id, messages, data)
@@ -224,6 +222,12 @@ class Worker:
             else:
                 _logger.warning("this machine rounds differently, so it trains each shard twice")
                 self._budget.expect_second_training()
+
+    def _check_not_pending(self) -> None:
+        if pending := self._directory.load_pending(self.pool_id):
+            raise HearthlineError(
+                f"the submission of round {pending.round_number} is pending; call resume_submission"
+            )
 
     def _check_update(
         self, training_round: TrainingRound, update: NDArray[np.int16], proof: int

@@ -130,7 +130,9 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
         delimiter_counts.clear()
         for row in rows:
             location = f"line {reader.line_num}"
-            complete_line_count = delimiter_counts.count(delimiter_count)
+            complete_line_count = sum(
+                delimiter_count <= count < max(len(row), len(names)) for count in delimiter_counts
+            )
             may_be_merged = complete_line_count > max(1, len(delimiter_counts) / 2)
             if may_be_merged and may_be_unquoted:
                 yield location, InvalidRecordError(AmbiguousRow.REASON)

@@ -4,6 +4,7 @@ import itertools
 import json
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from hearthline.model.corpus.documents import AmbiguousRow, InvalidRecordError, RejectedAnswerError
@@ -229,7 +230,7 @@ def _check_omitted_fields(layout: Layout, record: dict[str, Any]) -> None:
 
 
 def _decode_message_lists(layout: Layout, values: list[Any]) -> list[Any]:
-    """Decode message lists that are stored as text. Beside a prompt's text, they stay text."""
+    """Decode message lists that are stored as text. A prompt with text stays text."""
     values = list(map(_decode_message_field, layout.fields, values))
     is_text = [
         isinstance(value, str) and value and not _ENCODED_MESSAGES_PATTERN.match(value)
@@ -237,12 +238,24 @@ def _decode_message_lists(layout: Layout, values: list[Any]) -> list[Any]:
     ]
     prompt_fields = layout.fields[: len(values) - layout.has_answer]
     text_fields = set(map(_normalize_name, itertools.compress(prompt_fields, is_text)))
-    if layout.fields == ("text",) or text_fields.difference(_CONTEXT_FIELDS):
+    if layout.fields == ("text",):
         return values
+    if layout.has_answer and text_fields.difference(_CONTEXT_FIELDS):
+        *prompt, answer = values
+        return values if is_text[-1] else [*prompt, _decode_answer(layout.fields[-1], answer)]
     return [
         _decode_json(value, f"field {field!r}") if value and not is_plain else value
         for field, value, is_plain in zip(layout.fields, values, is_text, strict=True)
     ]
+
+
+def _decode_answer(field: str, answer: Any) -> Any:
+    """Decode a reply, or the dialogue of preference data. Any other dialogue is text."""
+    with suppress(InvalidRecordError):
+        messages = _build_messages("assistant", items := _decode_json(answer, "the answer"))
+        if _normalize_name(field) == "chosen" or (messages and messages[0]["role"] == "assistant"):
+            return items
+    return answer
 
 
 def _decode_message_field(field: str, value: Any) -> Any:

@@ -235,10 +235,11 @@ def _list_evaluation_files(directory: Path) -> Iterator[Path]:
         for config in DatasetCard(text).data.get("configs") or ():
             from datasets.data_files import sanitize_patterns  # takes 2 s
 
+            root = directory / (config.get("data_dir") or "")
             for split, patterns in sanitize_patterns(config.get("data_files") or []).items():
                 for pattern in patterns if _EVALUATION_SPLIT_PATTERN.search(split) else ():
-                    names = glob.glob(pattern, root_dir=directory, recursive=True)
-                    yield from (directory / name for name in names)
+                    names = glob.glob(pattern, root_dir=root, recursive=True)
+                    yield from (root / name for name in names)
 
 
 def _list_saved_files(directory: Path) -> set[Path] | None:
