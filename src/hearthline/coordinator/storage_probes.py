@@ -12,6 +12,7 @@ from http import HTTPStatus
 
 import aiohttp
 
+from hearthline.client.wire import POOL_HEADER
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.timing import PROBE_INTERVAL_S
 from hearthline.protocol.entries import StorageStopped
@@ -46,8 +47,11 @@ async def _probe_node(coordinator: Coordinator, node: StorageNode) -> None:
     with suppress(aiohttp.ClientError, OSError, HearthlineError):
         try:
             async with coordinator.peers.session.get(url, timeout=PROBE_TIMEOUT) as response:
-                # A failed disk, or a proxy that cannot reach the node.
-                has_stopped = response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+                # A proxy cannot reach the node. One that reports a hung disk itself may recover.
+                has_stopped = (
+                    response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+                    and POOL_HEADER not in response.headers
+                )
         except aiohttp.ClientConnectorError as error:
             has_stopped = error.errno == errno.ECONNREFUSED
         if has_stopped:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterable
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 
@@ -45,6 +46,7 @@ class HomeService:
         self._weak_ticket_slots = asyncio.Semaphore(MAX_WEAK_TICKETS)
         self._declarations: dict[int, dict[PublicKey, Digest]] = {}  # of the latest round
         self._nodes: dict[int, tuple[StorageNode, ...]] = {}  # of the latest storage version
+        self._commit_locks: WeakValueDictionary[PublicKey, asyncio.Lock] = WeakValueDictionary()
         self._nodes_lock = asyncio.Lock()
 
     def add_routes(self, application: web.Application) -> None:
@@ -117,9 +119,11 @@ class HomeService:
         body = await service.read_message(request, CommitRequest, max_size)
         self._context.check_signature(message := Signed(body.body, body.key, body.signature))
         with self._message_limit.acquire_slot(request.path):
-            outcome = await wait_for_coordinator(self._coordinator.check_commit(message))
-            outcome.raise_refusal()
-            receipt = outcome.receipt or await self._log_commit(message, body.declarations)
+            # Repetitions wait for the receipt: their copies would look like a storage outage.
+            async with self._commit_locks.setdefault(message.key, asyncio.Lock()):
+                outcome = await wait_for_coordinator(self._coordinator.check_commit(message))
+                outcome.raise_refusal()
+                receipt = outcome.receipt or await self._log_commit(message, body.declarations)
         self._relay.add_key(message.body.round_number, message.key)
         return service.encode_response(receipt)
 

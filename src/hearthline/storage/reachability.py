@@ -1,7 +1,9 @@
 """Probes a node's own public URL, which can fail while its heartbeats still reach the log."""
 
 import asyncio
+import contextlib
 import logging
+from pathlib import Path
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage_reveals import UploadState
@@ -16,10 +18,17 @@ _PROBE_PATH = f"/v1/reveals/0/{'0' * 64}"  # a route that every proxy must forwa
 _logger = logging.getLogger(__name__)
 
 
+def _read_url(path: Path) -> bytes:
+    with contextlib.suppress(OSError):
+        return path.read_bytes()
+    return b""
+
+
 class ReachabilityMonitor:
     """Keeps a node from confirming a deadline before which workers could not reach it.
 
-    It starts with the first HTTP response: behind NAT, a node may never reach its own URL.
+    Behind NAT, a node may never reach its own URL, so this starts with the first HTTP response.
+    A file records that URL for later starts.
     """
 
     def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
@@ -29,7 +38,14 @@ class ReachabilityMonitor:
     async def probe_own_url(self) -> None:
         """Run until cancelled."""
         context = self._context
-        await self._wait_for_response(accepts_refusal=True)
+        path, url = (
+            context.store.directory / "reachable-url",
+            context.peers.urls.get(context.name, ""),
+        )
+        if not (url and await asyncio.to_thread(_read_url, path) == url.encode()):
+            await self._wait_for_response(accepts_refusal=True)
+            with contextlib.suppress(OSError):  # the store reports a failed disk
+                await asyncio.to_thread(path.write_text, context.peers.urls.get(context.name, ""))
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
             timeout_ms = context.parameters.failover_ms + context.parameters.storage_timeout_ms
@@ -41,7 +57,12 @@ class ReachabilityMonitor:
                 with self._heartbeats.track_operation():
                     await asyncio.wait_for(self._wait_for_response(), timeout_ms / 1000)
             except TimeoutError:
-                _logger.warning("the URL of %s did not answer for %d ms", context.name, timeout_ms)
+                _logger.warning(
+                    "this node's URL did not answer for %d ms; if only other machines can "
+                    "reach it, delete %s and restart",
+                    timeout_ms,
+                    path,
+                )
 
     async def _wait_for_response(self, accepts_refusal: bool = False) -> None:
         context = self._context

@@ -81,6 +81,7 @@ class BlobStore:
         self.disk = Disk(directory / "partial", reserved_size)
         # Called when a verification finds a file damaged, or a damaged file intact.
         self.report_state: Callable[[Path, Location, FileState], None] = lambda *_: None
+        self.directory = directory
         self._root = directory / BLOBS_DIRECTORY
         self._root.mkdir(exist_ok=True)
         sync_path(directory)

@@ -22,6 +22,7 @@ class ConfirmedWindows(Windows):
         self._confirming_nodes: set[str] = set()
         self._interrupted_nodes: set[str] = set()
         self._lost_upload_counts: dict[str, int] = {}  # at the send-by time
+        self._initial_lost_upload_counts: dict[str, int] = {}  # when the reveal window opened
         self._log_downtime_ms = 0  # after the send-by time of the commit window
         self._has_repeated_reveal_window = False
 
@@ -46,18 +47,20 @@ class ConfirmedWindows(Windows):
         self._drain_idle_ms += max(0, min(uptime_ms, end_ms - self._deadline_ms))
         if end_ms > self._send_by_ms:
             if start_ms <= self._send_by_ms:
-                nodes = self._storage.nodes.items()
-                self._lost_upload_counts = {name: node.lost_upload_count for name, node in nodes}
+                self._lost_upload_counts = self._get_lost_upload_counts()
             self._classify_nodes()
         is_short = end_ms > self._send_by_ms or not self._had_write_quorum
         timeout_ms = self._short_timeout_ms if is_short else self._parameters.storage_timeout_ms
         down_nodes = set(self._storage.get_down_nodes(timeout_ms)) - self._confirming_nodes
         failed_nodes = down_nodes | self._interrupted_nodes
+        # Restarted nodes have lost their partial uploads, which may need the whole window.
+        if may_repeat := self._phase is Phase.REVEAL and not self._has_repeated_reveal_window:
+            counts = self._initial_lost_upload_counts.items()
+            failed_nodes.update(name for name, _ in counts - self._get_lost_upload_counts().items())
         if not (has_quorum := self._is_quorum(self._storage.nodes.keys() - failed_nodes)):
             if self._had_write_quorum:  # the outage began with the last heartbeat
                 start_ms = max(self._deadline_ms - self._window_ms, start_ms - timeout_ms)
-            if self._phase is Phase.REVEAL and not self._has_repeated_reveal_window:
-                # Restarted nodes have lost their partial uploads, which may need the whole window.
+            if may_repeat:
                 self._has_repeated_reveal_window = True
                 start_ms = min(start_ms, self._deadline_ms - self._window_ms)
             self._extend_window(ExtensionCause.NO_WRITE_QUORUM, start_ms, end_ms)
@@ -73,7 +76,7 @@ class ConfirmedWindows(Windows):
         if self._phase is Phase.REVEAL:
             self._phase = Phase.SCORE
             return
-        self._phase = Phase.REVEAL
+        self._phase, self._initial_lost_upload_counts = Phase.REVEAL, self._get_lost_upload_counts()
         if delay_ms > self._margin_ms:  # no worker could reveal in that part of its window
             had_log_gap = self._drain_idle_ms < delay_ms
             cause = ExtensionCause.LOG_OUTAGE if had_log_gap else ExtensionCause.NO_WRITE_QUORUM
@@ -117,6 +120,9 @@ class ConfirmedWindows(Windows):
     def _short_timeout_ms(self) -> int:
         return self._limit_storage_timeout_ms(self._margin_ms)
 
+    def _get_lost_upload_counts(self) -> dict[str, int]:
+        return {name: node.lost_upload_count for name, node in self._storage.nodes.items()}
+
     def _record_log_gap(self, start_ms: int, end_ms: int) -> bool:
         """Return whether the gap is an outage.
 
@@ -145,8 +151,8 @@ class ConfirmedWindows(Windows):
 
     def _classify_nodes(self) -> None:
         """A node is interrupted once it is down, reports lost uploads, or fails to drain."""
-        has_timed_out = self._drain_idle_ms > self._parameters.drain_timeout_ms
         timeout_ms, deadline_ms = self._short_timeout_ms, self._deadline_ms
+        has_timed_out = self._drain_idle_ms > max(timeout_ms, self._parameters.drain_timeout_ms)
         nodes = self._storage.nodes
         self._confirming_nodes &= nodes.keys()
         for name in nodes.keys() - self._confirming_nodes - self._interrupted_nodes:
