@@ -26,12 +26,13 @@ class History:
         self.behaviors |= {event["key"]: event["behavior"] for event in self.events["update"]}
         self.check_counts, self.violations = Counter(), defaultdict(list)
 
-    def is_within_extension(self, round_number, key):
-        """Return whether `key` missed a deadline that an outage then moved past that time."""
+    def is_within_extension(self, round_number, key, end_s=float("inf")):
+        """Return whether `key` missed a deadline by `end_s` that an outage then moved."""
         return any(
             event["now_ms"] <= self.records[round_number]["header"]["deadlines"][event["name"]]
             for event in self.events["missed-deadline"]
             if (event["round_number"], event["key"]) == (round_number, key)
+            and event["time_s"] <= end_s
         )
 
     def list_successes(self, path_pattern):

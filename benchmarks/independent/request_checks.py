@@ -47,6 +47,9 @@ def check_order(history):
             )
         if status["phase"] != "final" and status["now_ms"] > status["reveal_deadline_ms"]:
             deadline_ms = history.records[number + 1]["header"]["deadlines"]["reveal_deadline_ms"]
+            extension_ms = history.records[number + 1]["header"]["extension_ms"]
+            is_recorded = 0 <= deadline_ms - status["reveal_deadline_ms"] <= extension_ms
+            check("deadlines", is_recorded, "a deadline moves only by recorded extensions", status)
             check(
                 "deadlines",
                 deadline_ms == status["reveal_deadline_ms"]
@@ -82,7 +85,7 @@ def check_refusals(history):
     for event in history.events["request"]:
         check("API", event["status"] != 500, "no response is an internal error", event)
         if event.get("must_fail") and not history.is_within_extension(
-            event["message"]["body"]["round_number"], event["message"]["key"]
+            event["message"]["body"]["round_number"], event["message"]["key"], event["end_s"]
         ):
             check("P1", event["status"] != 200, "a late or mismatched message is refused", event)
         if "expected_codes" in event and event["status"] not in RETRYABLE_STATUSES:

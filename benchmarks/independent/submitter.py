@@ -114,6 +114,7 @@ class Submitter:
             round_number=self.round_number,
             key=identity.key,
             name=name,
+            time_s=time.monotonic(),
             now_ms=self._observer.status["now_ms"],
         )
 

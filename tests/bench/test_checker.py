@@ -12,7 +12,7 @@ WORKER = {"round_number": 1, "worker_index": 0}
 STALE_STATUS = {"round_number": 1, "phase": Phase.FINAL, "model": "1" * 12}
 
 
-def find_rules(kind, selector, changes):
+def find_rules(kind, selector, changes, added=()):
     """Return the rules that break when `changes` are applied; None deletes the events."""
     history = build_valid_history()
     selected = [
@@ -23,11 +23,20 @@ def find_rules(kind, selector, changes):
     assert selected
     kept = [event for event in history.events if event not in selected]
     changed = [] if changes is None else [replace(event, **changes) for event in selected]
-    return {violation.rule for violation in check_history(History(history.plan, kept + changed))}
+    return {
+        violation.rule
+        for violation in check_history(History(history.plan, [*kept, *changed, *added]))
+    }
 
 
 def test_reveal_is_not_late_if_an_outage_moved_the_deadline_past_it():
-    assert not find_rules(events.RevealAttempt, WORKER, {"is_late": True, "late_pool_ms": 2000})
+    changes, fault = (
+        {"is_late": True, "late_pool_ms": 2000},
+        events.FaultInjected(1, "kill", "storage-0", 0),
+    )
+    assert not find_rules(events.RevealAttempt, WORKER, changes, [fault])
+    assert find_rules(events.RevealAttempt, WORKER, changes) == {"P1/late-acknowledged"}
+    assert find_rules(events.RevealAttempt, WORKER, changes | {"late_pool_ms": 2001}, [fault])
 
 
 def test_valid_history_has_no_violation():

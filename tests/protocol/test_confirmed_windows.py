@@ -71,7 +71,9 @@ def test_storage_outage_repeats_the_reveal_window(lead_ms, gap_ms):
     assert header.deadlines.reveal_deadline_ms == start_ms + 64_000 + REVEAL_WINDOW_MS
 
 
-@pytest.mark.parametrize("restart_ms", [DEADLINE_MS - 1000, DEADLINE_MS + TICK_MS])
+@pytest.mark.parametrize(
+    "restart_ms", [DEADLINE_MS - 8000, DEADLINE_MS - 1000, DEADLINE_MS + TICK_MS]
+)
 def test_quick_restart_of_a_majority_repeats_the_reveal_window(restart_ms):
     def build_heartbeat(name, now_ms):
         return HeartbeatEntry(name, now_ms, now_ms == restart_ms and name in NAMES[:5])
@@ -99,6 +101,32 @@ def test_commit_counts_after_a_storage_outage_that_began_at_the_deadline(window_
     advance_to(machine, 60_000 + FAILOVER_MS)
     assert machine.get_challenge() is None
     assert isinstance(apply_entry(machine, commit), Receipt)
+
+
+@pytest.mark.xfail(strict=True, reason="a silence below storage_timeout_ms is no outage")
+def test_commit_counts_after_a_majority_was_silent_for_the_last_two_seconds():
+    machine = open_round()
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
+    advance_to(machine, COMMIT_DEADLINE_MS - 2000)
+    advance_to(machine, COMMIT_DEADLINE_MS + TICK_MS, NAMES[:2])
+    advance_to(machine, machine.time_ms + TICK_MS)
+    assert isinstance(apply_entry(machine, commit), Receipt)
+
+
+def test_no_outage_moves_a_deadline_after_the_seal():
+    machine = open_round()
+    commit, reveal = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
+    apply_entry(machine, commit)
+    advance_to(machine, DEADLINE_MS)
+    apply_entry(machine, reveal)
+    advance_to(machine, DEADLINE_MS + TICK_MS)
+    machine.apply_batch(Batch(machine.time_ms + 30_000, []))
+    advance_to(machine, machine.time_ms + 30_000, names=[])
+    assert (machine.get_status().phase, machine.get_status().extension_ms) == (Phase.SCORE, 0)
+
+
+def test_tiny_drain_timeout_does_not_keep_a_window_open():
+    assert run_until_final(open_round(drain_timeout_ms=1)).header.extensions == ()
 
 
 def test_consecutive_log_gaps_extend_the_commit_window_only_once():

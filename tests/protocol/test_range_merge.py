@@ -245,6 +245,15 @@ def test_open_audits_delay_no_bundle_sum(content):
     assert not any(result.suspension_reason for result in body.validators)
 
 
+def test_wave_closes_after_a_task_timeout_although_a_minority_still_drains():
+    pool = create_preview_pool()
+    pool.start_round(WORKERS)
+    pool._drain_ms["storage-0"] += 6000
+    timeline_ms = finish_round(pool).diagnostics.timeline_ms
+    assert timeline_ms["wave_closed"] < timeline_ms["reveal_deadline"] + 3500
+    assert timeline_ms["sealed"] > timeline_ms["reveal_deadline"] + 5500
+
+
 def test_wave_closes_after_a_task_timeout_although_storage_nodes_still_drain(monkeypatch):
     use_version_3_deadlines(monkeypatch)
     pool = create_preview_pool(timing=Timing(reveal_ms=6000))

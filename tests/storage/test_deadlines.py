@@ -156,6 +156,10 @@ async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_clust
     assert "signature" in await read_raw_response(reader)  # the outage has moved the deadline
     assert (await cluster.finish_round()).extensions[0].cause == "log_outage"
     updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
+    assert {item.commit.key for item in updates if item.reveal} == {
+        timely.reveal.key,
+        late.reveal.key,
+    }
     arrivals_ms = {update.commit.key: update.arrival_ms for update in updates}
     assert (
         arrivals_ms[timely.reveal.key] <= status.reveal_deadline_ms < arrivals_ms[late.reveal.key]

@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
+import msgspec
 import pytest
 
 from hearthline.client import home_transport
@@ -37,6 +38,37 @@ async def test_restart_of_all_nodes_after_send_by_delays_the_round(cluster):
     header = await cluster.finish_round()
     assert header.reveal_count == 2
     assert ExtensionCause.NO_WRITE_QUORUM in {item.cause for item in header.extensions}
+
+
+async def test_restarted_node_still_detects_that_its_proxy_hangs(proxied_cluster):
+    cluster = proxied_cluster
+    await cluster.open_reveal_window(reveal_window_ms=6000, drain_timeout_ms=600_000)
+    await wait_until((cluster.pool.get_node_directory(NODE) / "reachable-url").exists)
+    for proxy in cluster.proxies.values():
+        proxy.is_forwarding.clear()
+    cluster.processes.restart_node(NODE)
+    await wait_until(lambda: "did not answer" in cluster.processes.get_log_path(NODE).read_text())
+
+
+async def test_concurrent_repetitions_of_a_commit_are_copied_once(cluster):
+    home = await cluster.create_home(NODE)
+    await open_round(cluster, home)
+    messages, _ = await reserve_submission(cluster, home)
+    body = msgspec.json.encode(messages.commit_request)
+    await asyncio.gather(
+        *(
+            cluster.client.send_request(NODE, "POST", "/v1/commits", dict, data=body)
+            for _ in range(50)
+        )
+    )
+    async with cluster.session.get(f"{cluster.client.urls['storage-1']}/metrics") as response:
+        lines = (await response.text()).splitlines()
+    counts = [
+        float(line.split()[-1])
+        for line in lines
+        if "replicas" in line and "_sum" not in line and "_created" not in line
+    ]
+    assert 1 <= max(counts) < 10
 
 
 async def test_round_waits_for_nodes_whose_proxies_hang_while_heartbeats_continue(proxied_cluster):
@@ -144,7 +176,9 @@ async def test_stamp_of_a_resumed_upload_covers_the_bytes_of_all_its_requests(si
     await cluster.wait_for_deadline(500)
     first_writer.write(data[-2:-1])
     cluster.processes.resume_node(NODE)
-    header = await cluster.finish_round()
+    status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+    assert status.reveal_count == 0
+    header = await cluster.coordinator.get_header(cluster.round_number, wait=True)
     first_writer.close()
     writer.close()
     assert header.reveal_count == 0

@@ -15,6 +15,7 @@ class TcpProxy:
         self.received_size = 0  # from clients
         self.is_forwarding = asyncio.Event()
         self.is_forwarding.set()
+        self.exempt_marker = None  # a connection that has sent these bytes is never stalled
         self._port = port
         self._target_port = target_port
         self._busy_until_s = {True: 0.0, False: 0.0}
@@ -36,16 +37,20 @@ class TcpProxy:
             target_reader, target_writer = await asyncio.open_connection(
                 "127.0.0.1", self._target_port
             )
+            is_exempt = asyncio.Event()
             await asyncio.gather(
-                self._forward_bytes(reader, target_writer, True),
-                self._forward_bytes(target_reader, writer, False),
+                self._forward_bytes(reader, target_writer, True, is_exempt),
+                self._forward_bytes(target_reader, writer, False, is_exempt),
             )
 
-    async def _forward_bytes(self, reader, writer, is_from_client):
+    async def _forward_bytes(self, reader, writer, is_from_client, is_exempt):
         size = 0
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while chunk := await reader.read(16_384):
-                await self.is_forwarding.wait()
+                if self.exempt_marker and self.exempt_marker in chunk:
+                    is_exempt.set()
+                if not is_exempt.is_set():
+                    await self.is_forwarding.wait()
                 if self.bytes_per_s and (is_from_client or self.throttles_downloads):
                     start_s = max(self._busy_until_s[is_from_client], time.monotonic())
                     self._busy_until_s[is_from_client] = start_s + len(chunk) / self.bytes_per_s

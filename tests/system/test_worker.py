@@ -23,6 +23,7 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import RevealUpload
+from hearthline.client.storage_transport import NODE_HEADER
 from hearthline.model.network import Network
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import compute_blob_ref
@@ -244,6 +245,7 @@ async def test_worker_with_a_slow_uplink_abandons_the_upload(live_pool, storage_
     await start_worker(live_pool, "slow-uplink")
     await live_pool.open_round()
     await wait_for_log(live_pool, "slow-uplink", "commit acknowledged")
+    storage_proxy.exempt_marker = NODE_HEADER.encode()  # the node itself stays reachable
     storage_proxy.is_forwarding.clear()
     outcome = await wait_for_outcome(live_pool, "slow-uplink")
     assert outcome.zero_reason == "not_revealed"

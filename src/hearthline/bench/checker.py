@@ -17,6 +17,7 @@ from hearthline.bench.events import (
     CommitAttempt,
     Event,
     Failure,
+    FaultInjected,
     FinalRound,
     HeaderRead,
     Recomputation,
@@ -119,6 +120,12 @@ def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Vio
 def _is_within_extension(history: History, reveal: RevealAttempt | None) -> bool:
     """Return whether `reveal` was sent after a deadline that an outage then moved past it."""
     if reveal is None or reveal.late_pool_ms is None:
+        return False
+    if not any(
+        0 <= reveal.round_number - fault.round_number <= 1
+        and fault.node.startswith(("coordinator", "storage"))
+        for fault in history.select_events(FaultInjected)
+    ):
         return False
     final = history.final_rounds.get(reveal.round_number)
     return final is not None and reveal.late_pool_ms <= final.header.deadlines.reveal_deadline_ms
