@@ -1,0 +1,28 @@
+# Confirmed deadlines: measurements
+
+[K5](bugs/k5-outage-after-send-by.md) has the rule and its reasons. All runs had four cores of a shared machine.
+
+## Cost
+
+f08ab40 and 7c06e57 ran alternately, with seeds 1-3: `hearthline bench --model tiny --workers 30 --validators 4
+--coordinators 3 --storage-nodes 4 --crash-coordinators 1 --crash-storage-nodes 1 --rounds 2 --reveal-window-s 12`, with
+batches and shards of 16 sequences and 3 replays per validator. The later commit has other fixes too.
+
+| | f08ab40 | 7c06e57 |
+|---|---|---|
+| Deadline to client without a fault, s | 0.32, 0.29, 0.23 | 0.30, 0.36, 0.42 |
+| The same with the leader and a storage node killed, s | 1.48, 1.40, 1.46 | 1.53, 1.70, 1.79 |
+| Refused reveals of 198 | 0 | 0 |
+
+A node that is silent instead of killed costs one round `drain_timeout_ms`. Nothing was measured at full scale.
+
+## The run that lost 17%
+
+One run with 200 workers, 20 validators and two of five coordinators crashing lost 17% of the honest updates. Its command
+and logs were not kept. Two runs of f08ab40 with those counts and the tiny model lost none: two rounds with a reveal window
+of 20 s, and one with 5 s. The cause is still unknown. Consecutive log gaps, the review's guess, now extend the commit
+window, but `--crash-coordinators` strikes at the reveal deadline.
+
+## Random faults
+
+Seeds 41000-41006 ran with the short windows. Six passed. Seed 41003 is void: the checkout changed during the run.
