@@ -16,6 +16,7 @@ from hearthline.local.processes import is_process_alive
 from hearthline.pool.config import EtcdConfig, build_local_config
 from tests.replication import test_log
 from tests.replication.test_log import append_records
+from tests.replication.test_supervisor import restart_with_config
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET
 
@@ -261,3 +262,17 @@ def test_source_of_interrupted_recoveries_does_not_win_after_a_later_recovery(cl
     cluster.start_members(names)
     cluster.wait_for_appends(names)
     cluster.check_history()
+
+
+@pytest.mark.xfail(strict=True, reason="a removed coordinator that restarts leaves a stopped voter")
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_shrink_continues_after_both_removed_coordinators_restart(cluster):
+    names = cluster.member_names
+    small_config = replace(cluster.config, coordinators=cluster.config.coordinators[:3])
+    restart_with_config(cluster, names[:1], small_config)
+    for name in names[3:]:
+        cluster.restart_node(name)
+        cluster.wait_for_message(name, "does not list")
+    cluster.kill_node(names[1])
+    cluster.start_members([names[1]], small_config)
+    cluster.wait_for_appends([names[1]], timeout_s=20)
