@@ -381,3 +381,9 @@ def test_splits_of_a_card_are_relative_to_its_data_dir(tmp_path):
     files = [{"split": "train", "path": "a.jsonl"}, {"split": "test", "path": "b.jsonl"}]
     write_card(tmp_path, configs=[{"config_name": "en", "data_dir": "en", "data_files": files}])
     assert read_texts(tmp_path) == ["a"]
+
+
+def test_delimiters_are_counted_in_the_header_after_a_sep_line(tmp_path):
+    rows = '1,"a\nb",x\n2,"c,private\n3,5",private\n4,d,x\n'
+    (tmp_path / "data.csv").write_text(f"sep=,\nid,text,editor\n{rows}")
+    assert read_texts(tmp_path) == ["a\nb", "d"]

@@ -2,6 +2,7 @@
 
 import codecs
 import csv
+import itertools
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator
@@ -102,8 +103,11 @@ def _parse_json_file(path: Path, is_array: bool) -> Iterator[Any]:
 
 def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
     csv.field_size_limit(MAX_RECORD_LENGTH)
-    header_line = next((line for line in read_lines(path) if line.strip()), "")
+    first_lines = list(itertools.islice(filter(str.strip, read_lines(path)), 2)) or [""]
+    header_line = first_lines[0]
     delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + delimiters, key=header_line.count)
+    if header_line == f"sep={delimiter}\n":  # Excel's declaration of the delimiter
+        header_line = first_lines[-1]
     has_padding = header_line.count(f"{delimiter} ") == header_line.count(delimiter) > 0
     delimiter_count = header_line.count(delimiter)
     may_be_unquoted = delimiter in _UNQUOTED_DELIMITERS and delimiter_count > 0
