@@ -53,8 +53,10 @@ async def test_only_the_silent_validators_are_named_in_a_blocked_round(cluster):
         for text in ("is overdue", "3 of 4 validators have not answered"):
             await expect(page.locator("#alerts")).to_contain_text(text)
         await expect(page.locator("#alerts")).not_to_contain_text(public_key[:8])
-        while (await client.append_entries([entries.AbandonRound(number, "outage")]))[0].refusal:
-            await asyncio.sleep(0.1)  # a late answer of the healthy validator is progress
+        entry = entries.AbandonRound(number, "outage")
+        async with asyncio.timeout(60):
+            while (await client.append_entries([entry]))[0].refusal:
+                await asyncio.sleep(0.1)  # a late answer of the healthy validator is progress
         await open_fragment(page, f"round/{number}")
         for key in map(get_public_key, cluster.validator_keys):
             row = find_section(page, "Validators").locator("tr", has_text=key)

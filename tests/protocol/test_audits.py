@@ -162,6 +162,7 @@ def test_unrevealed_commits_neither_end_in_round_audits_nor_get_one():
     pool.start_round(flood + workers, unrevealed=flood)
     run_until(pool, lambda: pool.machine.committees.is_scored)
     assert {task.shard.worker for _, task in list_events(pool, tasks.AuditTask)} == set(workers)
+    assert {item.target.shard.worker for item in pool.run_until_final().body.audits} == set(workers)
 
 
 def test_small_jury_does_not_limit_the_auditors():

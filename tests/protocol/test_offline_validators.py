@@ -40,6 +40,15 @@ def test_majority_does_not_wait_for_an_offline_validator():
     assert pool.run_until_final().header.accepted_count
 
 
+def test_in_round_audits_do_not_wait_for_an_offline_validator():
+    offline, silent = start_round(1), start_round(1)
+    offline.propose_entry(ValidatorsOffline(1, (0,)))
+    times_ms = [
+        pool.run_until_final().diagnostics.timeline_ms["scored"] for pool in (offline, silent)
+    ]
+    assert times_ms[0] < times_ms[1] - 30_000
+
+
 def test_reconnected_validator_gets_its_grace_period_back():
     offline_ms = measure_lock_ms(start_round(1), (0,))
     assert measure_lock_ms(start_round(1), (0,), ()) > offline_ms + 100_000

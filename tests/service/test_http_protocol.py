@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 from types import SimpleNamespace
 
 import psutil
 import pytest
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from hearthline.service import create_application, serve_application
 from tests.support.storage_cluster import read_raw_response, wait_until
@@ -101,6 +103,26 @@ async def test_pipelined_requests_share_the_head_limit(server, suffix):
     await wait_until(lambda: server.running)
     writer.write(10 * (b"PUT /wait HTTP/1.1\r\nHost: test\r\n" + suffix))
     assert await wait_until(server.transports[0].is_closing, 30)
+
+
+async def test_bytes_after_an_unanswered_upgrade_count_toward_the_head_limit(server):
+    headers = b"Connection: Upgrade\r\nUpgrade: websocket\r\n"
+    _, writer = await server.send_request(b"GET /wait", headers)
+    await wait_until(lambda: server.running)
+    writer.write(bytes(2**16))
+    assert await wait_until(server.transports[0].is_closing, 30)
+
+
+async def test_invalid_request_is_freed_without_the_cycle_collector(server, request):
+    def count_errors():
+        return sum(issubclass(type(item), HttpProcessingError) for item in gc.get_objects())
+
+    request.addfinalizer(gc.enable)
+    gc.disable()
+    initial_count = count_errors()
+    reader, _ = await server.send_request(b"\xff" * 2**15)
+    assert (await read_raw_response(reader))["code"] == "too_large"
+    assert count_errors() == initial_count
 
 
 async def test_closed_connection_ends_a_read_but_not_a_write(server):

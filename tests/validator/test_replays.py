@@ -88,6 +88,21 @@ async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat():
     assert auditor.started_counts == [1, 2, 3, 4]
 
 
+async def test_replay_that_waits_for_a_budget_blocks_no_in_round_replay():
+    auditor = GatedAuditor()
+    auditor.may_finish.set()
+    assert await auditor.run_round(2, [1, 2]) == [1, 2]
+    earlier, in_round = (
+        asyncio.create_task(
+            auditor.replay_shard(AuditTask(0, number, Shard("a" * 64, "a" * 64, 3)))
+        )
+        for number in (1, 2)
+    )
+    for _ in range(100):
+        await asyncio.sleep(0)
+    assert earlier.cancel() and in_round.result() == 3
+
+
 async def test_endless_download_of_a_lost_model_blocks_no_other_audit_and_ends():
     opening, context, is_requested = open_machine().get_opening(), AsyncMock(), asyncio.Event()
     lost_model = asyncio.get_running_loop().create_future()

@@ -6,6 +6,7 @@ from itertools import islice
 import msgspec
 from aiohttp import hdrs, web
 from aiohttp.streams import EMPTY_PAYLOAD, StreamReader
+from aiohttp.web_protocol import _ErrInfo
 
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.service.connections import Priority, find_connection
@@ -60,12 +61,15 @@ class BoundedHttpProtocol(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         """Parse `data`, and close the connection if it exceeds `MAX_HEAD_SIZE`."""
-        if self._close or self._upgraded or self._payload_parser:  # a WebSocket has its own limits
+        if self._close or self._payload_parser:  # a WebSocket has its own limits
             return super().data_received(data)
         if self._has_complete_head and not self._messages:
             self._head_size, self._has_complete_head = 0, False
         queued_count, previous_size = len(self._messages), self._latest_body.total_bytes
         super().data_received(data)
+        for message, _ in islice(self._messages, queued_count, None):
+            if isinstance(message, _ErrInfo):  # a reference cycle would keep `data`
+                message.exc.__traceback__ = None
         bodies = [
             self._latest_body,
             *(item[1] for item in islice(self._messages, queued_count, None)),

@@ -65,12 +65,13 @@ class AuditRunner:
         replay = self._replays.get(key)
         if replay is None or _has_failed(replay):
             inputs = await self.fetch_inputs(*key)  # without the lock: a lost blob never arrives
-            await self._lock.acquire()
+            is_in_round = task.round_number == self._round_number
+            budget = asyncio.Semaphore() if is_in_round else self._budget
+            await budget.acquire()  # without the lock, which in-round replays need
             try:
-                if task.round_number != self._round_number:
-                    await self._budget.acquire()
+                await self._lock.acquire()
             except asyncio.CancelledError:
-                self._lock.release()
+                budget.release()
                 raise
             replay = asyncio.create_task(self.compute_replay(task.round_number, inputs))
             self._replays[key] = replay
