@@ -26,3 +26,4 @@ window, but `--crash-coordinators` strikes at the reveal deadline.
 ## Random faults
 
 Seeds 41000-41006 ran with the short windows. Six passed. Seed 41003 is void: the checkout changed during the run.
+Seeds 42000-42009 ran at 3a49037 on two cores each, and all passed; their rounds accepted 13 to 35 updates.
