@@ -61,6 +61,15 @@ def test_audits_of_earlier_rounds_leave_the_in_round_audits(validator_count, wor
     assert sum(audit.target.round_number == 2 for audit in audits) == worker_count
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_earlier_audits_cannot_take_the_replacement_of_an_in_round_auditor(seed):
+    pool = create_pool(3, seed, replays_per_validator=2, commit_window_ms=10_000)
+    run_round(pool, 30)
+    pool.offline = set(pool.validator_keys[:1])
+    audits = run_round(pool, 1).body.audits
+    assert sum(audit.target.round_number == 2 for audit in audits) == 1
+
+
 def test_open_training_has_no_audits():
     record = run_round(create_pool(4, training=TrainingConfig(mode="open")), 4)
     assert record.header.accepted_count and not record.body.evidence.audits

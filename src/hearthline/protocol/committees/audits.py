@@ -1,5 +1,6 @@
 """Replay audits: votes on the sketches of a shard's training result."""
 
+import copy
 import dataclasses
 import functools
 from collections import Counter, deque
@@ -214,7 +215,9 @@ class Audits:
 
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self._registry = registry
-        self._budget = _Budget(registry, seed)
+        self._budget = self._in_round_budget = _Budget(registry, seed)
+        if registry.opening.protocol_rules.completes_in_round_audits:
+            self._in_round_budget = copy.copy(self._budget)  # both continue one balanced draw
         self._unstarted_audits: deque[Audit] = deque()
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
@@ -342,15 +345,10 @@ class Audits:
 
     def _open_if_covered(self, shards: dict[int, Shard]) -> bool:
         """Audit all of `shards`, by update index, if the budget and the reveal window allow it."""
-        budget, count = self._budget, self._count_in_round_replays(len(shards))
+        budget, count = self._in_round_budget, self._count_in_round_replays(len(shards))
         total_count = self._count_in_round_replays(len(self._in_round_audits) + len(shards))
-        registry = self._registry
-        if total_count and count and registry.opening.protocol_rules.completes_in_round_audits:
-            if self._are_awaited:
-                budget.total_count = max(budget.total_count, budget.used_count)
-                budget.total_count += len(shards) * len(registry.keys)
-            elif not self._in_round_audits:
-                budget.total_count += budget.used_count
+        if total_count and self._are_awaited:  # every absent auditor can be replaced
+            budget.total_count += len(shards) * len(self._registry.keys)
         if not (total_count and 0 < count <= budget.total_count - budget.used_count):
             return False
         audits = {
