@@ -14,6 +14,17 @@ batches and shards of 16 sequences and 3 replays per validator. The later commit
 | The same with the leader and a storage node killed, s | 1.48, 1.40, 1.46 | 1.53, 1.70, 1.79 |
 | Refused reveals of 198 | 0 | 0 |
 
+On an otherwise idle 32-core machine, f08ab40 and 7a99292 ran alternately with 400 workers, 20 validators, the same
+servers and crash, a reveal window of 20 s, 20% attackers, 15% colluders, 5% pauses and a burst of 70%. No run had a violation.
+
+| | f08ab40 | 7a99292 |
+|---|---|---|
+| Deadline to client in rounds 1; 2, s | 0.68, 0.39, 0.69; 0.44, 0.46, 0.49 | 0.40, 0.38, 0.69; 0.41, 0.53, 0.41 |
+| In round 3, with the crash, s | 0.57, 0.91, 0.53 | 0.83, 1.36, 1.36 |
+| Refused reveals of 384 per round | 0 | 0 |
+
+In the two slowest runs, the kills came 0.5 s closer to the deadline, for an unknown reason.
+
 A node that is silent instead of killed costs one round `drain_timeout_ms`. Nothing was measured at full scale.
 
 ## The run that lost 17%
