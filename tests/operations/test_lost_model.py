@@ -14,8 +14,8 @@ def test_status_names_the_remedy_for_a_lost_model(nodes):
     digest = run_training_round(pool).header.model.digest
     for name in [*pool.list_node_names("reference"), "storage-0"]:
         nodes.kill_node(name)
-    (path,) = pool.get_node_directory("storage-0").rglob(digest)
-    path.unlink()
+    for path in list(pool.get_node_directory("storage-0").rglob(digest)):
+        path.unlink()
     nodes.restart_node("storage-0")
     wait_for_storage(pool)
     run_round(pool)
