@@ -14,7 +14,7 @@ from hearthline.model.corpus.documents import MAX_RECORD_LENGTH
 from hearthline.model.corpus.readers import read_records
 from hearthline.model.corpus.sources import Source
 from hearthline.protocol.errors import HearthlineError
-from tests.support.corpus import load_documents, write_json_lines
+from tests.support.corpus import build_chat, load_documents, write_json_lines
 
 TEXTS = ["first,\nline", "zwölf\u2028二", "2020-01-02", "007"]
 RECORDS = [{"text": text, "editor": f"private {index}"} for index, text in enumerate(TEXTS)]
@@ -387,3 +387,51 @@ def test_delimiters_are_counted_in_the_header_after_a_sep_line(tmp_path):
     rows = '1,"a\nb",x\n2,"c,private\n3,5",private\n4,d,x\n'
     (tmp_path / "data.csv").write_text(f"sep=,\nid,text,editor\n{rows}")
     assert read_texts(tmp_path) == ["a\nb", "d"]
+
+
+def test_stray_quotes_around_rows_with_extra_commas_publish_no_other_column(tmp_path):
+    texts = ["text", "first", "second", '"opening, a', "middle, b", 'c, length of 5"', "last"]
+    (tmp_path / "data.csv").write_text("".join(f"{text},private\n" for text in texts))
+    assert "private" not in "".join(read_texts(tmp_path))
+
+
+def test_encoded_answer_that_repeats_its_prompt_publishes_no_metadata(tmp_path):
+    messages = [message | {"email": "private"} for message in build_chat("Q")]
+    write_json_lines(tmp_path / "data.jsonl", [{"prompt": "Q", "completion": json.dumps(messages)}])
+    assert "private" not in "".join(read_texts(tmp_path))
+
+
+def test_declared_training_file_is_read_whatever_its_directory_is_called(tmp_path):
+    splits = [{"split": "train", "path": "software_testing/train.jsonl"}]
+    write_card(tmp_path, configs=[{"config_name": "default", "data_files": splits}])
+    write_json_lines(tmp_path / splits[0]["path"], [{"text": "a"}])
+    assert read_texts(tmp_path) == ["a"]
+
+
+def test_readme_that_starts_with_a_horizontal_rule_is_no_card(tmp_path):
+    (tmp_path / "README.md").write_text("---\nNotes\n---\n")
+    write_json_lines(tmp_path / "train.jsonl", [{"text": "a"}])
+    assert read_texts(tmp_path) == ["a"]
+
+
+def test_paragraphs_with_commas_are_one_cell(tmp_path):
+    text = "a, b, c\nd, e, f\ng, h"
+    (tmp_path / "data.csv").write_text(f'text,editor\n"{text}",private\n')
+    assert read_texts(tmp_path) == [text]
+
+
+@pytest.mark.parametrize("encode", [json.dumps, repr])
+def test_unrelated_dialogue_with_metadata_is_dropped(tmp_path, encode):
+    messages = [message | {"email": "private"} for message in build_chat("other")]
+    answers = ["a", "b", encode(messages)]
+    write_json_lines(tmp_path / "a.jsonl", [{"prompt": "Q", "completion": a} for a in answers])
+    documents, report = load_documents(tmp_path)
+    assert len(documents) == 2
+    assert "other keys" in report.omissions[0].reason
+
+
+def test_wildcard_in_a_card_does_not_publish_a_test_file(tmp_path):
+    write_card(tmp_path, configs=[{"config_name": "a", "data_files": "unit_testing/*.jsonl"}])
+    for name in ("train", "test"):
+        write_json_lines(tmp_path / "unit_testing" / f"{name}.jsonl", [{"text": name}])
+    assert read_texts(tmp_path) == ["train"]

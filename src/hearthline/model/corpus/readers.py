@@ -6,6 +6,7 @@ import itertools
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator
+from operator import or_
 from pathlib import Path
 from typing import Any
 
@@ -112,15 +113,20 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
     delimiter_count = header_line.count(delimiter)
     may_be_unquoted = delimiter in _UNQUOTED_DELIMITERS and delimiter_count > 0
     is_unquoted = may_be_unquoted and _has_literal_quotes(path, delimiter, delimiter_count)
-    delimiter_counts: list[int] = []  # of each line of the current row
+    lines: list[str] = []  # of the current row
 
-    def count_delimiters(line: str) -> str:
+    def record_line(line: str) -> str:
         if line.strip():
-            delimiter_counts.append(line.count(delimiter))
+            lines.append(line)
         return line
 
+    def has_separators(line: str) -> bool:
+        """In prose, a space follows each comma; between the cells of a row, none does."""
+        prose_count = 0 if has_padding else line.count(f"{delimiter} ")
+        return line.count(delimiter) - prose_count >= delimiter_count
+
     reader = csv.reader(
-        map(count_delimiters, read_lines(path)),
+        map(record_line, read_lines(path)),
         delimiter=delimiter,
         skipinitialspace=has_padding,
         quoting=csv.QUOTE_NONE if is_unquoted else csv.QUOTE_MINIMAL,
@@ -131,14 +137,13 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
         names = next(rows, [])
         if repeated := [name for name in names if name and names.count(name) > 1]:
             raise HearthlineError(f"{path} has several columns named {repeated[0]!r:.40}")
-        delimiter_counts.clear()
+        lines.clear()
         for row in rows:
             location = f"line {reader.line_num}"
-            complete_line_count = sum(
-                delimiter_count <= count < max(len(row), len(names)) for count in delimiter_counts
-            )
-            may_be_merged = complete_line_count > max(1, len(delimiter_counts) / 2)
-            if may_be_merged and may_be_unquoted:
+            cell_count, threshold = max(len(row), len(names)), max(1, len(lines) / 2)
+            is_complete = [delimiter_count <= line.count(delimiter) < cell_count for line in lines]
+            may_be_merged = sum(map(or_, is_complete, map(has_separators, lines))) > threshold
+            if may_be_unquoted and sum(is_complete) > threshold:
                 yield location, InvalidRecordError(AmbiguousRow.REASON)
             elif len(row) < len(names) or any(row[len(names) :]):
                 yield location, InvalidRecordError("not as many cells as columns")
@@ -147,7 +152,7 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
                     location,
                     (AmbiguousRow if may_be_merged else dict)(zip(names, row, strict=False)),
                 )
-            delimiter_counts.clear()
+            lines.clear()
     except csv.Error as error:  # after a stray quote, cells of other columns could be selected
         raise HearthlineError(
             f"{path}, line {reader.line_num}: invalid CSV ({error}); check the quotes before it"

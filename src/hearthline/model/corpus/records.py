@@ -43,6 +43,8 @@ _ENCODED_MESSAGES_PATTERN = re.compile(
     )""",
     re.DOTALL | re.VERBOSE,
 )
+_KEY_PATTERN = re.compile(r"""[{,]\s*["']([^"'\\]*)["']\s*:""")
+_MESSAGE_KEYS = frozenset({"role", "content", "from", "value"})
 _MAX_LISTED_FIELD_COUNT = 20
 
 
@@ -242,19 +244,32 @@ def _decode_message_lists(layout: Layout, values: list[Any]) -> list[Any]:
         return values
     if layout.has_answer and text_fields.difference(_CONTEXT_FIELDS):
         *prompt, answer = values
-        return values if is_text[-1] else [*prompt, _decode_answer(layout.fields[-1], answer)]
+        is_encoded = isinstance(answer, str) and answer and not is_text[-1]
+        return (
+            [*prompt, _decode_answer(layout.fields[-1], answer, prompt)] if is_encoded else values
+        )
     return [
         _decode_json(value, f"field {field!r}") if value and not is_plain else value
         for field, value, is_plain in zip(layout.fields, values, is_text, strict=True)
     ]
 
 
-def _decode_answer(field: str, answer: Any) -> Any:
-    """Decode a reply, or the dialogue of preference data. Any other dialogue is text."""
+def _decode_answer(field: str, answer: str, prompt: list[Any]) -> Any:
+    """Decode a reply, or the dialogue of preference data or of a log.
+
+    Any other dialogue may be the text that `prompt` asks for, unless it has keys with metadata.
+    """
+    has_metadata = not _MESSAGE_KEYS.issuperset(_KEY_PATTERN.findall(answer))
     with suppress(InvalidRecordError):
         messages = _build_messages("assistant", items := _decode_json(answer, "the answer"))
-        if _normalize_name(field) == "chosen" or (messages and messages[0]["role"] == "assistant"):
+        is_log = has_metadata and any(message["content"] in prompt for message in messages)
+        if is_log or _normalize_name(field) == "chosen" or messages[0]["role"] == "assistant":
             return items
+    if has_metadata:
+        raise InvalidRecordError(
+            f"field {field!r} is text with messages, whose other keys would be published; "
+            "remove those, or store the messages as a list"
+        )
     return answer
 
 

@@ -53,6 +53,7 @@ _POINTER_PATTERN = re.compile(rb"version https://git-lfs\.github\.com/spec/|/ann
 _EVALUATION_SPLIT_PATTERN = re.compile(
     r"(?<![a-z])(test(ing)?|val(id(ation)?)?|dev|eval(uation)?)(?![a-z])", re.IGNORECASE
 )
+_CARD_PATTERN = re.compile(r"---[ \t]*\n((?!---)[^:\n]*\n)*[^:\n]*:")  # a key before the next ---
 _JSON_START_PATTERN = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
 _HUB_NAME_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*(:[\w.-]*){0,2}")
 _HEAD_LENGTH = 4096
@@ -192,19 +193,19 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
         for parent in parents
         if has_records and parent.is_relative_to(directory) and _has_data_set_metadata(parent)
     }
-    declared_paths = {path for root in data_set_roots for path in _list_evaluation_files(root)}
+    # If a card assigns a file to both kinds of split, True sorts last.
+    is_evaluation = dict(sorted(item for root in data_set_roots for item in _list_splits(root)))
     sources = []
     for source in found:
         path = source.path
         is_unknown = source.format == "text" and get_suffix(path) not in _PROSE_SUFFIXES
+        roots = data_set_roots.intersection(path.parents)
+        has_split_name = any(_count_split_names(path.relative_to(root)) for root in roots)
         if has_records and _METADATA_PATTERN.fullmatch(path.name):
             report.record_omission("file with metadata of a data set", str(path))
         elif has_records and is_unknown and not options.text_unit:
             report.record_omission("file without records; --text-unit includes it", str(path))
-        elif path in declared_paths or any(
-            _EVALUATION_SPLIT_PATTERN.search(path.relative_to(root).as_posix())
-            for root in data_set_roots.intersection(path.parents)
-        ):
+        elif is_evaluation.get(path, has_split_name):
             report.record_omission("file of a test or validation split", str(path))
         else:
             sources.append(source)
@@ -219,6 +220,10 @@ def _has_data_set_metadata(directory: Path) -> bool:
     return bool(_read_card(directory)) or any((directory / name).is_file() for name in names)
 
 
+def _count_split_names(path: Path) -> int:
+    return len(_EVALUATION_SPLIT_PATTERN.findall(path.as_posix()))
+
+
 def _read_card(directory: Path) -> str:
     """Return the README.md in `directory` if it starts with YAML metadata, and otherwise ""."""
     if not (path := directory / "README.md").is_file():
@@ -227,19 +232,25 @@ def _read_card(directory: Path) -> str:
         return text if (text := file.read().lstrip()).startswith("---") else ""
 
 
-def _list_evaluation_files(directory: Path) -> Iterator[Path]:
-    """Yield the files that the card in `directory` assigns to a test or validation split."""
-    if not (text := _read_card(directory)):
+def _list_splits(directory: Path) -> Iterator[tuple[Path, bool]]:
+    """Yield each file of the card in `directory`, and whether its split is for evaluation.
+
+    A wildcard that matches a name such as "test" does not assign the file to training.
+    """
+    if not _CARD_PATTERN.match(text := _read_card(directory)):  # such as a horizontal rule
         return
     with explain_library_errors(f"cannot read the splits in {directory / 'README.md'}"):
         for config in DatasetCard(text).data.get("configs") or ():
             from datasets.data_files import sanitize_patterns  # takes 2 s
 
-            root = directory / (config.get("data_dir") or "")
-            for split, patterns in sanitize_patterns(config.get("data_files") or []).items():
-                for pattern in patterns if _EVALUATION_SPLIT_PATTERN.search(split) else ():
-                    names = glob.glob(pattern, root_dir=root, recursive=True)
-                    yield from (root / name for name in names)
+            root = Path(config.get("data_dir") or "")
+            for split, patterns in sanitize_patterns(config.get("data_files") or "**").items():
+                is_evaluation = bool(_EVALUATION_SPLIT_PATTERN.search(split))
+                for pattern in map(root.joinpath, patterns):
+                    max_count = _count_split_names(pattern)
+                    for name in glob.glob(str(pattern), root_dir=directory, recursive=True):
+                        if is_evaluation or _count_split_names(Path(name)) <= max_count:
+                            yield directory / name, is_evaluation
 
 
 def _list_saved_files(directory: Path) -> set[Path] | None:
