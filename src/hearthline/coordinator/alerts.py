@@ -11,6 +11,7 @@ import msgspec
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.monitoring import describe_failure
+from hearthline.coordinator.storage_probes import is_blob_lost
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
@@ -43,8 +44,10 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
 
     async def encode_alerts() -> msgspec.Raw:
         peers, machine = coordinator.peers, coordinator.replica.machine
-        peer_indexes, connected_keys = await asyncio.gather(
-            peers.fetch_durable_indexes(), _fetch_connected_validators(coordinator)
+        peer_indexes, connected_keys, is_model_lost = await asyncio.gather(
+            peers.fetch_durable_indexes(),
+            _fetch_connected_validators(coordinator),
+            is_blob_lost(coordinator, machine.get_status().model),
         )
         errors = [
             f"Coordinator {name} does not answer {coordinator.name}. Restart it, or fix its link."
@@ -52,6 +55,11 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
         ]
         if failure := describe_failure(coordinator):
             errors.append(f"Coordinator {coordinator.name} is unavailable: {failure}.")
+        if is_model_lost:
+            errors.append(
+                "No running storage node has the latest model, so workers cannot start. "
+                "Restart the others, or run `hearthline pool rebuild`."
+            )
         status = machine.get_status()
         errors += _describe_disconnected_validators(coordinator, status, connected_keys)
         alerts = [Alert("error", text) for text in (*errors, *list_errors(machine, status))]

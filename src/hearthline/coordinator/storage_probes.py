@@ -1,4 +1,4 @@
-"""Distinguishes a crashed storage node from one whose heartbeats are only late.
+"""Asks storage nodes what their heartbeats do not tell: whether they crashed, or lost the model.
 
 The seal waits for a silent node, which may hold timely reveals. Those of a process that has exited
 are gone, so the writer logs that fact and spares the round the wait.
@@ -17,7 +17,8 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.timing import PROBE_INTERVAL_S
 from hearthline.protocol.entries import StorageStopped
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
 
 PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2 * PROBE_INTERVAL_S)
@@ -56,3 +57,25 @@ async def _probe_node(coordinator: Coordinator, node: StorageNode) -> None:
             has_stopped = error.errno == errno.ECONNREFUSED
         if has_stopped:
             await coordinator.writer.propose_entries([StorageStopped(node.name)])
+
+
+async def is_blob_lost(coordinator: Coordinator, blob: BlobRef) -> bool:
+    """Return whether every storage node that is not down answers that it lacks `blob`."""
+    replica = coordinator.replica
+    nodes, down_names = replica.machine.pool.storage_nodes, replica.get_status().down_storage_nodes
+    urls = {node.name: f"{node.url.rstrip('/')}/v1/blobs/{blob.digest}" for node in nodes}
+    names = [name for name in Placement(nodes).rank_nodes(blob.digest) if name not in down_names]
+
+    async def lacks_blob(name: str) -> bool:
+        with suppress(aiohttp.ClientError, OSError):
+            async with coordinator.peers.session.head(
+                urls[name], timeout=PROBE_TIMEOUT
+            ) as response:
+                return response.status == HTTPStatus.NOT_FOUND and POOL_HEADER in response.headers
+        return False
+
+    for start in range(0, len(names), MAX_CONCURRENT_PROBES):
+        batch = names[start : start + MAX_CONCURRENT_PROBES]
+        if not all(await asyncio.gather(*map(lacks_blob, batch))):
+            return False
+    return bool(names)
