@@ -435,3 +435,21 @@ def test_wildcard_in_a_card_does_not_publish_a_test_file(tmp_path):
     for name in ("train", "test"):
         write_json_lines(tmp_path / "unit_testing" / f"{name}.jsonl", [{"text": name}])
     assert read_texts(tmp_path) == ["train"]
+
+
+@pytest.mark.parametrize("suffix", ["txt", "csv"])
+@pytest.mark.parametrize("selection", [".", "main"])
+def test_card_applies_to_text_files_and_to_a_subdirectory(tmp_path, monkeypatch, suffix, selection):
+    (tmp_path / "main").mkdir()
+    for name in ("a", "b", "test"):
+        (tmp_path / f"main/{name}.{suffix}").write_text("text\n" * (suffix == "csv") + name)
+    files = {"train": f"main/a.{suffix}", "test": f"main/b.{suffix}"}
+    write_card(tmp_path, configs=[{"config_name": "main", "data_files": files}])
+    monkeypatch.chdir(tmp_path / selection)
+    assert read_texts(Path()) == ["a"]
+
+
+def test_documentation_with_front_matter_is_no_data_set(tmp_path):
+    for name in ("README.md", "testing.md"):
+        (tmp_path / name).write_text(f"---\ntitle: {name}\n---\n")
+    assert len(read_texts(tmp_path)) == 2

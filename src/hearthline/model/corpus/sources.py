@@ -6,6 +6,7 @@ import gzip
 import io
 import json
 import lzma
+import os
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -54,6 +55,7 @@ _EVALUATION_SPLIT_PATTERN = re.compile(
     r"(?<![a-z])(test(ing)?|val(id(ation)?)?|dev|eval(uation)?)(?![a-z])", re.IGNORECASE
 )
 _CARD_PATTERN = re.compile(r"---[ \t]*\n((?!---)[^:\n]*\n)*[^:\n]*:")  # a key before the next ---
+_CARD_KEY_PATTERN = re.compile(r'(^|[{,] ?")(configs|dataset_info|(task|size)_categories)"?:', re.M)
 _JSON_START_PATTERN = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
 _HUB_NAME_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*(:[\w.-]*){0,2}")
 _HEAD_LENGTH = 4096
@@ -187,25 +189,30 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
         for path in sorted(_walk_files(directory, set(), report))
     ]
     has_records = any(source.format != "text" for source in found)
-    parents = {parent for source in found for parent in source.path.parents}
-    data_set_roots = {
+    paths = [Path(os.path.abspath(source.path)) for source in found]
+    top = Path(os.path.abspath(directory))
+    roots = {
         parent
-        for parent in parents
-        if has_records and parent.is_relative_to(directory) and _has_data_set_metadata(parent)
+        for parent in {parent for path in paths for parent in path.parents}
+        if _is_data_set_root(parent, top, has_records)
     }
     # If a card assigns a file to both kinds of split, True sorts last.
-    is_evaluation = dict(sorted(item for root in data_set_roots for item in _list_splits(root)))
+    is_evaluation = dict(sorted(item for root in roots for item in _list_splits(root)))
     sources = []
-    for source in found:
+    for source, absolute_path in zip(found, paths, strict=True):
         path = source.path
         is_unknown = source.format == "text" and get_suffix(path) not in _PROSE_SUFFIXES
-        roots = data_set_roots.intersection(path.parents)
-        has_split_name = any(_count_split_names(path.relative_to(root)) for root in roots)
-        if has_records and _METADATA_PATTERN.fullmatch(path.name):
+        has_split_name = any(
+            _count_split_names(absolute_path.relative_to(root))
+            for root in roots.intersection(absolute_path.parents)
+        )
+        if (has_records or absolute_path.parent in roots) and _METADATA_PATTERN.fullmatch(
+            path.name
+        ):
             report.record_omission("file with metadata of a data set", str(path))
         elif has_records and is_unknown and not options.text_unit:
             report.record_omission("file without records; --text-unit includes it", str(path))
-        elif is_evaluation.get(path, has_split_name):
+        elif is_evaluation.get(absolute_path, has_split_name):
             report.record_omission("file of a test or validation split", str(path))
         else:
             sources.append(source)
@@ -214,8 +221,16 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
     return sources
 
 
-def _has_data_set_metadata(directory: Path) -> bool:
-    """Return whether `directory` was written by `datasets` or has a hub data set's YAML card."""
+def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
+    """Return whether `directory` was written by `datasets` or has a hub data set's YAML card.
+
+    One above the selected directory `top` counts too, unless `top` is a test split of it.
+    """
+    is_inside = directory.is_relative_to(top)
+    if not is_inside and _count_split_names(top.relative_to(directory)):
+        return False
+    if not (is_inside and has_records):  # documentation has YAML metadata too
+        return _CARD_KEY_PATTERN.search(_read_card(directory)) is not None
     names = ("dataset_dict.json", "dataset_info.json")
     return bool(_read_card(directory)) or any((directory / name).is_file() for name in names)
 
