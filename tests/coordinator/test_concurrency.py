@@ -1,11 +1,9 @@
 import asyncio
 from collections import Counter
 
-from hearthline.coordinator.concurrency import (
-    AdmissionQueue,
-    Waiters,
-)
+from hearthline.coordinator.concurrency import Waiters
 from hearthline.protocol.errors import RefusedError
+from hearthline.service.admission import AdmissionQueue
 
 
 async def record_iterations(coroutines, start=lambda: None):

@@ -103,7 +103,6 @@ def test_commit_counts_after_a_storage_outage_that_began_at_the_deadline(window_
     assert isinstance(apply_entry(machine, commit), Receipt)
 
 
-@pytest.mark.xfail(strict=True, reason="a silence below storage_timeout_ms is no outage")
 def test_commit_counts_after_a_majority_was_silent_for_the_last_two_seconds():
     machine = open_round()
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
@@ -111,6 +110,43 @@ def test_commit_counts_after_a_majority_was_silent_for_the_last_two_seconds():
     advance_to(machine, COMMIT_DEADLINE_MS + TICK_MS, NAMES[:2])
     advance_to(machine, machine.time_ms + TICK_MS)
     assert isinstance(apply_entry(machine, commit), Receipt)
+
+
+def test_log_gap_and_the_silence_after_it_are_one_outage():
+    start_ms = DEADLINE_MS - 4000
+    heartbeats = silence_nodes(dict.fromkeys(NAMES, start_ms), duration_ms=6500)
+    header = run_until_final(open_round(), heartbeats, {start_ms: 4500}).header
+    assert header.deadlines.reveal_deadline_ms > start_ms + 6500 + FAILOVER_MS
+
+
+def test_heartbeats_that_a_failover_delays_over_the_deadline_move_nothing():
+    start_ms = DEADLINE_MS - 2000
+    heartbeats = silence_nodes(dict.fromkeys(NAMES, start_ms), duration_ms=2750)
+    assert run_until_final(open_round(), heartbeats, {start_ms: 750}).header.extensions == ()
+
+
+def test_second_restart_of_a_majority_repeats_the_reveal_window_again():
+    restarts_ms = (DEADLINE_MS - 8000, DEADLINE_MS - 2000)
+    record = run_until_final(
+        open_round(), lambda name, now_ms: HeartbeatEntry(name, now_ms, now_ms in restarts_ms)
+    )
+    assert record.header.deadlines.reveal_deadline_ms == restarts_ms[1] + TICK_MS + REVEAL_WINDOW_MS
+
+
+def test_second_silence_of_a_majority_repeats_the_reveal_window_again():
+    def build_heartbeat(name, now_ms):
+        if not (12_000 < now_ms < 18_000 or 22_000 < now_ms < 28_000):
+            return HeartbeatEntry(name, now_ms)
+
+    deadlines = run_until_final(open_round(), build_heartbeat).header.deadlines
+    assert deadlines.reveal_deadline_ms == 28_000 + REVEAL_WINDOW_MS
+
+
+def test_round_ends_although_outages_recur_within_every_window():
+    def build_heartbeat(name, now_ms):
+        return HeartbeatEntry(name, now_ms) if now_ms % 13_000 < 9000 else None
+
+    assert run_until_final(open_round(), build_heartbeat).header.extension_ms
 
 
 def test_no_outage_moves_a_deadline_after_the_seal():

@@ -1,6 +1,4 @@
-"""A flood that delays heartbeats cannot be told from an outage."""
-
-import pytest
+"""A flood that delays heartbeats from the deadline on is no outage."""
 
 from devtools.simulation import world
 from hearthline.protocol.entries import HeartbeatEntry
@@ -8,7 +6,6 @@ from tests.support.committees import run_until
 from tests.support.simulation import create_pool
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stall counts as an outage")
 def test_stall_that_begins_at_the_reveal_deadline_makes_no_late_reveal_timely():
     pool = create_pool(3)
     pool.start_round(world.build_keys("worker", 2))

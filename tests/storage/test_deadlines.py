@@ -154,7 +154,7 @@ async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_clust
     cluster.processes.resume_node("coordinator-0")
     await timely_upload
     assert "signature" in await read_raw_response(reader)  # the outage has moved the deadline
-    assert (await cluster.finish_round()).extensions[0].cause == "log_outage"
+    assert [item.cause for item in (await cluster.finish_round()).extensions] == ["log_outage"]
     updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
     assert {item.commit.key for item in updates if item.reveal} == {
         timely.reveal.key,

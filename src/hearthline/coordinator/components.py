@@ -5,7 +5,7 @@ from collections import Counter
 
 from msgspec import Raw
 
-from hearthline.coordinator.concurrency import AdmissionQueue, TaskCache
+from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.held_out_store import HeldOutStore
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
@@ -17,6 +17,7 @@ from hearthline.coordinator.writer import Writer
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.service.admission import AdmissionQueue
 
 
 class Coordinator:

@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 
 from hearthline.coordinator.timing import TIMER_MARGIN_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.service.admission import AdmissionQueue as AdmissionQueue
 
 T = TypeVar("T")
 
@@ -119,36 +120,3 @@ class RateLimiter:
                 f"{self._description} are limited to {self._rate_per_s:g} per second; retry later",
             )
         self._token_count -= 1
-
-
-class AdmissionQueue:
-    """Admits `requests_per_iteration` requests per event-loop iteration, in arrival order.
-
-    One call to the log takes about ten iterations. Without this bound, thousands of clients make
-    each iteration so long that the log times out.
-    """
-
-    def __init__(self, requests_per_iteration: int, max_length: int = 40_000) -> None:
-        self._requests_per_iteration = requests_per_iteration
-        self._max_length = max_length
-        self._admitted_count = 0
-        self._queue: deque[asyncio.Future[None]] = deque()
-
-    async def wait_for_admission(self) -> None:
-        """Return when the request may proceed, or refuse with `overloaded`."""
-        if self._admitted_count == 0:
-            asyncio.get_running_loop().call_soon(self._start_iteration)
-        if self._admitted_count < self._requests_per_iteration:
-            self._admitted_count += 1
-        elif len(self._queue) >= self._max_length:
-            raise RefusedError(ErrorCode.OVERLOADED, f"{self._max_length} requests are queued")
-        else:
-            self._queue.append(asyncio.get_running_loop().create_future())
-            await self._queue[-1]
-
-    def _start_iteration(self) -> None:
-        self._admitted_count = min(self._requests_per_iteration, len(self._queue))
-        for _ in range(self._admitted_count):
-            _resolve_future(self._queue.popleft())
-        if self._admitted_count:
-            asyncio.get_running_loop().call_soon(self._start_iteration)

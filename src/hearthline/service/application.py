@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import cache, partial
@@ -27,6 +28,7 @@ from hearthline.pool.tls import check_validity_period
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.service.admission import AdmissionQueue
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
 from hearthline.service.http_protocol import READ_METHODS, BoundedHttpProtocol
 from hearthline.service.listening import listen_on_port
@@ -34,11 +36,13 @@ from hearthline.service.requests import SMALL_BODY_SIZE, encode_response
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
 
+ADMISSION_QUEUES = web.AppKey[Mapping[str, AdmissionQueue]]("admission_queues")  # by route
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 SERVER_TIMING = web.RequestKey[dict[str, int]]("server_timing")  # ms by stage, for that header
 
 _ACCEPTED_CONNECTIONS = web.AppKey("accepted_connections", Counter)
 _LATENCY_BUCKETS_S = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0)
+_REQUESTS_PER_ITERATION = 8  # without a token, per route: a flood of one route starves no other
 _READ_BUFFER_SIZE = 2**16  # aiohttp buffers twice this, and one read, of a body that waits
 
 # aiohttp logs a traceback for malformed HTTP and for a send timeout, so anyone could fill the log.
@@ -87,6 +91,7 @@ def create_application(
 
     application = web.Application(middlewares=[_create_middleware(registry, get_priority)])
     application.on_response_prepare.append(add_headers)
+    application[ADMISSION_QUEUES] = defaultdict(partial(AdmissionQueue, _REQUESTS_PER_ITERATION))
     application[METRICS_REGISTRY] = registry
     application[_ACCEPTED_CONNECTIONS] = Counter(
         "hearthline_accepted_connections", "Accepted TCP connections.", ["port"], registry=registry
@@ -115,11 +120,14 @@ def _create_middleware(
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         start_time, resource = time.monotonic(), request.match_info.route.resource
         route = resource.canonical if resource else "unmatched"
+        priority = get_priority(request)
         if connection := find_connection(request.transport):
-            connection.set_priority(get_priority(request))
+            connection.set_priority(priority)
             if connection.is_new and resource:
                 first_requests.labels(route).inc()
         try:
+            if priority < Priority.OPERATOR:
+                await request.app[ADMISSION_QUEUES][route].wait_for_admission()
             response = await handler(request)
         except RefusedError as error:
             response = encode_response(error.refusal, error.code.http_status)
@@ -200,7 +208,9 @@ async def _check_request_head(
         refusal = Refusal(ErrorCode.TOO_LARGE, f"a {request.method} request must have no body")
     else:
         return await handler(request)
-    return encode_response(refusal, refusal.code.http_status)
+    response = encode_response(refusal, refusal.code.http_status)
+    response.force_close()  # it has bypassed `ADMISSION_QUEUES`
+    return response
 
 
 def _create_server_context(tls: TlsConfig) -> ssl.SSLContext:

@@ -15,8 +15,29 @@ from hearthline.storage.timing import TRANSFER_POLL_S
 from hearthline.timing import CHECK_INTERVAL_S, NEAR_LATENCY_MS, POLL_INTERVAL_S
 
 _MAX_REPEATED_REVEALS = 2  # more are unlogged only if the log is slow, which repeats would worsen
+_MIN_BUSY_CPU_SHARE = 0.1  # a stalled process that used less of one core was paused or starved
 
 _logger = logging.getLogger(__name__)
+
+
+class _FaultClock:
+    """Monotonic time without the stalls that the process's own work causes.
+
+    Any client can make a node busy, so such a stall must not count as a fault and move a deadline.
+    """
+
+    def __init__(self) -> None:
+        self._time_s = 0.0
+        self._read_s, self._cpu_s = time.monotonic(), time.process_time()
+
+    def read_time_ms(self) -> float:
+        """Return the time. Call this at least every `POLL_INTERVAL_S`."""
+        previous_s, previous_cpu_s = self._read_s, self._cpu_s
+        self._read_s, self._cpu_s = time.monotonic(), time.process_time()
+        elapsed_s = self._read_s - previous_s
+        is_busy = self._cpu_s - previous_cpu_s > _MIN_BUSY_CPU_SHARE * elapsed_s
+        self._time_s += min(elapsed_s, 2 * POLL_INTERVAL_S) if is_busy else elapsed_s
+        return 1000 * self._time_s
 
 
 class HeartbeatLogger:
@@ -27,6 +48,8 @@ class HeartbeatLogger:
         self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
         self._context = context
         self._sent_s = self._logged_s = -math.inf
+        self._fault_clock = _FaultClock()
+        self._previous_check_ms = (0.0, 0)  # by `_fault_clock`, and in pool time
         self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives
         self._loss_count, self._logged_loss_count = 1, 0  # a restart may lose uploads
         self._stored_round_number = max(
@@ -50,19 +73,22 @@ class HeartbeatLogger:
     def track_operation(self) -> Iterator[None]:
         """Confirm no deadline during a block that workers depend on.
 
-        If it is refused or outlasts `storage_timeout_ms`, the next heartbeat reports lost uploads.
+        If it began by the deadline, and is refused or outlasts `storage_timeout_ms`, the next
+        heartbeat reports lost uploads.
         """
-        context, key, start_s = self._context, object(), time.monotonic()
+        context, key, start_ms = self._context, object(), self._fault_clock.read_time_ms()
         self.unlogged_arrivals_ms[key] = context.coordinator.get_pool_time_ms()
+        has_failed = False
         try:
             yield
         except RefusedError:
-            self._loss_count += 1
+            has_failed = True
             raise
         finally:
-            del self.unlogged_arrivals_ms[key]
-            duration_ms = 1000 * (time.monotonic() - start_s)
-            self._loss_count += duration_ms > context.parameters.storage_timeout_ms
+            duration_ms = self._fault_clock.read_time_ms() - start_ms
+            has_failed |= duration_ms > context.parameters.storage_timeout_ms
+            if self.unlogged_arrivals_ms.pop(key) <= self.deadline_ms:
+                self._loss_count += has_failed
 
     def read_clock_ms(self) -> int:
         """Return an upper bound of the pool time, which logged heartbeats establish."""
@@ -82,8 +108,8 @@ class HeartbeatLogger:
         if context.store.disk.error is not None or not context.is_member:
             self._loss_count += 1
             return POLL_INTERVAL_S
-        self._loss_count += self._has_missed_heartbeats()
         now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - NEAR_LATENCY_MS
+        self._loss_count += self._detect_pause(now_ms)
         deadline_ms, arrivals_ms = self.deadline_ms, self.unlogged_arrivals_ms
         read_ms = max(0, int(min(now_ms, self.read_until_ms)))
         is_awaited = (
@@ -108,14 +134,17 @@ class HeartbeatLogger:
             return min(POLL_INTERVAL_S, max(TRANSFER_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
         return POLL_INTERVAL_S
 
-    def _has_missed_heartbeats(self) -> bool:
-        """Return whether the node was paused or cut off, which a log that was down cannot see."""
-        parameters, now_s = self._context.parameters, time.monotonic()
-        timeout_ms = parameters.storage_timeout_ms
-        return self._logged_s > -math.inf and (
-            1000 * (now_s - self._sent_s) > timeout_ms
-            or 1000 * (now_s - self._logged_s) > max(timeout_ms, parameters.failover_ms)
-        )
+    def _detect_pause(self, now_ms: int) -> bool:
+        """Return whether a pause that began by the deadline has just ended.
+
+        The log cannot see one that began after the last heartbeat, or while the log was down.
+        """
+        previous_ms, start_ms = self._previous_check_ms
+        self._previous_check_ms = (clock_ms := self._fault_clock.read_time_ms(), now_ms)
+        timeout_ms = self._context.parameters.storage_timeout_ms
+        if now_ms > self.deadline_ms:  # no time is left to make up for it
+            timeout_ms //= 2
+        return start_ms <= self.deadline_ms and clock_ms - previous_ms > timeout_ms
 
     async def _send_heartbeat(
         self, reveals: list[RevealEntry], entry: HeartbeatEntry, loss_count: int

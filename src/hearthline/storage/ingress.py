@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.service.admission import AdmissionQueue
 from hearthline.service.connections import wait_for_accept_queues
 from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
@@ -42,6 +43,7 @@ class Ingress:
 
     def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
         self.reveal_size = 0  # bytes read since the start
+        self.admission_queues: list[AdmissionQueue] = []  # of the routes that stamp an arrival
         self._context = context
         self._heartbeats = heartbeats
         heartbeats.read_until_ms = 0
@@ -131,6 +133,9 @@ class Ingress:
             if (time_ms := context.coordinator.get_max_pool_time_ms()) is not None:
                 time_s = time.monotonic()
                 await wait_for_accept_queues()
+                await _wait_for_handlers()
+                for queue in self.admission_queues:  # each admits in the order of arrival
+                    await queue.wait_for_admission()
                 await self._wait_until_read(time_s)
                 if (remaining_ms := heartbeats.deadline_ms - time_ms) >= 0:
                     delay_s = min(delay_s, time_s + (remaining_ms + 1) / 1000 - time.monotonic())
@@ -141,8 +146,7 @@ class Ingress:
         """Wait for the bodies that are still being read, although no byte came after `time_s`."""
         while True:
             start_s = time.monotonic()
-            for _ in range(_ITERATIONS_TO_READ):
-                await asyncio.sleep(0)
+            await _wait_for_handlers()
             age_s = time.monotonic() - time_s
             if not any(
                 (body.progress_s >= start_s or not body.is_awaiting_bytes)
@@ -168,6 +172,11 @@ class Ingress:
     def _get_rate(self) -> float:
         age_s = time.monotonic() - self._updated_s
         return self._bytes_per_s * math.exp(-age_s / timing.RATE_WINDOW_S)
+
+
+async def _wait_for_handlers() -> None:
+    for _ in range(_ITERATIONS_TO_READ):
+        await asyncio.sleep(0)
 
 
 def _get_data_age_s(request: web.Request) -> float:

@@ -31,6 +31,7 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Reveal
+from hearthline.service.application import ADMISSION_QUEUES
 from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
@@ -152,6 +153,7 @@ class StorageServer:
             ]
         )
         HomeService(self._context, self._replicator).add_routes(application)
+        self._ingress.admission_queues = [application[ADMISSION_QUEUES]["/v1/reveals"]]
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
             ("blobs", "Stored blobs.", lambda: store.blob_count),

@@ -7,6 +7,8 @@ from hearthline.protocol.records import ExtensionCause, Phase, RoundOpening
 from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.rounds.windows import Windows, compute_retry_margin_ms
 
+MAX_REPEATED_WINDOWS = 4  # without a limit, outages that recur within a window would end no round
+
 
 class ConfirmedWindows(Windows):
     """A window ends when a quorum of storage hosts has confirmed its deadline.
@@ -22,9 +24,11 @@ class ConfirmedWindows(Windows):
         self._confirming_nodes: set[str] = set()
         self._interrupted_nodes: set[str] = set()
         self._lost_upload_counts: dict[str, int] = {}  # at the send-by time
-        self._initial_lost_upload_counts: dict[str, int] = {}  # when the reveal window opened
+        self._initial_lost_upload_counts: dict[str, int] = {}  # when the reveal window last began
         self._log_downtime_ms = 0  # after the send-by time of the commit window
-        self._has_repeated_reveal_window = False
+        self._repeated_ms = 0  # the parts of the reveal window that outages have repeated
+        self._unobserved_ms = 0  # log gaps after the send-by time, which heartbeat ages omit
+        self._has_log_stalled = False  # after the send-by time, as in a failover
 
     @property
     def is_reveal_deadline_final(self) -> bool:
@@ -46,23 +50,30 @@ class ConfirmedWindows(Windows):
             return
         self._drain_idle_ms += max(0, min(uptime_ms, end_ms - self._deadline_ms))
         if end_ms > self._send_by_ms:
+            self._unobserved_ms += end_ms - start_ms - uptime_ms
+            self._has_log_stalled |= 2 * (end_ms - start_ms) > self._parameters.outage_threshold_ms
             if start_ms <= self._send_by_ms:
                 self._lost_upload_counts = self._get_lost_upload_counts()
-            self._classify_nodes()
+            self._classify_nodes(end_ms)
         is_short = end_ms > self._send_by_ms or not self._had_write_quorum
         timeout_ms = self._short_timeout_ms if is_short else self._parameters.storage_timeout_ms
-        down_nodes = set(self._storage.get_down_nodes(timeout_ms)) - self._confirming_nodes
-        failed_nodes = down_nodes | self._interrupted_nodes
-        # Restarted nodes have lost their partial uploads, which may need the whole window.
-        if may_repeat := self._phase is Phase.REVEAL and not self._has_repeated_reveal_window:
+        failed_nodes = set(self._interrupted_nodes)
+        if end_ms <= self._send_by_ms:
+            failed_nodes.update(self._storage.get_down_nodes(timeout_ms))
+        may_repeat = self._phase is Phase.REVEAL and (
+            self._repeated_ms < MAX_REPEATED_WINDOWS * self._window_ms
+        )
+        if may_repeat:  # restarted nodes have lost partial uploads, which may need the whole window
             counts = self._initial_lost_upload_counts.items()
             failed_nodes.update(name for name, _ in counts - self._get_lost_upload_counts().items())
         if not (has_quorum := self._is_quorum(self._storage.nodes.keys() - failed_nodes)):
-            if self._had_write_quorum:  # the outage began with the last heartbeat
-                start_ms = max(self._deadline_ms - self._window_ms, start_ms - timeout_ms)
+            window_start_ms = self._deadline_ms - self._window_ms
             if may_repeat:
-                self._has_repeated_reveal_window = True
-                start_ms = min(start_ms, self._deadline_ms - self._window_ms)
+                self._repeated_ms += max(0, start_ms - window_start_ms)
+                self._initial_lost_upload_counts = self._get_lost_upload_counts()
+                start_ms = window_start_ms
+            elif self._had_write_quorum:  # the outage began with the last heartbeat
+                start_ms = max(window_start_ms, start_ms - timeout_ms)
             self._extend_window(ExtensionCause.NO_WRITE_QUORUM, start_ms, end_ms)
         self._had_write_quorum = has_quorum
 
@@ -70,7 +81,7 @@ class ConfirmedWindows(Windows):
         """Confirm the open window's deadline if the heartbeats of the last batch allow it."""
         if self.is_reveal_deadline_final or (delay_ms := now_ms - self._deadline_ms) <= 0:
             return
-        self._classify_nodes()
+        self._classify_nodes(now_ms)
         if not self._is_quorum(self._confirming_nodes):
             return
         if self._phase is Phase.REVEAL:
@@ -148,19 +159,32 @@ class ConfirmedWindows(Windows):
 
     def _reset_confirmation(self) -> None:
         self._confirming_nodes, self._interrupted_nodes, self._drain_idle_ms = set(), set(), 0
+        self._unobserved_ms, self._has_log_stalled = 0, False
 
-    def _classify_nodes(self) -> None:
-        """A node is interrupted once it is down, reports lost uploads, or fails to drain."""
+    def _classify_nodes(self, now_ms: int) -> None:
+        """A node is interrupted once it is silent, reports lost uploads, or fails to drain."""
         timeout_ms, deadline_ms = self._short_timeout_ms, self._deadline_ms
         has_timed_out = self._drain_idle_ms > max(timeout_ms, self._parameters.drain_timeout_ms)
         nodes = self._storage.nodes
         self._confirming_nodes &= nodes.keys()
         for name in nodes.keys() - self._confirming_nodes - self._interrupted_nodes:
             has_lost_uploads = nodes[name].lost_upload_count != self._lost_upload_counts.get(name)
-            if has_timed_out or has_lost_uploads or nodes[name].heartbeat_age_ms > timeout_ms:
+            max_age_ms = self._get_max_heartbeat_age_ms(nodes[name].heartbeat_ms, now_ms)
+            if has_timed_out or has_lost_uploads or nodes[name].heartbeat_age_ms > max_age_ms:
                 self._interrupted_nodes.add(name)
             elif nodes[name].drained_ms > deadline_ms:
                 self._confirming_nodes.add(name)
+
+    def _get_max_heartbeat_age_ms(self, heartbeat_ms: int, now_ms: int) -> int:
+        """Return for how long a node may be silent after send-by, from `heartbeat_ms` on."""
+        parameters, timeout_ms = self._parameters, self._parameters.storage_timeout_ms
+        if now_ms <= self._deadline_ms or self._has_log_stalled:  # a failover delays heartbeats
+            remaining_ms = parameters.failover_ms - self._unobserved_ms
+            return self._limit_storage_timeout_ms(min(self._margin_ms, remaining_ms))
+        if heartbeat_ms < self._deadline_ms - timeout_ms // 4:  # it missed one before the deadline
+            return timeout_ms // 2
+        # It may only be busy since the deadline. If it was paused before, it will report that.
+        return max(timeout_ms, min(parameters.failover_ms, parameters.drain_timeout_ms // 2))
 
     def _is_quorum(self, names: Collection[str]) -> bool:
         """Return whether `names` are a write quorum, on half of the hosts that workers may use.

@@ -1,0 +1,39 @@
+"""Anonymous requests cannot make one iteration of the event loop long."""
+
+import asyncio
+from collections import Counter
+
+from aiohttp import web
+
+from hearthline.service import create_application, serve_application
+
+CONNECTION_COUNT = 200
+
+
+async def test_flood_is_spread_over_iterations_and_delays_no_other_route():
+    iteration_index, handled = 0, []
+
+    async def count_iterations():
+        nonlocal iteration_index
+        while True:
+            iteration_index += 1
+            await asyncio.sleep(0)
+
+    async def handle_request(request):
+        handled.append((request.path, iteration_index))
+        return web.Response()
+
+    application = create_application("test")
+    application.add_routes([web.get("/flooded", handle_request), web.get("/other", handle_request)])
+    paths = ["/flooded"] * CONNECTION_COUNT + ["/other"]
+    async with serve_application(application, "127.0.0.1:0") as port:
+        connections = [await asyncio.open_connection("127.0.0.1", port) for _ in paths]
+        counter = asyncio.create_task(count_iterations())
+        for path, (_, writer) in zip(paths, connections, strict=True):
+            writer.write(f"GET {path} HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+        for reader, writer in connections:
+            assert b" 200 " in await reader.readline()
+            writer.close()
+        counter.cancel()
+    assert max(Counter(handled).values()) <= 8
+    assert [path for path, _ in handled].index("/other") < CONNECTION_COUNT / 2

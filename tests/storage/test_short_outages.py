@@ -1,0 +1,73 @@
+"""A short outage over a deadline loses no message, and a busy node moves no deadline."""
+
+import asyncio
+
+import pytest
+
+from hearthline.protocol.records import Phase
+from tests.support.storage_cluster import read_raw_response, run_cluster
+
+NODE = "storage-0"
+
+
+async def test_flood_at_the_deadline_does_not_reopen_the_window(single_node_cluster):
+    cluster = single_node_cluster
+    flood = [await cluster.connect_to_node(NODE) for _ in range(800)]
+    timely, late = await cluster.open_reveal_window(2, reveal_window_ms=6000)
+    timely_reader, timely_writer = await cluster.send_prefix(timely, len(timely.data) - 1)
+    late_reader, late_writer = await cluster.send_prefix(late, len(late.data) - 1)
+    await cluster.wait_for_deadline(-2000)
+    for _, writer in flood:
+        writer.write(b"GET /metrics HTTP/1.1\r\nHost: test\r\n\r\n" * 6)
+    await cluster.wait_for_deadline(-1000)
+    timely_writer.write(timely.data[-1:])
+    await cluster.wait_for_deadline(1)
+    late_writer.write(late.data[-1:])
+    status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+    responses = [await read_raw_response(reader) for reader in (timely_reader, late_reader)]
+    for writer in (timely_writer, late_writer, *(writer for _, writer in flood)):
+        writer.close()
+    assert (status.extension_ms, status.reveal_count) == (0, 1)
+    assert ["signature" in response for response in responses] == [True, False]
+
+
+async def test_reveal_counts_after_a_pause_of_two_seconds_over_the_deadline(tmp_path):
+    """The update exceeds the socket buffers, so its last byte cannot arrive during the pause."""
+    async with run_cluster(tmp_path, storage_count=1, value_count=5_000_000) as cluster:
+        submissions = await cluster.open_reveal_window(reveal_window_ms=8000)
+        await cluster.wait_for_deadline(-1000)
+        cluster.processes.pause_node(NODE)
+        upload = asyncio.create_task(cluster.upload_reveals(submissions))
+        await asyncio.sleep(2)
+        cluster.processes.resume_node(NODE)
+        (receipt,) = await upload
+        assert receipt.body.worker == submissions[0].reveal.key
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_burst_loses_no_reveal_that_arrived_or_was_sent_in_time(tmp_path, uses_tls):
+    async with run_cluster(tmp_path, value_count=10_000, uses_tls=uses_tls) as cluster:
+        connections = [await cluster.connect_to_node(NODE) for _ in range(400)]
+        submissions = await cluster.open_reveal_window(
+            500, commit_window_ms=4000, reveal_window_ms=10_000
+        )
+        requests = [
+            cluster.encode_upload_head("/v1/reveals", item.reveal, len(item.data)) + item.data
+            for item in submissions[100:]
+        ]
+        await cluster.wait_for_deadline(-5000)
+        uploads = asyncio.create_task(cluster.upload_reveals(submissions[:100]))
+        await cluster.wait_for_deadline(-1000)
+        timely_count = 0
+        for count, (request, (_, writer)) in enumerate(zip(requests, connections, strict=True), 1):
+            writer.write(request)  # on loopback, the node's kernel then has all of it
+            if count % 50 == 0:
+                status = await cluster.coordinator.get_status()
+                if status.now_ms + 200 < status.reveal_deadline_ms:  # a stamp is an upper bound
+                    timely_count = count
+        responses = [await read_raw_response(reader) for reader, _ in connections]
+        for _, writer in connections:
+            writer.close()
+        assert len(await uploads) == 100
+        assert timely_count
+        assert [item for item in responses[:timely_count] if "signature" not in item] == []
