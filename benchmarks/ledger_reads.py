@@ -52,7 +52,9 @@ def measure_ledger(connection, keys, round_count):
     time_call("1,000 balances", ledger_tables.read_balances, "8", 1000)
     time_call("unpaid totals", ledger_tables.read_settlement_history, True)
     entry = RecordSettlement(1, round_count)
-    time_call("settle", ledger_tables.close_settlement, entry, POOL_ID, lambda summary: "0" * 128)
+    time_call(
+        "settle", ledger_tables.close_settlement, entry, (), POOL_ID, lambda summary: "0" * 128
+    )
 
 
 def main():

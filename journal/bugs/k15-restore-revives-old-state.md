@@ -11,10 +11,8 @@ the running nodes must have seen the last round.
 hosts, and pauses the pool. A planned move keeps the tokens and does not pause. Rotating only if the directory
 has no record of changes was rejected: the manual copies that record without `pool.toml`.
 
-**Still open.** Only the lost log knew of a `leave` or a slash, so the operator must retire those keys before
-resuming (`test_restore_keeps_a_later_retirement`). If the directory is lost too, nothing knows of changes
-that made rounds use batches faster (`test_restore_without_the_record_of_changes_reuses_no_batch`). Both tests
-are expected to fail.
+[Stakes](k15-restore-revives-stakes.md) and [held-out batches](k15-restore-without-record-of-changes.md) needed
+fixes of their own.
 
 **Cost.** Every restore needs new `storage-files` and a `pool resume`.
 

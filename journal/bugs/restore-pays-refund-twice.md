@@ -16,8 +16,7 @@ rounds. A refund is not such pay: its claim is in the backup, so the restored po
 | Lower the claim's shortfall | Refunds are proportional, so the rest of the claim still gets a share. |
 
 **Cost.** A settlement does not say which part was a refund. A key that was paid for lost awards can therefore
-lose a refund of up to that amount. Range exports of earlier releases are not recorded, so a refund that one
-of them paid in a lost round is not deducted.
+lose a refund of up to that amount.
 
 **Test.** `test_refund_of_a_lost_round_is_paid_exactly_once` and `test_random_sequence` in
 `tests/operations/test_restore_sequences.py`.

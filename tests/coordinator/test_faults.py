@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.restore import rebase_database
 from hearthline.coordinator.snapshots import compute_trim_index
-from hearthline.protocol.crypto import sign_message
+from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.entries import RecordSettlement, SetParameters
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.messages import PayoutAddress
@@ -157,7 +157,9 @@ async def test_restored_database_skips_rounds_and_reaches_an_empty_peer(replicat
     for name in cluster.urls:
         cluster.processes.kill_node(name)
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
-    assert rebase_database(pool, path, 9, keep_addresses=False).next_round_number == 9
+    keys = list(map(get_public_key, cluster.validator_keys))
+    state = rebase_database(pool, path, 9, keep_addresses=False, operator_keys=keys)
+    assert state.next_round_number == 9
     backup = path.rename(pool.path / "backup")
     for name in cluster.urls:
         shutil.rmtree(pool.get_node_directory(name))

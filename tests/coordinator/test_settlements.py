@@ -42,7 +42,8 @@ async def back_up_database(cluster, path):
 
 def restore_database(cluster, path, lost_number, keep_addresses):
     pool = cluster.pool
-    rebase_database(pool, path, lost_number + 1, keep_addresses)
+    keys = list(map(get_public_key, cluster.validator_keys))
+    rebase_database(pool, path, lost_number + 1, keep_addresses, operator_keys=keys)
     for name in cluster.urls:
         cluster.processes.kill_node(name)
         shutil.rmtree(pool.get_node_directory(name))

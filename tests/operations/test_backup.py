@@ -46,7 +46,8 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
     shutil.rmtree(pool.path)
 
     write_config(tmp_path / "new" / "pool.toml", build_local_config(3, 1, pool.config.parameters))
-    next_round = invoke_json("pool", "restore", tmp_path / "new", backup_path)["next_round_number"]
+    command = ("pool", "restore", tmp_path / "new", backup_path, "--keep-held-out")
+    next_round = invoke_json(*command)["next_round_number"]
     assert next_round > lost.header.round_number
     pool = PoolDirectory(tmp_path / "new")
     with LocalPool(pool) as nodes:
@@ -112,12 +113,12 @@ def test_restore_of_an_old_backup_does_not_use_up_the_held_out_data(tmp_path):
         write_manifest(backup_path, manifest)
         last_round = run_round(pool).header.round_number
         nodes.kill_node("coordinator-0")
-        result = invoke_json("pool", "restore", tmp_path / "new", backup_path)
+        result = invoke_json("pool", "restore", tmp_path / "new", backup_path, "--keep-held-out")
         assert 0 < result["next_round_number"] - last_round <= 3
         assert result["future_skip_count"] == 0
 
     write_manifest(backup_path, manifest)
-    command = ("pool", "restore", tmp_path / "without-storage", backup_path)
+    command = ("pool", "restore", tmp_path / "without-storage", backup_path, "--keep-held-out")
     with pytest.raises(HearthlineError, match=r"held-out data for 0 of .* --last-opened-round"):
         invoke_json(*command)
     result = invoke_json(*command, f"--last-opened-round={last_round}")

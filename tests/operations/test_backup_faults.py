@@ -71,13 +71,15 @@ def test_storage_node_in_round_1_does_not_bound_the_lost_rounds(tmp_path):
         )
         nodes.kill_node("coordinator-0")  # the storage node has seen what an empty one would show
         assert manifest.opened_round_number == 1
-        assert invoke_json("pool", "restore", tmp_path / "new", path)["next_round_number"] > 7
+        result = invoke_json("pool", "restore", tmp_path / "new", path, "--keep-held-out")
+        assert result["next_round_number"] > 7
 
 
 def test_change_in_a_restored_directory_does_not_make_it_the_original_one(nodes, tmp_path):
     invoke_json("pool", "backup", nodes.pool.path, tmp_path / "backup")
     nodes.kill_node("coordinator-0")
     command = ("pool", "restore", tmp_path / "new", tmp_path / "backup", "--last-opened-round=999")
+    command += ("--keep-held-out",)
     skip_count = invoke_json(*command)["future_skip_count"]
     with LocalPool(pool := PoolDirectory(tmp_path / "new")) as restored:
         restored.start_coordinator("coordinator-0")

@@ -206,9 +206,8 @@ def test_upgrade_of_a_restored_backup_keeps_lost_payments_and_honors_update_rms(
     write_atomically(get_settlement_path(pool, 1), msgspec.json.encode(asdict(payments) | fields))
     for path in pool.path.glob("nodes/coordinator-*"):
         shutil.rmtree(path)
-    invoke_json(
-        "pool", "restore", pool.path, tmp_path / "mid-round-backup", "--last-opened-round=12"
-    )
+    options = ("--last-opened-round=12", "--keep-held-out")
+    invoke_json("pool", "restore", pool.path, tmp_path / "mid-round-backup", *options)
     with LocalPool(pool) as nodes:
         start_servers(nodes)
         options = ("--set=shard_sequence_count=32", "--set=update_rms=0.0001")

@@ -83,7 +83,7 @@ def test_restore_skips_the_batches_that_later_changes_may_have_disclosed(nodes, 
     assert last_round > age_ms
     option = f"--last-opened-round={last_round}"
     assert restore_pool(pool.path, option)["future_skip_count"] == 0  # later data is usable
-    result = restore_pool(tmp_path / "new", option)
+    result = restore_pool(tmp_path / "new", option, "--keep-held-out")
     assert result["future_skip_count"] > 0 and not result["has_change_records"]
     assert restore_pool(tmp_path / "new", option, "--no-later-data")["future_skip_count"] == 0
 

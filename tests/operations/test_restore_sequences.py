@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.client.accounts import retire_validator
 from hearthline.coordinator.archive import Archive
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.formats import Checkpoint
@@ -32,6 +33,7 @@ from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.version import PROTOCOL_VERSION
 from tests.coordinator.test_settlements import set_addresses
+from tests.support.operations import invoke_json
 from tests.support.simulation import create_pool
 from tests.support.synthetic_pool import (
     SECRET,
@@ -98,6 +100,7 @@ class Operator:
         self.cluster, self.client, self.rng = cluster, cluster.client, rng
         self.records, self.backup_paths = [first_record], []
         self.revoked_tokens, self.refusal_count = set(), 0
+        self.paid_through_round, self.stakes = 0, {}
 
     async def run_operation(self, operation, *arguments):
         pool = PoolDirectory(self.cluster.pool.path)
@@ -144,19 +147,24 @@ class Operator:
         await self.run_operation(backup.create_backup, path)
         self.backup_paths.append(path)
 
-    async def restore_backup(self, index=None, is_estimated=True):
+    async def restore_backup(self, index=None, is_estimated=True, confirms_stakes=True, **options):
         """Lose the coordinator's disk and the current pool.toml, and restore a backup."""
         pool = self.cluster.pool
         path = self.rng.choice(self.backup_paths) if index is None else self.backup_paths[index]
-        self.cluster.processes.kill_node("coordinator-0")
-        shutil.rmtree(pool.get_node_directory("coordinator-0"))
+        if (directory := pool.get_node_directory("coordinator-0")).exists():
+            self.stakes = await self.client.get_stakes()
+            self.cluster.processes.kill_node("coordinator-0")
+            shutil.rmtree(directory)
         pool.config_path.unlink()
         if index is None:
             is_estimated = self.rng.random() < 0.5
         last_round = None if is_estimated else self.records[-1].header.round_number
-        result = await restore_backup(path, pool.path, last_round)
+        result = await restore_backup(path, pool.path, last_round, **options)
         assert result.next_round_number > self.records[-1].header.round_number
         self.cluster.processes.restart_node("coordinator-0")
+        if confirms_stakes:
+            keys = tuple(key for key, stake in self.stakes.items() if not stake.release_round)
+            await self.client.append_entries([entries.ConfirmStakes(keys)])
         assert self.revoked_tokens.isdisjoint(await self._list_tokens())
 
     async def rotate_token(self):
@@ -172,13 +180,16 @@ class Operator:
         pool = self.cluster.pool
         await set_addresses(self.cluster, [*self.cluster.validator_keys, *WORKERS[:HONEST_COUNT]])
         try:
-            await self.run_operation(settle_vested_rewards, 0, find_last_settlement_file(pool))
+            await self.run_operation(
+                settle_vested_rewards, self.paid_through_round, find_last_settlement_file(pool)
+            )
         except HearthlineError as error:
             assert "more than total_budget" in str(error)
             self.refusal_count += 1
         paid_amounts = Counter()
         for settlement in read_settlement_files(pool, 1):
-            paid_amounts.update({item.key: item.amount for item in settlement.payments})
+            if not settlement.is_paid:  # which only bounds what exports of ranges have paid
+                paid_amounts.update({item.key: item.amount for item in settlement.payments})
         assert paid_amounts.total() <= PARAMETERS.total_budget
         self.awarded_amount = sum(record.header.worker_reward for record in self.records)
         self.paid_amount = sum(paid_amounts[get_public_key(key)] for key in WORKERS)
@@ -282,23 +293,107 @@ async def test_restore_revives_no_token_and_pauses_the_pool(start_operator):
             assert (await operator.client.get_status()).is_paused
 
 
-@pytest.mark.xfail(strict=True, reason="only the lost log knew of the retirement")
 async def test_restore_keeps_a_later_retirement(start_operator):
     async with start_operator() as operator:
         key = get_public_key(operator.cluster.validator_keys[0])
         await operator.client.append_entries([entries.RetireValidator(key)])
-        await operator.restore_backup()
-        assert (await operator.client.get_stakes())[key].release_round
+        await operator.restore_backup(confirms_stakes=False)
+        stakes = await operator.client.get_stakes()
+        assert stakes[key].release_round
+        assert not any(stake.amount for stake in stakes.values())
+        await operator.client.append_entries([entries.SetPaused(False)])
+        assert "confirm-stakes" in (await operator.client.get_status()).waiting_for
+        await operator.client.append_entries([entries.SetPaused(True)])
+
+        path, other_keys = operator.cluster.pool.path, stakes.keys() - {key}
+        await asyncio.to_thread(invoke_json, "pool", "confirm-stakes", path, *other_keys)
+        await operator.run_round()
+        assert set(operator.records[-1].body.opening.validators) == other_keys
+        await operator.client.append_entries([entries.RetireValidator(key)])
+        await operator.create_backup()
+        await operator.restore_backup(1)
+        assert (await operator.client.get_stakes())[key].amount == 0
 
 
-@pytest.mark.xfail(strict=True, reason="only the lost log and directory knew of the change")
+async def test_restore_revokes_a_retired_stake_that_the_open_round_can_slash(start_operator):
+    async with start_operator() as operator:
+        key = get_public_key(operator.cluster.validator_keys[0])
+        await operator.cluster.open_round(10**6)
+        await operator.client.append_entries([entries.RetireValidator(key)])
+        stake = (await operator.client.get_stakes())[key]
+        await operator.create_backup()
+        await operator.restore_backup(1)
+        assert (await operator.client.get_stakes())[key].amount == 0
+        await operator.client.append_entries([entries.ConfirmStakes((key,))])
+        assert (await operator.client.get_stakes())[key] == stake
+
+
+async def test_leave_before_the_confirmation_takes_effect(start_operator):
+    async with start_operator() as operator:
+        await operator.restore_backup(confirms_stakes=False)
+        client, signing_key = operator.client, operator.cluster.validator_keys[0]
+        key = (await retire_validator(client, signing_key, False)).key
+        await client.append_entries([entries.ConfirmStakes(tuple(await client.get_stakes()))])
+        stake = (await client.get_stakes())[key]
+        assert stake.release_round and stake.amount == operator.stakes[key].amount
+
+
+async def test_deposit_id_of_another_staked_key_is_refused(start_operator):
+    async with start_operator() as operator:
+        first_key, second_key, *_ = await operator.client.get_stakes()
+        command = ("pool", "register-validator", operator.cluster.pool.path, "--deposit-id=1")
+        await asyncio.to_thread(invoke_json, *command, first_key)
+        with pytest.raises(HearthlineError, match=f"another key, {first_key}"):
+            await asyncio.to_thread(invoke_json, *command, second_key)
+
+
 async def test_restore_without_the_record_of_changes_reuses_no_batch(start_operator):
     async with start_operator() as operator:
+        pool = operator.cluster.pool
         await operator.cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=16))
         await operator.run_round(len(WORKERS))
-        (operator.cluster.pool.path / "usage-limits.json").unlink()
+        (pool.path / "usage-limits.json").unlink()
+        with pytest.raises(HearthlineError, match="no record of changes"):
+            await operator.restore_backup(0, is_estimated=False)
+        with pytest.raises(HearthlineError, match="--last-opened-round"):
+            await operator.restore_backup(0, reuse_held_out=False)
+        await operator.restore_backup(0, is_estimated=False, reuse_held_out=False)
+        assert (await operator.client.get_status()).remaining_round_count == 0
+        segment = replace(pool.genesis.data, held_out_root="1" * 64)
+        await operator.client.append_entries([entries.AddData(segment)])
+        await operator.run_round(len(WORKERS))
+        assert operator.records[-1].body.score_batches[0] >= (1, 17)  # a lost round may have had it
+
+
+@pytest.mark.xfail(strict=True, reason="it equals the current record of a pool without changes")
+async def test_restore_with_an_outdated_record_of_changes_reuses_no_batch(start_operator):
+    async with start_operator() as operator:
+        outdated = (path := operator.cluster.pool.path / "usage-limits.json").read_bytes()
+        await operator.cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=16))
+        await operator.run_round(len(WORKERS))
+        path.write_bytes(outdated)
         await operator.restore_backup(0, is_estimated=False)
         await operator.run_round(len(WORKERS))
+
+
+@pytest.mark.parametrize("is_refunded_again", [False, True])
+async def test_refund_in_an_export_of_lost_rounds_is_not_paid_again(
+    start_operator, is_refunded_again
+):
+    async with start_operator(version=3) as operator:
+        await operator.run_audits()
+        assert any(record.header.refunded_amount for record in operator.records)
+        lost_count, paid_round = len(operator.records), operator.records[-1].header.round_number
+        await operator.restore_backup(0)
+        await operator.cluster.change_parameters(replays_per_validator=2)  # two audits per round
+        await (operator.run_audits() if is_refunded_again else operator.run_round())
+        new_records = operator.records[lost_count:]
+        assert any(record.header.refunded_amount for record in new_records) == is_refunded_again
+        operator.paid_through_round = paid_round
+        await operator.settle_rewards()
+    _, *settlements = read_settlement_files(operator.cluster.pool, 1)
+    paid_keys = {payment.key for settlement in settlements for payment in settlement.payments}
+    assert paid_keys and paid_keys.isdisjoint(map(get_public_key, WORKERS))
 
 
 @pytest.mark.parametrize(("host_count", "is_covered"), [(1, False), (2, True)])

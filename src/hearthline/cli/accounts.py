@@ -41,6 +41,8 @@ _TRANSFER_REASONS = {
 
 
 def describe_stake(stake: "Stake", minimum_stake: int = 0) -> str:
+    if stake.unconfirmed:
+        return f"0, unconfirmed since a restore; the backup had {stake.unconfirmed.amount:,}"
     if stake.release_round is None and stake.amount < minimum_stake:
         return f"{stake.amount:,}, below the minimum of {minimum_stake:,}; not drawn"
     if stake.release_round is None:

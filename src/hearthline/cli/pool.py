@@ -226,6 +226,24 @@ def retire_stake(pool_path: PoolArgument, key: KeyArgument, as_json: JsonOption 
     print_result(stake, f"Stake: {describe_stake(stake)}", as_json)
 
 
+@app.command("confirm-stakes")
+def confirm_restored_stakes(
+    pool_path: PoolArgument,
+    keys: Annotated[list[str], typer.Argument(metavar="KEY...", help="Validators' public keys.")],
+    as_json: JsonOption = False,
+) -> None:
+    """After a restore, reinstate the stakes that you still hold.
+
+    Omit each key that has left, retired or been slashed since the backup.
+    """
+    from hearthline.operations.administration import confirm_stakes
+
+    keys = [parse_digest(key, "KEY") for key in keys]
+    stakes = run_as_operator(pool_path, lambda connection, _: confirm_stakes(connection, keys))
+    lines = (f"{key}: {describe_stake(stake)}" for key, stake in stakes.items())
+    print_result(stakes, "\n".join(lines), as_json)
+
+
 @app.command("backup")
 def back_up_pool(
     pool_path: PoolArgument,
@@ -270,15 +288,24 @@ def restore_pool(
         typer.Option(
             "--keep-payout-addresses",
             help="Only for a planned move, in which the pool stopped right after the backup. "
-            "Also keeps the storage tokens, and does not pause the pool.",
+            "Also keeps the storage tokens and stakes, and does not pause the pool.",
         ),
     ] = False,
     assume_no_changes: Annotated[
         bool,
         typer.Option(
-            "--no-later-data", help="POOL is a new directory, and no data was added after BACKUP."
+            "--no-later-data", help="Like --keep-held-out, and no data was added after BACKUP."
         ),
     ] = False,
+    reuse_held_out: Annotated[
+        bool | None,
+        typer.Option(
+            "--keep-held-out/--discard-held-out",
+            help="Required if POOL has no record of changes after BACKUP. Keep the unused batches "
+            "only if you have not withdrawn data, shortened commit_window_ms, raised "
+            "gradient_batch_count or restored another backup since.",
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Restore a stopped pool without reissuing a round."""
@@ -287,27 +314,35 @@ def restore_pool(
     from hearthline.operations.restore import restore_backup
 
     result = asyncio.run(
-        restore_backup(backup_path, pool_path, last_opened_round, keep_addresses, assume_no_changes)
+        restore_backup(
+            backup_path,
+            pool_path,
+            last_opened_round,
+            keep_addresses,
+            assume_no_changes,
+            reuse_held_out,
+        )
     )
     text = (
         f"Restored the pool through round {result.final_round_number}. "
         f"The next round is {result.next_round_number}."
     )
-    if not result.has_change_records:
-        text += (
-            f"\n{pool_path} has no record of changes after the backup. If you withdrew data, "
-            "shortened commit_window_ms or raised gradient_batch_count, published batches can "
-            "be reused; restore in the directory from which you made those changes instead."
-        )
+    if reuse_held_out is False:
+        text += "\nAll held-out batches count as used; add data that the pool has never had."
     if result.future_skip_count:
         text += f"\nThe next {result.future_skip_count:,} held-out batches that you add are skipped"
         text += "." if result.has_change_records else "; --no-later-data avoids that."
+    if result.unconfirmed_keys:
+        text += (
+            "\nThe stakes of these keys are revoked. Run `hearthline pool confirm-stakes` for "
+            "those that have not left, retired or been slashed since the backup:\n  "
+        ) + "\n  ".join(result.unconfirmed_keys)
     if not keep_addresses:
         text += (
             "\nAll payout addresses are revoked; ask their owners to set them again."
             "\nAll storage tokens are revoked; restart each storage node, with new files from "
             "`hearthline pool storage-files` if it runs on another machine."
-            "\nThe pool is paused. Repeat your changes since the backup, retire the validators "
-            "that left or were ejected since, then run `hearthline pool resume`."
+            "\nThe pool is paused. Repeat your changes since the backup, then run "
+            "`hearthline pool resume`."
         )
     print_result(result, text, as_json)

@@ -1,6 +1,7 @@
 """The ledger in a coordinator's database: entries, accounts and settlements."""
 
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from sqlite3 import Connection
 
 import msgspec
@@ -91,7 +92,7 @@ FROM accounts AS payee LEFT JOIN (
 WHERE amount > 0 ORDER BY key
 """
 _SELECT_AWARDED = """
-SELECT key, NULL, sum(worker_reward + validator_reward - forfeited) AS amount
+SELECT key, sum(worker_reward + validator_reward - forfeited) AS amount
 FROM ledger_entries WHERE round_number <= ? GROUP BY key HAVING amount > 0 ORDER BY key
 """
 _END_OF_ROUNDS = 2**62
@@ -108,6 +109,7 @@ def insert_entries(connection: Connection, final_round: ArchivedRound) -> None:
 def close_settlement(
     connection: Connection,
     entry: RecordSettlement,
+    restored_refunds: Iterable[tuple[int, PublicKey, int]],
     pool_id: Digest,
     sign_summary: Callable[[SettlementSummary], Signature],
 ) -> None:
@@ -117,7 +119,7 @@ def close_settlement(
         return
     first_round = summaries[-1].last_round + 1 if summaries else 1
     if is_paid := entry.is_paid and not summaries:
-        rows, payable_rows = _read_exported_amounts(connection, entry.last_round)
+        rows, payable_rows = _read_exported_amounts(connection, entry.last_round, restored_refunds)
     else:
         rows = _read_unpaid_amounts(connection, entry.last_round)
         payable_rows = [row for row in rows if row[1] is not None]
@@ -139,17 +141,21 @@ def close_settlement(
 
 
 def _read_exported_amounts(
-    connection: Connection, last_round: int
+    connection: Connection, last_round: int, restored_refunds: Iterable[tuple[int, PublicKey, int]]
 ) -> tuple[list[PaymentRow], list[PaymentRow]]:
     """Return the amounts in exports of ranges up to `last_round`, and those that may be paid.
 
-    A restore loses which keys had an address, and which pending rewards vested in lost rounds.
+    A restore loses which keys had an address, and what lost rounds vested or refunded.
     """
     count, last_stored = connection.execute(
         "SELECT count(*), max(round_number) FROM rounds WHERE round_number <= ?", (last_round,)
     ).fetchone()
     if last_stored != last_round:
-        rows = connection.execute(_SELECT_AWARDED, (last_round,)).fetchall()
+        amounts = Counter(dict(connection.execute(_SELECT_AWARDED, (last_round,))))
+        for round_number, key, amount in restored_refunds:
+            if round_number > last_round:
+                amounts[key] += amount
+        rows: list[PaymentRow] = [(key, None, amount) for key, amount in sorted(amounts.items())]
     else:
         rows = read_range_payments(connection, 1, last_round)
     query = "SELECT 1 FROM address_changes WHERE address IS NULL AND after_round < ?"

@@ -264,12 +264,13 @@ class Replica:
         self.entry_count += len(entries)
         pool = self.machine.pool
         after_round, settlement_count = pool.final_round_number, len(pool.settled_rounds)
+        refunds = pool.vesting.refunds.restored_refunds  # a settlement replaces this list
         result = self.machine.apply_batch(Batch(batch.time_ms, entries, batch.protocol_version))
         for entry, outcome in zip(entries, result.outcomes, strict=True):
             if outcome is None and isinstance(entry, PayoutAddressEntry):
                 self._store_address(entry, after_round)
             elif outcome is None and isinstance(entry, RecordSettlement):
-                self._store_settlement(entry)
+                self._store_settlement(entry, tuple(refunds))
         self.may_lack_settlements &= len(pool.settled_rounds) == settlement_count
         for proposal, offset in zip(batch.proposals, offsets, strict=True):
             outcomes = self._select_outcomes(proposal, offset, result.outcomes)
@@ -315,14 +316,22 @@ class Replica:
         change = AddressChange(key, body.sequence_number, body.address, after_round)
         self.database.add_ledger_change(change)
 
-    def _store_settlement(self, entry: RecordSettlement) -> None:
+    def _store_settlement(
+        self, entry: RecordSettlement, refunds: tuple[tuple[int, str, int], ...]
+    ) -> None:
         pool_id, signing_key = self.machine.pool_id, derive_signing_key(self._secret)
 
         def sign_summary(summary: SettlementSummary) -> Signature:
             return sign_message(signing_key, pool_id, summary).signature
 
         self.database.add_ledger_change(
-            partial(close_settlement, entry=entry, pool_id=pool_id, sign_summary=sign_summary)
+            partial(
+                close_settlement,
+                entry=entry,
+                restored_refunds=refunds,
+                pool_id=pool_id,
+                sign_summary=sign_summary,
+            )
         )
 
     def _build_checkpoint(self) -> Checkpoint | None:

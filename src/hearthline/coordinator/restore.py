@@ -2,7 +2,7 @@
 
 import sqlite3
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
@@ -40,6 +40,7 @@ class LaterChanges(NamedTuple):
     gradient_batch_count: int = 0  # the highest value
     segments: Sequence[DataSegment] = ()  # all that the operator has built, in their last state
     is_complete: bool = False  # otherwise, further segments may have existed
+    are_batches_lost: bool = False  # lost rounds may have used any batch of `segments`
     is_round_estimated: bool = False  # only the backup's age bounds the lost rounds
     restore_point: RestorePoint | None = None  # of the latest restore
 
@@ -65,13 +66,15 @@ def rebase_database(
     next_round_number: int,
     keep_addresses: bool,
     changes: LaterChanges = _UNKNOWN_CHANGES,
+    operator_keys: Collection[PublicKey] = (),
 ) -> PoolState:
     """Rewrite the database at `path` for an empty log, and return its state.
 
     A round that was open is abandoned, and so is every later one below `next_round_number`.
-    Unless `keep_addresses`, which marks a planned move, payout addresses and storage tokens are
-    revoked and the pool is paused. Settlements that were recorded after the backup are read from
-    the pool directory, so that they count as spent and are not paid again.
+    Unless `keep_addresses`, which marks a planned move, the pool is paused, and payout addresses,
+    storage tokens and all stakes but those of `operator_keys` are revoked. Settlements that were
+    recorded after the backup are read from the pool directory, so that they count as spent and are
+    not paid again.
     Every coordinator of the restored pool starts from a copy of the result.
     """
     with (
@@ -80,6 +83,7 @@ def rebase_database(
     ):
         replica = _replay_snapshot(pool, read_snapshot(connection), database)
         machine, state = replica.machine, replica.machine.pool
+        drawn_keys = opening.validators if (opening := machine.get_opening()) else ()
         settlements = read_settlement_files(pool, len(state.settled_rounds) + 1)
         state.settled_rounds += [
             min(item.last_round, state.final_round_number) for item in settlements
@@ -95,10 +99,13 @@ def rebase_database(
         for index, segment in enumerate(state.data):
             if added.pop(segment.held_out_root, segment).is_withdrawn:
                 state.process_operator_entry(WithdrawData(index))
+        segments = _list_future_segments(state, changes.segments)
+        batch_count = sum(segment.held_out_batch_count for segment in segments)
+        if changes.are_batches_lost:
+            state.used_batch_count = max(used_batch_count, batch_count)
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         extra_count = changes.gradient_batch_count - state.parameters.scoring.gradient_batch_count
         state.skip_batches(lost_round_count * max(0, extra_count))
-        segments = _list_future_segments(state, changes.segments)
         if point:
             later_round_count = skip.next_round_number - point.next_round_number
             round_batch_count = state.batches_per_round + max(0, extra_count)
@@ -113,10 +120,12 @@ def rebase_database(
                 f"nodes plus 1, or with {last_round} if there are none"
             )
         if changes.is_complete:  # no lost round has used data that is built from now on
-            batch_count = sum(segment.held_out_batch_count for segment in segments)
             state.used_batch_count = min(state.used_batch_count, max(batch_count, used_batch_count))
         _replace_storage_nodes(state, pool.config.storage_nodes, point, keep_addresses)
         state.is_paused = was_paused or not keep_addresses
+        if not keep_addresses:  # a retired key can still have been slashed in the open round
+            keys = {key for key, stake in state.stakes.items() if stake.release_round is None}
+            state.revoke_stakes(keys.union(drawn_keys).difference(operator_keys))
         with connection:
             lost_amounts: Counter[PublicKey] = Counter()
             for settlement in settlements:

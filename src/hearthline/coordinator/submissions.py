@@ -95,7 +95,7 @@ class SubmissionHandler:
         self._require_signature(message)
         await self._reader.wait_for_barrier()
         stake = self._replica.machine.pool.stakes.get(message.key)
-        if stake is None or stake.release_round is None:
+        if stake is None or (stake.unconfirmed or stake).release_round is None:
             outcome = await self._submit_entry(LeaveEntry(message))
             _raise_refusal(outcome)
 

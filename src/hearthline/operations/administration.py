@@ -128,6 +128,15 @@ async def retire_validator(connection: PoolClients, key: PublicKey) -> Stake:
     return (await connection.coordinator.get_stakes())[key]
 
 
+async def confirm_stakes(
+    connection: PoolClients, keys: Sequence[PublicKey]
+) -> dict[PublicKey, Stake]:
+    """Reinstate the stakes that `keys` had in a restored backup, and return them."""
+    await connection.append_entry(entries.ConfirmStakes(tuple(keys)))
+    stakes = await connection.coordinator.get_stakes()
+    return {key: stakes[key] for key in keys}
+
+
 async def apply_config(
     connection: PoolClients, pool: PoolDirectory, *, is_dry_run: bool = False
 ) -> list[Change]:

@@ -33,6 +33,7 @@ from hearthline.pool.directory import (
     SECRET_FILE,
     PoolDirectory,
 )
+from hearthline.pool.keys import load_key
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.pool.usage_limits import (
@@ -42,8 +43,10 @@ from hearthline.pool.usage_limits import (
     read_usage_limits,
     record_usage_limit,
 )
+from hearthline.protocol.crypto import PublicKey, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import compute_write_quorum
+from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
@@ -56,6 +59,7 @@ class RestoreResult(msgspec.Struct, frozen=True):
     next_round_number: int
     has_change_records: bool  # False if changes after the backup are unknown
     future_skip_count: int  # held-out batches of data that is not published yet
+    unconfirmed_keys: list[PublicKey]  # whose stakes need `ConfirmStakes`
 
 
 async def restore_backup(
@@ -64,14 +68,16 @@ async def restore_backup(
     last_opened_round: int | None = None,
     keep_addresses: bool = False,
     assume_no_changes: bool = False,
+    reuse_held_out: bool | None = None,
 ) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
     Existing files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
     are still running tell it, or else the backup's age bounds it; a bound that would skip over half
-    of the held-out data is refused. Unless `keep_addresses`, payout addresses and storage tokens
-    are revoked and the pool is paused. With `assume_no_changes`, `pool_path` counts as a complete
-    record of changes.
+    of the held-out data is refused. Unless `keep_addresses`, payout addresses, storage tokens and
+    stakes are revoked and the pool is paused. With `assume_no_changes`, `pool_path` counts as a
+    complete record of changes. Without such a record, `reuse_held_out` must state whether the
+    backup's parameters and data bound what the lost rounds used.
     """
     manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
     config_path = pool_path / CONFIG_FILE
@@ -96,6 +102,18 @@ async def restore_backup(
     min_round = max(2, manifest.opened_round_number)
     names = {name for name, number in observed_rounds.items() if number >= min_round}
     is_estimated = last_opened_round is None and not _covers_write_quorums(config, names)
+    if reuse_held_out is None and not (has_records or keep_addresses):
+        raise HearthlineError(
+            f"{pool_path} has no record of changes after the backup; restore in the directory from "
+            "which you ran the pool. If that is lost, pass --keep-held-out if since the backup you "
+            "have not withdrawn data, shortened commit_window_ms, raised gradient_batch_count or "
+            "restored another backup, and --discard-held-out otherwise"
+        )
+    if (are_batches_lost := reuse_held_out is False) and is_estimated:
+        raise HearthlineError(
+            "after unknown changes, the backup's age does not bound the lost rounds; pass "
+            "--last-opened-round with the last round number in the logs of the lost pool plus 1"
+        )
     last_opened_round = max(
         compute_round_bound(manifest, limits, now_ms) if is_estimated else last_opened_round or 0,
         manifest.opened_round_number,
@@ -105,16 +123,19 @@ async def restore_backup(
     for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
         if not (pool_path / name).exists():
             copy_file(backup_path / name, pool_path / name)
+    batch_count = max(limit.gradient_batch_count for limit in limits)
     changes = LaterChanges(
-        gradient_batch_count=max(limit.gradient_batch_count for limit in limits),
+        gradient_batch_count=MAX_GRADIENT_BATCH_COUNT if are_batches_lost else batch_count,
         segments=[record.segment for record in read_segment_records(pool_path, ())],
-        is_complete=has_records,
+        is_complete=assume_no_changes or (has_records and not are_batches_lost),
+        are_batches_lost=are_batches_lost,
         is_round_estimated=is_estimated,
         restore_point=point,
     )
+    keys = [get_public_key(load_key(path)) for path in backup_path.glob(f"{NODES_DIRECTORY}/*/key")]
     with _copy_restore_inputs(backup_path, pool_path) as inputs:
         path = inputs.path / DATABASE_FILE_NAME
-        state = rebase_database(inputs, path, last_opened_round + 1, keep_addresses, changes)
+        state = rebase_database(inputs, path, last_opened_round + 1, keep_addresses, changes, keys)
         # Later restores, of any backup here or of this one anywhere, must skip the new rounds too.
         point = build_restore_point(state, changes.segments, now_ms)
         write_manifest(backup_path, _advance_manifest(manifest, point))
@@ -128,7 +149,10 @@ async def restore_backup(
             copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
     copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
     skip_count = state.used_batch_count - sum(item.held_out_batch_count for item in state.data)
-    return RestoreResult(final_round, state.next_round_number, has_records, max(0, skip_count))
+    unconfirmed_keys = sorted(key for key, stake in state.stakes.items() if stake.unconfirmed)
+    return RestoreResult(
+        final_round, state.next_round_number, has_records, max(0, skip_count), unconfirmed_keys
+    )
 
 
 def _advance_manifest(manifest: Manifest, point: RestorePoint) -> Manifest:

@@ -30,6 +30,7 @@ from hearthline.pool.config_editing import (
     write_parameters,
 )
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol.entries import SetParameters, SetProtocolVersion, UpgradeProtocol
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import Configuration, count_training_sequences
@@ -143,6 +144,7 @@ async def _upgrade_version_1(
     numbers = [0, *(header.round_number for header in headers)]
     gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
     awarded_amount = sum(item.worker_reward + item.validator_reward for item in headers)
+    record_usage_limit(pool.path, build_usage_limit(status.round_number, configuration.parameters))
     dropped_values = upgrade_config(pool.config_path, configuration.parameters)
     await connection.append_entry(
         UpgradeProtocol(
@@ -177,6 +179,7 @@ def _fit_parameters(
     batch_count = status.remaining_round_count * (parameters.scoring.gradient_batch_count + 1)
     batches_per_round = batch_count // FORECAST_ROUND_COUNT
     parameters = fit_gradient_batch_count(parameters, batches_per_round, report_line)
+    stakes = (stake.unconfirmed or stake for stake in stakes)
     validator_count = sum(
         stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
     )

@@ -106,7 +106,7 @@ class SetStorageNodes(LogEntry, frozen=True):
 
 
 class RegisterValidator(LogEntry, frozen=True):
-    """Add a deposit to the stake of `key`. A repeated `deposit_id` is ignored."""
+    """Add a deposit to the stake of `key`. A `deposit_id` counts once, and for one key."""
 
     key: PublicKey
     amount: Count
@@ -117,6 +117,12 @@ class RetireValidator(LogEntry, frozen=True):
     """Stop drawing `key` from the next round on."""
 
     key: PublicKey
+
+
+class ConfirmStakes(LogEntry, frozen=True):
+    """Reinstate the stakes that `keys` had in a restored backup. A confirmed key is ignored."""
+
+    keys: tuple[PublicKey, ...]
 
 
 class AddData(LogEntry, frozen=True):
@@ -181,6 +187,7 @@ OperatorEntry = (
     | SetStorageNodes
     | RegisterValidator
     | RetireValidator
+    | ConfirmStakes
     | AddData
     | WithdrawData
     | RecordSettlement

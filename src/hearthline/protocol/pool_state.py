@@ -1,5 +1,6 @@
 """The state that outlasts a round, and the operator's entries that change it."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -58,6 +59,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     is_paused: bool = False
     stakes: dict[PublicKey, Stake]
     deposit_ids: list[str] = []
+    deposit_keys: dict[str, PublicKey] = {}  # by deposit ID, from version 4 on
     storage_nodes: tuple[StorageNode, ...] = ()
     storage_version: int = 0
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
@@ -131,6 +133,8 @@ class PoolState(msgspec.Struct, kw_only=True):
         if (stop_reason := self.get_stop_reason()) and not self.vesting.pending_amount:
             return f"the operator: {stop_reason}"
         count, quorum_size = len(self.get_active_validators()), self.parameters.quorum_size
+        if count < quorum_size and any(stake.unconfirmed for stake in self.stakes.values()):
+            return f"{quorum_size} validators (quorum_size); run `hearthline pool confirm-stakes`"
         if count < quorum_size:
             return f"{quorum_size} validators (quorum_size) with active stake; the pool has {count}"
         return None
@@ -140,9 +144,16 @@ class PoolState(msgspec.Struct, kw_only=True):
         stake = self.stakes.get(key)
         if stake is None:
             return Refusal(ErrorCode.NOT_FOUND, f"key {key} has no stake")
-        if stake.release_round is None:
-            self.stakes[key] = replace(stake, release_round=self._get_delayed_round())
+        if (current := stake.unconfirmed or stake).release_round is None:
+            retired = replace(current, release_round=self._get_delayed_round())
+            self.stakes[key] = replace(stake, unconfirmed=retired) if stake.unconfirmed else retired
         return None
+
+    def revoke_stakes(self, keys: Iterable[PublicKey]) -> None:
+        """Make the stakes of `keys` neither drawn nor returnable until `ConfirmStakes`."""
+        for key in keys:
+            stake = self.stakes[key]
+            self.stakes[key] = Stake(0, stake.first_round, self.next_round_number, False, stake)
 
     def slash_validator(self, key: PublicKey, percent: int) -> int:
         """Eject `key`, take `percent` of its stake, and return the amount taken."""
@@ -167,6 +178,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._register_validator(entry, get_rules(writer_version))
             case entries.RetireValidator():
                 return self.retire_validator(entry.key)
+            case entries.ConfirmStakes():
+                return self._confirm_stakes(entry.keys)
             case entries.AddData():
                 if all(entry.segment.held_out_root != known.held_out_root for known in self.data):
                     self.data += (entry.segment,)
@@ -233,6 +246,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.settled_rounds.append(entry.last_round)
         if entry.is_paid and not count and get_rules(self.protocol_version).counts_lost_payouts:
             self._count_lost_payouts(entry.last_round)
+        self.vesting.refunds.restored_refunds = []
         return None
 
     def _count_lost_payouts(self, paid_round: int) -> None:
@@ -243,6 +257,7 @@ class PoolState(msgspec.Struct, kw_only=True):
                 progress.spent_amount += (paid_round - first + 1) * self.parameters.round_reward
                 progress.spent_amount += progress.reserved_amount  # they may have refunded it
                 progress.prepaid_amounts = {key: item.amount for key, item in accounts.items()}
+                self.vesting.refunds.prepay_restored_claims()
 
     def _upgrade_protocol(
         self, entry: entries.UpgradeProtocol | entries.SetProtocolVersion, writer_version: int
@@ -313,9 +328,15 @@ class PoolState(msgspec.Struct, kw_only=True):
     def _register_validator(
         self, entry: entries.RegisterValidator, rules: ProtocolRules
     ) -> Refusal | None:
+        if (key := self.deposit_keys.get(entry.deposit_id, entry.key)) != entry.key:
+            message = f"deposit ID {entry.deposit_id!r} is already recorded for another key, {key}"
+            return Refusal(ErrorCode.MALFORMED, message)
         if entry.deposit_id in self.deposit_ids:
             return None
         stake = self.stakes.get(entry.key, Stake(0, 0))
+        if stake.unconfirmed:
+            message = f"the stake of key {entry.key} needs `hearthline pool confirm-stakes` first"
+            return Refusal(ErrorCode.UNAUTHORIZED, message)
         if stake.is_ejected:
             return Refusal(ErrorCode.UNAUTHORIZED, f"key {entry.key} was ejected; use a new key")
         if stake.release_round is not None and (
@@ -331,6 +352,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 f"{self.parameters.minimum_stake} (minimum_stake); nothing was recorded",
             )
         self.deposit_ids.append(entry.deposit_id)
+        if rules.records_deposit_keys:
+            self.deposit_keys[entry.deposit_id] = entry.key
         if self._is_active(stake):
             first_round = stake.first_round
         elif sum(map(self._has_served, self.stakes.values())) >= self.parameters.quorum_size:
@@ -338,6 +361,13 @@ class PoolState(msgspec.Struct, kw_only=True):
         else:  # without a serving quorum no round would pass, so a delay would never end
             first_round = self.next_round_number
         self.stakes[entry.key] = Stake(stake.amount + entry.amount, first_round)
+        return None
+
+    def _confirm_stakes(self, keys: tuple[PublicKey, ...]) -> Refusal | None:
+        if unknown_keys := set(keys) - self.stakes.keys():
+            return Refusal(ErrorCode.NOT_FOUND, f"key {min(unknown_keys)} has no stake")
+        for key in keys:
+            self.stakes[key] = self.stakes[key].unconfirmed or self.stakes[key]
         return None
 
     def _has_served(self, stake: Stake) -> bool:

@@ -299,6 +299,9 @@ class Stake(msgspec.Struct, frozen=True):
     first_round: int
     release_round: int | None = None  # set on retirement or ejection: the stake is free from then
     is_ejected: bool = False
+    # The stake in a restored backup. It may have been returned or slashed since, so the key counts
+    # as retired with an `amount` of 0 until the operator confirms it.
+    unconfirmed: "Stake | msgspec.UnsetType" = msgspec.UNSET
 
 
 def build_model_inputs(opening: RoundOpening, mean: BlobRef, step: int) -> ModelBuildInputs:

@@ -47,6 +47,7 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     uses_all_references: bool  # for the baseline, and not only those of the first wave
     completes_in_round_audits: bool  # they have their own budget, and a small pool awaits them
     records_penalized_answers: bool  # so that `verify` can compare them with the agreed ones
+    records_deposit_keys: bool  # so that a deposit ID of another key is refused
 
 
 @functools.cache

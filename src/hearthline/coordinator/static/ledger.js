@@ -50,6 +50,7 @@ export async function createSettlementsView(before) {
 }
 
 export function describeStake(stake, status, { minimum_stake: minimum }) {
+  if (stake.unconfirmed) return `unconfirmed since a restore; the backup had ${formatValue(stake.unconfirmed.amount)}`;
   if (stake.release_round != null) {
     return `${stake.is_ejected ? "ejected" : "retired"}; free from round ${stake.release_round}`;
   }

@@ -85,6 +85,8 @@ class RefundLedger(msgspec.Struct):
     periods: list[DilutedPeriod] = []
     # By key: what settlements may have paid as refunds of restored periods, in lost rounds.
     prepaid_amounts: dict[str, int] = {}
+    # (round, key, amount) of the restored periods' refunds since the last settlement.
+    restored_refunds: list[tuple[int, str, int]] = []
 
     @property
     def reserved_amount(self) -> int:
@@ -123,6 +125,12 @@ class RefundLedger(msgspec.Struct):
         for period in self.periods:
             period.is_restored = True
 
+    def prepay_restored_claims(self) -> None:
+        """Count the restored periods' claims as refunded by an export whose amounts are unknown."""
+        for period in self.periods:
+            for key, claim in period.claims.items() if period.is_restored else ():
+                self.prepaid_amounts[key] = self.prepaid_amounts.get(key, 0) + claim.shortfall
+
     def build_inputs(
         self, awaits_audit: Callable[[PublicKey, int], bool], max_amount: int
     ) -> RefundInputs:
@@ -141,7 +149,8 @@ class RefundLedger(msgspec.Struct):
             if index in inputs.period_indexes:
                 awards = period.divide_forfeits(round_number, max_amount)
                 max_amount -= sum(award.amount for award in awards)
-                refunds += self._deduct_prepaid_amounts(awards) if period.is_restored else awards
+                is_restored = period.is_restored
+                refunds += self._reissue_refunds(round_number, awards) if is_restored else awards
                 if not awards or not any(claim.shortfall for claim in period.claims.values()):
                     continue
             remaining_periods.append(period)
@@ -150,11 +159,13 @@ class RefundLedger(msgspec.Struct):
             self.prepaid_amounts = {}
         return refunds
 
-    def _deduct_prepaid_amounts(self, refunds: Sequence[Award]) -> Iterator[Award]:
+    def _reissue_refunds(self, round_number: int, refunds: Sequence[Award]) -> Iterator[Award]:
+        """Yield and record the parts of a restored period's `refunds` that are not prepaid."""
         for refund in refunds:
             key = refund.target.shard.worker
             amount = refund.amount - self.prepaid_amounts.pop(key, 0)
             if amount > 0:
+                self.restored_refunds.append((round_number, key, amount))
                 yield Award(refund.target, amount)
             elif amount:
                 self.prepaid_amounts[key] = -amount

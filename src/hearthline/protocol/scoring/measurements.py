@@ -17,6 +17,7 @@ ROW_GAIN_UNIT = 10  # of a gain in an update file, so that int32 reaches 21 nats
 ROW_GAIN_RANGE = (-(2**31), 2**31 - 1)  # a gain beyond it is declared as its limit
 MALFORMED_NORM = -1
 MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
+MAX_GRADIENT_BATCH_COUNT = 64
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 NORM_LIMIT_PERCENT = 125  # of the reference norm; a larger limit only admits noise and poison
 
@@ -80,7 +81,10 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         ),
     ] = 32
     gradient_batch_count: Annotated[
-        int, describe_setting("Held-out batches in a round's pooled gradient, at most.", 1, 64)
+        int,
+        describe_setting(
+            "Held-out batches in a round's pooled gradient, at most.", 1, MAX_GRADIENT_BATCH_COUNT
+        ),
     ] = 16
     max_score_percent: Annotated[
         int, describe_setting("Cap on credit, relative to the reference's gain.", 100, 10_000)
