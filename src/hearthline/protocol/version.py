@@ -48,6 +48,8 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     completes_in_round_audits: bool  # they have their own budget, and a small pool awaits them
     records_penalized_answers: bool  # so that `verify` can compare them with the agreed ones
     records_deposit_keys: bool  # so that a deposit ID of another key is refused
+    checks_rows_of_all_updates: bool  # each member does, and the capacity leaves room for that
+    relaxes_limits_by_baseline: bool  # updates like the round's reference updates are paid
 
 
 @functools.cache
