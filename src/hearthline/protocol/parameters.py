@@ -20,7 +20,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     commit_window_ms: Annotated[int, describe_setting("Time to train and commit.")] = 420_000
     reveal_window_ms: Annotated[int, describe_setting("Time to upload reveals.")] = 120_000
     drain_timeout_ms: Annotated[
-        int, describe_setting("Longest wait for storage nodes to log reveals that arrived in time.")
+        int, describe_setting("Wait for a silent storage node; each logged reveal restarts it.")
     ] = 20_000
     outage_threshold_ms: Annotated[
         int, describe_setting("A longer gap in the log is a fault, not the silence of other nodes.")
@@ -52,7 +52,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 100_000_000
 
     committee_size: Annotated[int, describe_setting("Seats per leaf and per sum task.", 1, 64)] = 7
-    quorum_size: Annotated[int, describe_setting("Matching reports that a score needs.", 1, 64)] = 4
+    quorum_size: Annotated[int, describe_setting("Reporters whose median is a score.", 1, 64)] = 4
     seats_per_validator: Annotated[int, describe_setting("Leaf seats per validator.", 1, 64)] = 8
     jury_size: Annotated[
         int, describe_setting("Seats per jury and per step candidate.", 1, 1000)
