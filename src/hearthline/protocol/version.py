@@ -50,6 +50,7 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     records_deposit_keys: bool  # so that a deposit ID of another key is refused
     checks_rows_of_all_updates: bool  # each member does, and the capacity leaves room for that
     relaxes_limits_by_baseline: bool  # updates like the round's reference updates are paid
+    fixes_auditor_order: bool  # when an audit starts, so that `verify` can check its signers
 
 
 @functools.cache
