@@ -1,6 +1,7 @@
 """Recoveries in which a member or a disk is no longer part of the pool."""
 
 import asyncio
+import re
 import tempfile
 import time
 
@@ -264,15 +265,43 @@ def test_source_of_interrupted_recoveries_does_not_win_after_a_later_recovery(cl
     cluster.check_history()
 
 
-@pytest.mark.xfail(strict=True, reason="a removed coordinator that restarts leaves a stopped voter")
+def restart_removed_member(cluster, name):
+    """Return once `name` has rejoined or was refused."""
+    cluster.kill_node(name)
+    (path := cluster.get_log_path(name)).write_text("")
+    cluster.start_members([name])
+    wait_until(lambda: re.search("does not list|is serving", path.read_text()), 120)
+
+
 @pytest.mark.parametrize("cluster", [5], indirect=True)
 def test_shrink_continues_after_both_removed_coordinators_restart(cluster):
     names = cluster.member_names
     small_config = replace(cluster.config, coordinators=cluster.config.coordinators[:3])
     restart_with_config(cluster, names[:1], small_config)
     for name in names[3:]:
-        cluster.restart_node(name)
-        cluster.wait_for_message(name, "does not list")
+        restart_removed_member(cluster, name)
     cluster.kill_node(names[1])
     cluster.start_members([names[1]], small_config)
     cluster.wait_for_appends([names[1]], timeout_s=20)
+
+    restart_with_config(cluster, names[2:3], small_config)
+    for name in names[3:]:  # its member is removed, and it cannot add another
+        cluster.wait_for_message(name, "does not list")
+    cluster.kill_node(names[0])
+    cluster.wait_for_appends(names[1:3])
+    check_crash_stops_appends(cluster, names[1:2])
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_shrink_continues_after_the_rejoins_of_both_removed_coordinators_are_interrupted(cluster):
+    names = cluster.member_names
+    small_config = replace(cluster.config, coordinators=cluster.config.coordinators[:3])
+    restart_with_config(cluster, names[:1], small_config)
+    for name in names[3:]:
+        cluster.kill_node(name)
+        start_learner(cluster, name)
+        cluster.wait_for_message(name, "running as a learner")
+        cluster.kill_node(name)
+    for name in names[3:]:
+        restart_removed_member(cluster, name)
+    restart_with_config(cluster, names[1:3], small_config)

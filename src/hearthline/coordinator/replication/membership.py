@@ -36,13 +36,21 @@ def choose_contact(peers: PeerGroup, states: dict[str, PeerState]) -> str | None
     return random.choice(names) if names else None
 
 
-async def register_learner(peers: PeerGroup, serving_name: str) -> list[Member]:
+def has_own_member(peers: PeerGroup, members: list[Member]) -> bool:
+    """Return whether a voter or learner among `members` has this coordinator's address."""
+    return peers.own.name in get_peer_urls(peers, members)
+
+
+async def register_learner(peers: PeerGroup, serving_name: str, is_leaving: bool) -> list[Member]:
     """Replace this coordinator's stopped member with a learner, through `serving_name`.
 
     etcd allows one learner at a time, so the learner is the lock for the removal of a voter.
+    With `is_leaving`, the member must still exist.
     """
     client = peers.get_client(serving_name)
     members = await client.list_members()
+    if is_leaving and not has_own_member(peers, members):
+        raise LogUnavailableError("another coordinator has removed this coordinator's member")
     for learner in (member for member in members if member.is_learner):
         if (name := peers.get_member_name(learner)) != peers.own.name:
             await _check_learner_stopped(peers, name)

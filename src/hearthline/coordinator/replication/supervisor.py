@@ -94,9 +94,16 @@ class MemberSupervisor:
 
     async def _join_quorum(self, serving_name: str, states: dict[str, PeerState]) -> None:
         own, state, contact = self._peers.own, self._peers.state, states[serving_name]
+        # A peer that does not list this coordinator would not wait for it in a recovery, so it must
+        # not become a member. One that still is a member counts in the quorum until a shrink ends.
+        is_leaving = any(
+            own.name not in peer.peer_urls for peer in states.values()
+        ) and membership.has_own_member(
+            self._peers, await self._peers.get_client(serving_name).list_members()
+        )
+        accepted_urls = (own.etcd_peer_url, None) if is_leaving else (own.etcd_peer_url,)
         for name, peer in states.items():
-            # A peer that does not list this coordinator would not wait for it in a recovery.
-            if peer.peer_urls.get(own.name) != own.etcd_peer_url:
+            if peer.peer_urls.get(own.name) not in accepted_urls:
                 raise LogUnavailableError(
                     f"the pool.toml of {name} does not list {own.name} at {own.etcd_peer_url}; "
                     f"restart {name} with one that does, or stop {own.name} if it was replaced"
@@ -112,7 +119,7 @@ class MemberSupervisor:
             await self._read_disk()  # deletes the directories of failed attempts
         # A coordinator whose disk fails must not occupy the only learner position.
         await asyncio.to_thread(write_atomically, self._directory / _PROBE_FILE, b"\0")
-        members = await membership.register_learner(self._peers, serving_name)
+        members = await membership.register_learner(self._peers, serving_name, is_leaving)
         self._failure_count += 1
         _logger.info("joining the etcd cluster as a learner through %s", serving_name)
         if not state.required_voter_count:
