@@ -19,7 +19,7 @@ from devtools.faults.scenarios import (
     draw_scenario,
     is_sent_by_send_by,
 )
-from hearthline.bench.events import FaultInjected, RevealAttempt
+from hearthline.bench.events import CommitAttempt, FaultInjected, RevealAttempt
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
@@ -44,6 +44,11 @@ def run_seed(output_directory: Path, seed: int) -> dict:
         result["accepted_counts"] = [header.accepted_count for header in headers]
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
+        result["commits"] = Counter(
+            commit.outcome
+            for commit in history.select_events(CommitAttempt)
+            if commit.worker_index < history.plan.honest_worker_count
+        )
         result["reveals"] = Counter(
             describe_reveal(history, reveal)
             for reveal in history.select_events(RevealAttempt)
@@ -63,16 +68,22 @@ def main() -> None:
     options = parser.parse_args()
     options.output.mkdir(parents=True)
     seeds = range(options.first_seed, options.first_seed + options.runs)
-    faults, reveals, failed_seeds = Counter(), Counter(), []
+    faults, commits, reveals, failed_seeds = Counter(), Counter(), Counter(), []
     with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
         for result in pool.imap_unordered(partial(run_seed, options.output), seeds):
             with (options.output / "results.jsonl").open("a") as file:
                 print(json.dumps(result), file=file)
             print(f"seed {result['seed']}: {result['violations'] or 'passed'}", flush=True)
             faults.update(result["faults"])
+            commits.update(result.get("commits"))
             reveals.update(result["reveals"])
             failed_seeds += [result["seed"]] if result["violations"] else []
-    summary = {"failed_seeds": failed_seeds, "faults": faults, "honest_reveals": reveals}
+    summary = {
+        "failed_seeds": failed_seeds,
+        "faults": faults,
+        "honest_commits": commits,
+        "honest_reveals": reveals,
+    }
     print(json.dumps(summary, indent=2, sort_keys=True))
     sys.exit(bool(failed_seeds))
 

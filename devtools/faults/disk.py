@@ -4,9 +4,11 @@ import errno
 import fcntl
 import os
 import struct
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from subprocess import PIPE, Popen
 from tempfile import TemporaryFile
 
 from devtools.faults.namespaces import run_command
@@ -56,9 +58,20 @@ class VirtualDisk:
             yield
 
     def stall_writes(self, duration_s: float) -> None:
-        """Block all writes for `duration_s`. The thaw happens even if the caller is killed."""
-        script = f'fsfreeze -f "$0" && sleep {duration_s:.3f} && fsfreeze -u "$0"'
-        run_command("setsid", "--wait", "sh", "-c", script, self._get_mount_point())
+        """Block all writes for `duration_s`."""
+        with self.block_writes():
+            time.sleep(duration_s)
+
+    @contextmanager
+    def block_writes(self) -> Iterator[None]:
+        """Block all writes until the context closes, or the caller is killed."""
+        script = 'trap "" PIPE; fsfreeze -f "$0" && { echo frozen; read line; fsfreeze -u "$0"; }'
+        command = ("sh", "-c", script, self._get_mount_point())
+        with Popen(command, stdin=PIPE, stdout=PIPE, start_new_session=True) as process:
+            assert process.stdout is not None
+            if not process.stdout.readline():
+                raise HearthlineError(f"fsfreeze failed for {self._directory}")
+            yield
 
     def _get_mount_point(self) -> Path:
         """Raise if the image is not mounted: a fault would then hit the machine's own disk."""

@@ -5,7 +5,7 @@ import pkgutil
 import random
 import time
 from collections.abc import AsyncIterator, Iterator, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -14,17 +14,21 @@ import msgspec
 from devtools.faults.disk import VirtualDisk
 from devtools.faults.namespaces import advance_monotonic_clock, enter_namespace, isolate_thread
 from devtools.faults.network import Link, VirtualNetwork
+from devtools.faults.pool_operator import PoolOperator
+from devtools.faults.scenarios import REPLACEMENTS
 from hearthline.bench.addresses import build_config
 from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext
 from hearthline.bench.scenario import LEADER, Action
-from hearthline.pool.config import write_config
 from hearthline.pool.files import write_atomically
+from hearthline.protocol.errors import HearthlineError
 
 _MAX_UPTIME_S = 100_000
 _STALL_RANGE_S = (0.1, 2.0)
 _STALL_GAP_S = 0.1
 _MAX_CLOCK_STEP_S = 365 * 86_400
+_PARTIAL_CUT_PROBABILITY = 0.3  # per direction, so about half of the hosts stay connected
+_RESTART_TIMEOUT_S = 10  # another fault can cost the quorum during a rolling restart
 
 
 class VirtualHostNodes(MachineNodes):
@@ -37,30 +41,51 @@ class VirtualHostNodes(MachineNodes):
         config, scenario = self.pool.config, context.plan.scenario
         names = {node.name for node in config.coordinators} | {node.name for node in config.storage}
         names |= {fault.target for fault in scenario.faults if not fault.target.startswith(LEADER)}
-        self.network = VirtualNetwork(self._directory, sorted(names))
+        # Each role has one spare host, which is named like a further node.
+        self._spare_hosts = {
+            role: f"{role}-{len(nodes)}"
+            for role, nodes in (("storage", config.storage), ("coordinator", config.coordinators))
+            if any(fault.action in REPLACEMENTS for fault in scenario.faults)
+        }
+        spare_hosts = list(self._spare_hosts.values())
+        self.network = VirtualNetwork(self._directory, sorted(names) + spare_hosts)
+        names.update(spare_hosts)
+        self._hosts = {name: name for name in names}  # by node name
         self.disks = {
             name: VirtualDisk(self._directory / f"{name}.ext4", context.data_directory / name)
             for name in names
         }
         for name in names:
             self.set_clock_offset(name, 0)
+        storage_hosts = [node.name for node in config.storage] + spare_hosts  # for the certificate
         host_config = build_config(
             [str(self.network.get_address(node.name)) for node in config.coordinators],
-            [(str(self.network.get_address(node.name)), "") for node in config.storage],
+            [(str(self.network.get_address(host)), "") for host in storage_hosts],
             scenario.placement.base_port,
             context.run_directory if scenario.tls else None,
         )
-        host_config = msgspec.structs.replace(host_config, parameters=config.parameters)
-        write_config(self.pool.config_path, host_config)
-        del self.pool.config  # the cached content of the previous file
+        storage = host_config.storage[: len(config.storage)]
+        self._spare_storage = host_config.storage[len(storage) :]
+        self._operator = PoolOperator(self.pool)
+        self._operator.write_config(
+            msgspec.structs.replace(host_config, storage=storage, parameters=config.parameters)
+        )
 
     def apply_action(
         self, action: Action, name: str, disk_copy: Path | None = None
     ) -> AbstractAsyncContextManager[None]:
         """Return a context during which `action` applies to node `name`."""
+        if action.startswith(("isolate", "partition", "partial_partition")):
+            return self._partition_node(action, name)
         match action:
-            case "isolate" | "partition" | "partition_inbound" | "partition_outbound":
-                return self._partition_node(action, name)
+            case "hung_disk":
+                return self._hang_disk(name)
+            case "failing_disk":
+                return self._fail_disk(name)
+            case "replace_host":
+                return self._replace_host(name)
+            case "migrate_storage":
+                return self._migrate_storage(name)
             case "full_disk":
                 return self._fill_disk(name)
             case "slow_disk":
@@ -75,7 +100,7 @@ class VirtualHostNodes(MachineNodes):
         """Start node `name`, on its virtual host if it has one."""
         if name in self.disks:
             arguments = {
-                "namespace_path": self.network.get_namespace_path(name),
+                "namespace_path": self.network.get_namespace_path(self._hosts[name]),
                 "clock_path": self._directory / f"{name}.clock",
                 "target": target,
                 "arguments": arguments or {},
@@ -100,17 +125,23 @@ class VirtualHostNodes(MachineNodes):
 
     @asynccontextmanager
     async def _partition_node(self, action: Action, name: str) -> AsyncIterator[None]:
-        """Cut node `name` off from all hosts (`isolate`), or else from the coordinators."""
+        """Cut node `name` off from the coordinators (`partition`), or else from all hosts.
+
+        `partial_partition` cuts a random part of those links, each direction separately.
+        """
+        host, prefix = self._hosts[name], "coordinator" if action.startswith("partition") else ""
         others = [
-            other
-            for other in self.network.host_names
-            if other != name and (action == "isolate" or other.startswith("coordinator"))
+            other for other in self.network.host_names if other != host and other.startswith(prefix)
         ]
         links: list[Link] = []
-        if action != "partition_inbound":
-            links += [(name, other) for other in others]
-        if action != "partition_outbound":
-            links += [(other, name) for other in others]
+        if not action.endswith("_inbound"):
+            links += [(host, other) for other in others]
+        if not action.endswith("_outbound"):
+            links += [(other, host) for other in others]
+        if action == "partial_partition":
+            links = [link for link in links if self._rng.random() < _PARTIAL_CUT_PROBABILITY]
+            with self.get_log_path(name).open("a") as log:
+                print(f"partial_partition cuts {links}", file=log)
         with self.network.cut_links(links):
             yield
 
@@ -134,6 +165,68 @@ class VirtualHostNodes(MachineNodes):
             tasks.create_task(stall_repeatedly())
             yield
             is_over.set()
+
+    @asynccontextmanager
+    async def _hang_disk(self, name: str) -> AsyncIterator[None]:
+        async with self._locks[name]:
+            with ExitStack() as stack:
+                await asyncio.to_thread(stack.enter_context, self.disks[name].block_writes())
+                yield
+
+    @asynccontextmanager
+    async def _fail_disk(self, name: str) -> AsyncIterator[None]:
+        """Fail the reads and writes of the running node `name` with EIO, then reboot its host."""
+        async with self._locks[name]:
+            self.disks[name].drop_unsynced_writes()
+            yield
+            if self.is_running(name):  # a restart would hide an unexpected exit
+                self.stopped_names.add(name)
+                self.kill_node(name)
+                await asyncio.to_thread(self.disks[name].remount)
+                self.restart_node(name)
+                self.stopped_names.discard(name)
+            else:
+                await asyncio.to_thread(self.disks[name].remount)
+
+    @asynccontextmanager
+    async def _replace_host(self, name: str) -> AsyncIterator[None]:
+        """Destroy server `name`, then start it with an empty disk at a new address."""
+        async with self._crash_node("destroy", name, None):
+            yield
+        role = name.partition("-")[0]
+        async with self._locks[name]:
+            self._hosts[name] = self._take_spare_host(role)
+            self._operator.change_address(name, str(self.network.get_address(self._hosts[name])))
+            start_server = self.start_storage if role == "storage" else self.start_coordinator
+            start_server(name, data_directory=self._data_directory / name)
+            self.stopped_names.discard(name)
+        if role == "storage":
+            await self._operator.run_pool_command("apply")
+            return
+        others = [node for node in self.pool.config.coordinators if node.name != name]
+        for node in others:
+            async with self._crash_node("kill", node.name, None):
+                pass
+            if len(others) > 2:  # with three coordinators, the pool pauses until all have restarted
+                await self._operator.wait_for_health(node.url, _RESTART_TIMEOUT_S)
+
+    @asynccontextmanager
+    async def _migrate_storage(self, name: str) -> AsyncIterator[None]:
+        """Add a storage node, then remove `name`, and destroy it after its handover."""
+        new_name = self._take_spare_host("storage")
+        url = next(node.url for node in self.pool.config.storage if node.name == name)
+        await self._operator.run_pool_command("add-storage", new_name, self._spare_storage[0].url)
+        self.start_storage(new_name, data_directory=self._data_directory / new_name)
+        yield
+        await self._operator.run_pool_command("remove-storage", name)
+        await self._operator.wait_for_handover(url)
+        async with self._crash_node("destroy", name, None):
+            pass
+
+    def _take_spare_host(self, role: str) -> str:
+        if role not in self._spare_hosts:
+            raise HearthlineError("a run can replace only one coordinator and one storage node")
+        return self._spare_hosts.pop(role)
 
     @asynccontextmanager
     async def _step_clock(self, name: str) -> AsyncIterator[None]:

@@ -21,6 +21,11 @@ from hearthline.bench.scenario import (
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.protocol.records import Phase
 
+FIRST_EXTENDED_SEED = (
+    100_000  # lower seeds keep the schedules with which their results were recorded
+)
+REPLACEMENTS: tuple[Action, ...] = ("replace_host", "migrate_storage")
+
 _VIRTUAL_HOST_LAUNCHER = "devtools.faults.hosts:open_virtual_hosts"
 _FAULT_ROUND_COUNT = 3  # one more round follows, which needs the pool to have recovered
 _STORAGE_COUNT = 4
@@ -41,6 +46,13 @@ _TRANSIENT_ACTIONS: tuple[Action, ...] = (
     "clock_step",
     *_NETWORK_ACTIONS,
 )
+_EXTENDED_ACTIONS: tuple[Action, ...] = (
+    "isolate_inbound",
+    "isolate_outbound",
+    "full_disk",
+    *("partial_partition", "hung_disk", "failing_disk") * 2,
+)
+_MAX_EXTENDED_DURATION_S = 15.0  # beyond the timeouts that detect a hung disk or a silent node
 _DISK_LOSSES: tuple[Action, ...] = ("empty_disk", "old_disk")
 _BLOB_LOSSES: tuple[Action, ...] = (*_DISK_LOSSES, "corrupt_blobs", "delete_blobs", "destroy")
 _OFFSET_RANGES_S: dict[Anchor, tuple[float, float]] = {
@@ -155,26 +167,38 @@ def check_early_reveals(history: History) -> list[str]:
 
 def has_only_minority_faults(scenario: Scenario, round_number: int) -> bool:
     """Return whether the log and storage keep their quorums until the seal of `round_number`."""
-    targets = {
-        fault.target
+    faults = [
+        fault
         for fault in scenario.faults
         if (fault.action == "destroy" and fault.round_number < round_number)
+        or (fault.round_number == round_number - 1 and _reaches_next_reveal_window(fault))
         or (
             fault.round_number == round_number
             and fault.anchor in ("opened", "commit_deadline", "reveal_deadline")
             and fault.action != "clock_step"
         )
-    }
+    ]
+    targets = {fault.target for fault in faults}
     coordinator_count = sum(target.startswith(LEADER) for target in targets)
+    coordinator_count += any(map(_restarts_other_coordinators, faults))  # one at a time
     storage_count = sum(target.startswith("storage-") for target in targets)
     return coordinator_count <= scenario.coordinators // 2 and storage_count <= 1
+
+
+def _restarts_other_coordinators(fault: Fault) -> bool:
+    return fault.action == "replace_host" and fault.target.startswith(LEADER)
+
+
+def _reaches_next_reveal_window(fault: Fault) -> bool:
+    is_long = (fault.duration_s or 0) > _DURATION_RANGE_S[1]
+    return _restarts_other_coordinators(fault) or (is_long and fault.anchor != "opened")
 
 
 def draw_scenario(seed: int) -> Scenario:
     """Return a scenario in which each round but the last has one fault group for each role.
 
     Disks are lost within the pool's assumptions: once per run for a minority of coordinators, and
-    once for one storage node.
+    once for one storage node. From `FIRST_EXTENDED_SEED` on, there are further kinds of fault.
     """
     rng = random.Random(seed)
     coordinator_count = rng.choices(get_args(CoordinatorCount), weights=(1, 5, 4))[0]
@@ -190,10 +214,29 @@ def draw_scenario(seed: int) -> Scenario:
             _draw_steps(rng, "validator-", _VALIDATOR_COUNT, rng.choice((1, 2, 4))),
             _draw_steps(rng, "reference-", REFERENCE_COUNT, 1),
         ):
+            if seed >= FIRST_EXTENDED_SEED:
+                steps = _extend_fault_group(rng, steps)
             anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
             offset_s = rng.uniform(*_OFFSET_RANGES_S[anchor])
             faults += schedule_fault_group(steps, round_number, anchor, offset_s)
     return build_fault_scenario(faults, coordinator_count, seed)
+
+
+def _extend_fault_group(rng: random.Random, steps: list[Step]) -> list[Step]:
+    """Turn half of the disk losses into a replacement, and most other faults into further kinds."""
+    if losses := [step for step in steps if step.action in _BLOB_LOSSES]:
+        is_storage = losses[0].target.startswith("storage-")
+        action = rng.choice(REPLACEMENTS) if is_storage else "replace_host"
+        return rng.choice([steps, [losses[0]._replace(action=action)]])
+    actions = rng.choice([_EXTENDED_ACTIONS, (rng.choice(_EXTENDED_ACTIONS),)])
+    min_s, max_s = _DURATION_RANGE_S
+    max_s = rng.choice([max_s, _MAX_EXTENDED_DURATION_S])
+    return [
+        Step(rng.choice(actions), step.target, rng.uniform(min_s, max_s))
+        if rng.random() < 0.7
+        else step
+        for step in steps
+    ]
 
 
 def _draw_steps(

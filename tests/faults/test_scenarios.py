@@ -72,3 +72,15 @@ def test_power_loss_and_failing_disks(tmp_path):
         ([Step("slow_disk", "leader", 4), Step("full_disk", "leader+1", 8)], 2, "opened"),
         ([Step("slow_disk", "storage-0", 4), Step("full_disk", "storage-1", 4)], 2, *PEAK),
     )
+
+
+@requires_virtual_hosts
+def test_partial_cuts_hung_disks_and_replacements(tmp_path):
+    check_fault_groups(
+        tmp_path,
+        3,
+        ([Step("hung_disk", "leader", 7), Step("partial_partition", "storage-0", 4)], 1, *PEAK),
+        ([Step("failing_disk", "leader", 3), Step("failing_disk", "storage-1", 3)], 2, "opened"),
+        ([Step("isolate_inbound", "leader", 3), Step("hung_disk", "storage-2", 7)], 2, *PEAK),
+        ([Step("replace_host", "leader", 1), Step("migrate_storage", "storage-3", 1)], 3, "opened"),
+    )

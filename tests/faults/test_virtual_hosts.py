@@ -74,3 +74,23 @@ def test_full_disk_refuses_writes_until_it_is_freed(tmp_path):
         with disk.occupy_free_space(), pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
             path.write_bytes(b"data")
         assert path.write_bytes(b"data") == 4
+
+
+def test_hung_disk_blocks_writes_until_it_is_released(tmp_path):
+    path = tmp_path / "disk" / "file"
+    with isolate_thread(), ThreadPoolExecutor(1) as executor:
+        with VirtualDisk(tmp_path / "image", path.parent).block_writes():
+            write = executor.submit(path.write_bytes, b"data")
+            with pytest.raises(TimeoutError):
+                write.result(timeout=1)
+        assert write.result() == 4
+
+
+def test_failed_disk_refuses_writes_until_it_is_mounted_again(tmp_path):
+    path = tmp_path / "disk" / "file"
+    with isolate_thread():
+        (disk := VirtualDisk(tmp_path / "image", path.parent)).drop_unsynced_writes()
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            path.write_bytes(b"data")
+        disk.remount()
+        assert path.write_bytes(b"data") == 4

@@ -28,6 +28,13 @@ HostAction = Literal[
     "full_disk",
     "slow_disk",
     "clock_step",
+    "isolate_inbound",
+    "isolate_outbound",
+    "partial_partition",
+    "hung_disk",
+    "failing_disk",
+    "replace_host",
+    "migrate_storage",
 ]
 Action = Literal[
     "kill",
