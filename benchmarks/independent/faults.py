@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import math
 import shutil
 import signal
@@ -11,12 +12,14 @@ import time
 
 import aiohttp
 
-from benchmarks.independent.nodes import Nodes, read_urls
+from benchmarks.independent.history import OUTAGES_FILE
+from benchmarks.independent.nodes import Nodes, list_node_names, read_urls
 from benchmarks.independent.recorder import PROTOCOL_HEADERS, create_session
 from benchmarks.independent.schedules import (
     PARTITION_KINDS,
     generate_periodic_faults,
     get_deadline_fault,
+    group_by_role,
 )
 
 POLL_INTERVAL_S = 0.5
@@ -55,6 +58,20 @@ async def inject_fault(nodes, kind, names, duration_s):
     nodes.start_nodes(names)
 
 
+@contextlib.contextmanager
+def record_outage(options, names):
+    """Log the start and end of a fault of `names` if they are a majority of a role of servers."""
+    coordinators, storage, _ = group_by_role(list_node_names(options))
+    is_outage = any(2 * len(set(role) & set(names)) > len(role) for role in (coordinators, storage))
+    start_s = time.monotonic()
+    try:
+        yield
+    finally:
+        if is_outage and options.command == "run":
+            with (options.directory / OUTAGES_FILE).open("a") as file:
+                print(json.dumps({"start_s": start_s, "end_s": time.monotonic()}), file=file)
+
+
 async def inject_periodic_faults(nodes, options):
     start_s = options.start_time
     while options.command == "run" and not (options.output_directory / "base").exists():
@@ -63,7 +80,8 @@ async def inject_periodic_faults(nodes, options):
     faults = itertools.islice(generate_periodic_faults(options), options.fault_count)
     for index, fault in enumerate(faults, 1):
         await asyncio.sleep(start_s + index * options.fault_interval_s - time.time())
-        await inject_fault(nodes, *fault)
+        with record_outage(options, fault[1]):
+            await inject_fault(nodes, *fault)
 
 
 async def inject_deadline_faults(nodes, options):
@@ -86,13 +104,16 @@ async def inject_deadline_faults(nodes, options):
             if delay_s < 4 * POLL_INTERVAL_S:
                 last_round = number
                 await asyncio.sleep(delay_s)
-                await inject_fault(nodes, fault.kind, fault.names, fault.duration_s)
+                with record_outage(options, fault.names):
+                    await inject_fault(nodes, fault.kind, fault.names, fault.duration_s)
 
 
 async def run_nodes(options, virtual_hosts):
     """Run this machine's nodes until cancelled."""
     schedules = {"periodic": inject_periodic_faults, "deadlines": inject_deadline_faults}
     with contextlib.closing(Nodes(options, virtual_hosts)) as nodes:
+        if options.command == "run":  # elsewhere, the recorder has another clock
+            (options.directory / OUTAGES_FILE).touch()
         nodes.start_nodes(nodes.local_names)
         await schedules[options.schedule](nodes, options)
         while True:

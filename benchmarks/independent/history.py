@@ -4,6 +4,8 @@ import json
 import re
 from collections import Counter, defaultdict
 
+OUTAGES_FILE = "outages.jsonl"  # beside the history's directory
+
 
 class History:
     def __init__(self, directory, dishonest_keys):
@@ -12,6 +14,9 @@ class History:
         for line in (directory / "history.jsonl").read_text().splitlines():
             event = json.loads(line)
             self.events[event["kind"]].append(event)
+        path, self.outages = directory.parent / OUTAGES_FILE, None  # unknown on several machines
+        if path.exists():
+            self.outages = list(map(json.loads, path.read_text().splitlines()))
         pool = self.list_responses(r"/v1/pool\?.*")[0]
         self.pool_id, self.genesis = pool["pool_id"], json.loads(pool["genesis_json"])
         records = self.list_responses(r"/v1/rounds/\d+/record")

@@ -7,6 +7,8 @@ from collections import defaultdict
 from benchmarks.independent.recorder import RETRYABLE_STATUSES
 from benchmarks.independent.wire import PHASES, is_signed_by
 
+RECOVERY_S = 30  # from the restart of all servers until they have a quorum
+
 
 def get_position(status):
     return [status["round_number"], PHASES.index(status["phase"])]
@@ -65,6 +67,28 @@ def check_order(history):
         check(
             "P4", number >= (get_floor(event["start_s"]) or 0), "a final round stays final", event
         )
+
+
+def check_moved_deadlines(history):
+    """A round that moved a passed deadline must overlap an injected outage, or its recovery."""
+    statuses = defaultdict(list)
+    for event in history.list_successes("/v1/status") if history.outages is not None else ():
+        if event["response"]["phase"] != "final":
+            statuses[event["response"]["round_number"]].append(event)
+    for number, events in statuses.items():
+        end_s = max(event["end_s"] for event in events)
+        for event in events:
+            status = event["response"]
+            for name in ("commit_deadline_ms", "reveal_deadline_ms"):
+                if status["now_ms"] <= status[name]:
+                    continue
+                is_kept = status[name] == history.records[number]["header"]["deadlines"][name]
+                is_kept = is_kept or any(
+                    outage["start_s"] < end_s and event["start_s"] < outage["end_s"] + RECOVERY_S
+                    for outage in history.outages
+                )
+                description = "only an outage moves a passed deadline"
+                history.check_promise("deadlines", is_kept, description, name, status)
 
 
 def check_immutability(history):
@@ -172,6 +196,7 @@ def check_commands(history):
 CHECKS = (
     check_commands,
     check_order,
+    check_moved_deadlines,
     check_immutability,
     check_refusals,
     check_receipts,

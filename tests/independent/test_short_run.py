@@ -111,6 +111,18 @@ def backdate_reveal(history):
     add_upload(history, find_accepted_update(history)["arrival_ms"] + 1, None)
 
 
+def move_deadline_without_an_outage(history):
+    history.outages.clear()
+    for record in history.records.values():
+        record["header"]["extension_ms"] += 5000
+        record["header"]["deadlines"]["reveal_deadline_ms"] += 5000
+    for status in history.list_responses("/v1/status"):
+        if status["phase"] == "reveal":
+            status["now_ms"] = status["reveal_deadline_ms"] + 1
+        elif status["phase"] != "commit":
+            status["reveal_deadline_ms"] += 5000
+
+
 def double_reward(history):
     for update in [item for item in history.results.values() if item["weight"]][::2]:
         update["reward"] *= 2
@@ -133,6 +145,7 @@ def double_reward(history):
         (serve_wrong_result, "homes"),
         (refuse_early_reveal, "send-by"),
         (backdate_reveal, "P1"),
+        (move_deadline_without_an_outage, "deadlines"),
         (double_reward, "P6"),
     ],
 )
