@@ -82,6 +82,17 @@ async def test_client_leaves_a_faulty_node(get_faulty_state):
     assert names == ["a", "b"]
 
 
+async def test_client_repeats_an_unacknowledged_reveal_at_an_extended_send_by_time():
+    ends_s = []
+
+    def get_state(name, count):
+        ends_s.append(time.monotonic() + 601)
+        return UploadState(SIZE, True, True, int(1000 * (ends_s[0] - time.monotonic())))
+
+    names = await upload_to_two_nodes(get_state, lambda name, *_: name == "b", -601, -1)
+    assert names == ["a", "b"]
+
+
 async def test_client_leaves_a_silent_node_within_a_short_margin(monkeypatch):
     # Scaled up, so that a busy machine does not matter: two unshortened intervals take 32 s.
     monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 16)

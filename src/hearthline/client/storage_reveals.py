@@ -54,6 +54,7 @@ class UploadState(msgspec.Struct, frozen=True):
     offset: int  # bytes received; an interrupted upload resumes here
     is_active: bool  # the node is serving a request for this reveal
     is_connected: bool  # the node's heartbeats reach the log
+    remaining_ms: int = 0  # at least, until the deadline of the open reveal window
 
 
 @dataclass
@@ -261,6 +262,10 @@ class RevealUpload:
             return None
         self._record_event(name, f"has {state.offset} bytes")
         self._probe_latency_s = time.monotonic() - start_s
+        extension_s = start_s + state.remaining_ms / 1000 - self._deadline_s
+        if state.remaining_ms and extension_s > MIN_PROBE_INTERVAL_S:  # less may be a clock's error
+            self._send_by_s += extension_s
+            self._deadline_s += extension_s
         return state
 
     async def _send_data(self, transfer: _Transfer, query: str) -> Signed[Receipt]:

@@ -55,10 +55,15 @@ class Ingress:
     @property
     def priority_s(self) -> float:
         """The time to the deadline if copies may pause until then, else 0."""
-        context, remaining_s = self._context, self._get_remaining_s()
+        context, remaining_s = self._context, self.get_remaining_s()
         transfer_s = context.compute_transfer_s(self._update_size)
         limit_s = min(_PRIORITY_TRANSFER_COUNT * transfer_s, context.parameters.failover_ms / 1000)
         return remaining_s if 0 < remaining_s < limit_s else 0.0
+
+    def get_remaining_s(self) -> float:
+        """Return a lower bound of the time until the reveal deadline."""
+        now_ms = self._context.coordinator.get_max_pool_time_ms()
+        return 0.0 if now_ms is None else (self._context.status.reveal_deadline_ms - now_ms) / 1000
 
     def needs_whole_link(self) -> bool:
         """Return whether reveals could be late unless copies pause.
@@ -73,7 +78,7 @@ class Ingress:
 
     def check_capacity(self, size: int) -> None:
         """Refuse a reveal that an idle node would receive in time, and this one would not."""
-        context, remaining_s, rate = self._context, self._get_remaining_s(), self._get_rate()
+        context, remaining_s, rate = self._context, self.get_remaining_s(), self._get_rate()
         sizes = self._list_outstanding_sizes()
         # The rate does not reflect uploads yet that have all just begun.
         measured_s = time.monotonic() - 2 * timing.RATE_WINDOW_S
@@ -164,10 +169,6 @@ class Ingress:
             for body in self._bodies
             if body.progress_s > stalled_s or not body.is_awaiting_bytes
         ]
-
-    def _get_remaining_s(self) -> float:
-        now_ms = self._context.coordinator.get_max_pool_time_ms()
-        return 0.0 if now_ms is None else (self._context.status.reveal_deadline_ms - now_ms) / 1000
 
     def _get_rate(self) -> float:
         age_s = time.monotonic() - self._updated_s

@@ -77,7 +77,10 @@ class RevealReceiver:
         upload = self._complete[key][0] if key in self._complete else self._incomplete.get(key)
         has_request = self._request_limit.get_count(key) > 0
         offset = upload.file.size if upload else 0
-        return UploadState(offset, has_request, self._heartbeats.is_connected)
+        remaining_ms = max(0, int(1000 * self._ingress.get_remaining_s()))
+        if remaining_ms and self._context.status.round_number != round_number:
+            remaining_ms = 0
+        return UploadState(offset, has_request, self._heartbeats.is_connected, remaining_ms)
 
     async def receive_reveal(
         self,
