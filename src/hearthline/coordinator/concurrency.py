@@ -8,7 +8,6 @@ from typing import Any, Generic, TypeVar
 
 from hearthline.coordinator.timing import TIMER_MARGIN_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.service.admission import AdmissionQueue as AdmissionQueue
 
 T = TypeVar("T")
 

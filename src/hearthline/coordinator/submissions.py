@@ -9,7 +9,7 @@ from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.compat.v1.views import decode_update_result
 from hearthline.coordinator import ledger_tables
 from hearthline.coordinator.addresses import check_address_format
-from hearthline.coordinator.concurrency import AdmissionQueue, RateLimiter
+from hearthline.coordinator.concurrency import RateLimiter
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
 from hearthline.coordinator.writer import Writer
@@ -38,6 +38,7 @@ from hearthline.protocol.messages import (
     Slot,
 )
 from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.service.admission import AdmissionQueue
 
 # Further messages wait here. A longer queue at the writer would delay heartbeats, hold duplicates,
 # and be forwarded again in each takeover that its own delay causes.

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.restore import LaterChanges, build_restore_point, rebase_database
 from hearthline.operations.administration import fetch_storage_reports
@@ -209,7 +210,9 @@ async def _probe_nodes(config: PoolConfig) -> dict[str, int]:
             if answered:
                 raise HearthlineError(f"the coordinator at {url} is running; stop it first")
         storage = StorageClient(config.storage_nodes, session=session)
-        reports = await fetch_storage_reports(storage, storage.urls)
+        # Without a coordinator, every node is unhealthy. Earlier releases have only `/healthz`.
+        reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
+        reports |= await fetch_storage_reports(storage, storage.urls.keys() - reports.keys())
     return {name: report.round_number for name, report in reports.items() if report.round_number}
 
 

@@ -19,12 +19,13 @@ class FileState(Enum):
     UNVERIFIED = "unverified"  # since the start; a power loss may have truncated it
     INTACT = "intact"
     UNREADABLE = "unreadable"
-    CORRUPT = "corrupt or missing"
+    CORRUPT = "corrupt"
+    MISSING = "missing"
 
     @property
     def is_damaged(self) -> bool:
         """Whether the file counts as absent."""
-        return self in (FileState.UNREADABLE, FileState.CORRUPT)
+        return self in (FileState.UNREADABLE, FileState.CORRUPT, FileState.MISSING)
 
 
 def inspect_file(path: Path) -> tuple[FileState, int]:
@@ -32,7 +33,7 @@ def inspect_file(path: Path) -> tuple[FileState, int]:
     try:
         blob = compute_blob_ref(path)
     except FileNotFoundError:
-        return FileState.CORRUPT, 0
+        return FileState.MISSING, 0
     except OSError:
         return FileState.UNREADABLE, 0
     return FileState.INTACT if blob.digest == path.name else FileState.CORRUPT, blob.size

@@ -90,6 +90,14 @@ class HeartbeatLogger:
             if self.unlogged_arrivals_ms.pop(key) <= self.deadline_ms:
                 self._loss_count += has_failed
 
+    def check_connection(self) -> None:
+        """Refuse if no heartbeat has been logged for longer than a failover takes."""
+        parameters = self._context.parameters
+        timeout_ms = parameters.storage_timeout_ms + parameters.failover_ms
+        if 1000 * (time.monotonic() - self._logged_s) > timeout_ms:
+            message = f"the coordinators have logged no heartbeat of this node for {timeout_ms} ms"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+
     def read_clock_ms(self) -> int:
         """Return an upper bound of the pool time, which logged heartbeats establish."""
         time_ms = self._context.coordinator.get_max_pool_time_ms()

@@ -220,6 +220,7 @@ class StorageServer:
     def _get_health(self) -> dict[str, object]:
         if self._context.is_member:  # a handover only reads
             self._context.store.disk.check_writable()
+            self._heartbeats.check_connection()
         return self._describe_node()
 
     async def _get_health_details(self, request: web.Request) -> web.Response:

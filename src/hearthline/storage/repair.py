@@ -82,6 +82,12 @@ class Repairer:
             or (context.name in down_names and context.store.disk.error is None)
         )
         locations = self.pending_locations | self._replicator.incomplete_locations
+        locations.update(  # only a peer can replace these, and all its copies may be corrupt too
+            location
+            for blob, location in context.store.list_corrupt_blobs()
+            if location.kind >= BlobKind.UPDATE
+            and context.name in self.list_holders(blob, location)
+        )
         return self._is_repairing + len(locations) + has_unannounced_losses
 
     def list_holders(

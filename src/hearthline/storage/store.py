@@ -91,6 +91,7 @@ class BlobStore:
         self._files: dict[Digest, _File] = {}
         self._files_by_location: dict[Location, dict[Digest, _File]] = defaultdict(dict)
         self._unverified_files: set[_File] = set()  # including unreadable ones
+        self._corrupt_files: set[_File] = set()
         self._synced_locations: set[Location] = set()
         self._suspects: dict[Digest, None] = {}
         self._has_suspects = asyncio.Event()
@@ -117,6 +118,14 @@ class BlobStore:
         """Return the blobs that `has_unverified_files` refers to, the longest-lived first."""
         files = sorted(self._unverified_files, key=lambda file: file.location, reverse=True)
         return [file.digest for file in files]
+
+    def list_corrupt_blobs(self) -> list[tuple[BlobRef, Location]]:
+        """Return the blobs of which this node has only a corrupt file."""
+        return [
+            (BlobRef(file.digest, file.size), file.location)
+            for file in self._corrupt_files
+            if self._find_file(file.digest) is None
+        ]
 
     def list_locations(self) -> list[Location]:
         """Return all locations, the longest-lived first."""
@@ -223,7 +232,7 @@ class BlobStore:
                 # After a failed writeback the cached pages still verify, and a second fsync
                 # succeeds. A file that was fsynced before has no such pages.
                 if file.is_unsynced:
-                    file.state = FileState.CORRUPT
+                    file.state = FileState.MISSING
                     path.unlink(missing_ok=True)
                 raise
             file.is_unsynced = False
@@ -315,6 +324,10 @@ class BlobStore:
 
     def _set_state(self, file: _File, state: FileState) -> None:
         file.state = state
+        if state is FileState.CORRUPT:
+            self._corrupt_files.add(file)
+        else:
+            self._corrupt_files.discard(file)
         if state in (FileState.UNVERIFIED, FileState.UNREADABLE):
             self._unverified_files.add(file)
         else:
@@ -367,3 +380,4 @@ class BlobStore:
     def _unindex_file(self, file: _File) -> None:
         del self._files[file.digest], self._files_by_location[file.location][file.digest]
         self._unverified_files.discard(file)
+        self._corrupt_files.discard(file)
