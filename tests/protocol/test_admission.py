@@ -128,12 +128,3 @@ def test_established_keys_cannot_exclude_newcomers_or_hold_an_idle_pool():
         pool.start_round(WORKERS[8:16], unrevealed=WORKERS)
         commit_counts.append(pool.run_until_final().header.commit_count)
     assert (commit_counts[0], commit_counts[-1]) == (1, 8)
-
-
-def test_keys_that_earn_once_and_leave_cannot_grow_the_audit_backlog_without_bound():
-    pool, keys, backlogs = create_pool(7, replays_per_validator=4), world.build_keys("new", 600), []
-    for start in range(0, len(keys), 30):
-        pool.start_round(keys[start : start + 30])
-        assert pool.run_until_final().header.commit_count
-        backlogs.append(len(pool.machine.pool.vesting.accounts))
-    assert max(backlogs) <= 10 * 7 + 2 * 30

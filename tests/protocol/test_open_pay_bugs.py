@@ -42,14 +42,6 @@ def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations():
     assert plans[1].tokens_per_validator <= 1.25 * plans[0].tokens_per_validator
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K31")
-def test_newcomers_get_a_slot_while_the_pool_has_room():
-    pool, keys = create_pool(8), world.build_keys("newcomer", 600)
-    for start in range(0, len(keys), 30):
-        pool.start_round(keys[start : start + 30])
-        assert pool.run_until_final().header.commit_count == 30
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K23")
 def test_unreplayed_false_update_cannot_supply_a_whole_step():
     pool = create_pool(12, training=TrainingConfig(shard_sequence_count=8192))

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.ledger.vesting import RETRY_BACKOFF_FACTOR, get_auditor_count
 from hearthline.protocol.parameters import Parameters
 
@@ -21,16 +22,20 @@ class RecordedAward(NamedTuple):
 class TrancheBounds:
     """The awards of a key that may be unaudited. The rest of its pending amount is held."""
 
-    awards: list[RecordedAward] = field(default_factory=list)
+    separate_amounts: dict[int, int] = field(default_factory=dict)  # by round; each has its audit
+    awards: list[RecordedAward] = field(default_factory=list)  # of the shared account
     start_indexes: set[int] = field(default_factory=lambda: {0})  # where those may begin
     release_round: int = 0  # of the last passed audit
     is_waived: bool = False  # since then, which hides the tranches' amounts
 
     def apply_pass(
-        self, round_number: int, parameters: Parameters, pending: int, vested: int
+        self, round_number: int, parameters: Parameters, pending: int, transfer: Transfer
     ) -> int | None:
-        """Return the fewest auditors whose pass vests `vested` of `pending`; None if none does."""
-        awards = self.awards
+        """Return the fewest auditors whose pass makes `transfer` from `pending`, if any does."""
+        awards, vested = self.awards, transfer.vested
+        if amount := self.separate_amounts.pop(transfer.audited_round, 0):
+            return parameters.first_audit_size if vested == amount else None
+        pending -= sum(self.separate_amounts.values())
         totals = [0, *itertools.accumulate(award.amount for award in awards)]
         first_end, last_end = (
             sum(award.round_number <= number for award in awards)
@@ -49,18 +54,27 @@ class TrancheBounds:
         self.release_round, self.is_waived = round_number, False
         return min((count for _, count in matches), default=None)
 
+    def apply_waiver(self, audited_round: int) -> None:
+        """Record that the audit of the update of `audited_round` was waived."""
+        if not self.separate_amounts.pop(audited_round, 0):
+            self.is_waived = True
+
     def sum_unaudited(self, after_round: int) -> int:
         """Return the awards of rounds after `after_round` that no audit can have released."""
         awards = (item for item in self.awards[max(self.start_indexes) :] if not item.is_refund)
-        return sum(award.amount for award in awards if award.round_number > after_round)
+        amounts = [*self.separate_amounts.items(), *(award[:2] for award in awards)]
+        return sum(amount for number, amount in amounts if number > after_round)
 
     def may_await_audit(self, last_round: int) -> bool:
         """Return whether the next audit can be of a tranche from `last_round` or earlier."""
         numbers = [self.release_round, *(award.round_number for award in self.awards[:1])]
-        return any(0 < number <= last_round for number in numbers)
+        return any(0 < number <= last_round for number in (*numbers, *self.separate_amounts))
 
     def must_await_audit(self, last_round: int, round_number: int) -> bool:
         """Return whether that is certain, and the audit is too recent to have stalled twice."""
+        recent_round = round_number - RETRY_BACKOFF_FACTOR
+        if any(recent_round <= number <= last_round for number in self.separate_amounts):
+            return True
         if self.is_waived or (start := max(self.start_indexes)) == len(self.awards):
             return False
         first_stall_round = (self.release_round or self.awards[0].round_number) + 1

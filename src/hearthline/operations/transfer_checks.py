@@ -13,6 +13,7 @@ from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.ledger.vesting import can_replay_every_award
 from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
 from hearthline.protocol.rounds.established import (
     EstablishedWorkers,
@@ -152,11 +153,22 @@ class PendingAmounts:
     def _add_awards(self, body: RoundBody) -> None:
         number = body.opening.round_number
         vested_keys = {t.key for t in body.transfers if t.vested and t.audited_round == number}
-        for update in body.updates:
-            self.amounts[update.commit.key] += update.reward
-            if update.reward and update.commit.key not in vested_keys:
-                award = RecordedAward(number, update.reward)
-                self._tranches[update.commit.key].awards.append(award)
+        awards = [(update.commit.key, update.reward) for update in body.updates if update.reward]
+        are_separate = can_replay_every_award(body.opening, len(awards), *self._count_accounts())
+        for key, amount in awards:
+            self.amounts[key] += amount
+            if key in vested_keys:
+                continue
+            if are_separate:
+                self._tranches[key].separate_amounts[number] = amount
+            else:
+                self._tranches[key].awards.append(RecordedAward(number, amount))
+
+    def _count_accounts(self) -> tuple[int, int]:
+        """Return the number of all pending accounts, and of the shared ones."""
+        separate = {key: item.separate_amounts for key, item in self._tranches.items()}
+        shared_count = sum(self.amounts[key] > sum(item.values()) for key, item in separate.items())
+        return shared_count + sum(map(len, separate.values())), shared_count
 
     def _apply_transfers(self, body: RoundBody, transfers: list[Transfer]) -> Iterator[str]:
         number, parameters = body.opening.round_number, body.opening.parameters
@@ -176,12 +188,12 @@ class PendingAmounts:
             elif transfer.refunded:
                 tranches.awards.append(RecordedAward(number, transfer.refunded, is_refund=True))
             elif reason is TransferReason.AUDIT_WAIVED:
-                tranches.is_waived = True
+                tranches.apply_waiver(transfer.audited_round)
                 later_amount = tranches.sum_unaudited(parameters.last_waived_round)
                 if body.opening.protocol_rules.waives_by_round and remainder < later_amount:
                     yield f"the waiver of {key} vests pay of rounds after last_waived_round"
             elif reason is TransferReason.AUDIT_PASSED and transfer.audited_round < number:
-                required_count = tranches.apply_pass(number, parameters, pending, vested)
+                required_count = tranches.apply_pass(number, parameters, pending, transfer)
                 count = replay_counts.get((key, transfer.audited_round), 0)
                 if required_count is None:
                     yield f"no audit of {key} can vest {vested} of its pending {pending}"
@@ -189,6 +201,8 @@ class PendingAmounts:
                     yield f"the audit of {key} has {count} replays, expected {required_count}"
             if remainder <= 0:
                 del self._tranches[key]
+            elif remainder == sum(tranches.separate_amounts.values()):
+                self._tranches[key] = TrancheBounds(tranches.separate_amounts)
 
     def _check_audits(self, body: RoundBody) -> Iterator[str]:
         number, current = body.opening.round_number, body.opening.parameters.audit_tolerance

@@ -253,10 +253,10 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Spend the most that exports up to `paid_round` can have paid, if a restore lost it."""
         for first, last in self.lost_rounds:
             if first <= paid_round <= last:
-                progress, accounts = self.progress, self.vesting.accounts
+                progress = self.progress
                 progress.spent_amount += (paid_round - first + 1) * self.parameters.round_reward
                 progress.spent_amount += progress.reserved_amount  # they may have refunded it
-                progress.prepaid_amounts = {key: item.amount for key, item in accounts.items()}
+                progress.prepaid_amounts = self.vesting.sum_amounts_by_key()
                 self.vesting.refunds.prepay_restored_claims()
 
     def _upgrade_protocol(

@@ -51,6 +51,9 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     checks_rows_of_all_updates: bool  # each member does, and the capacity leaves room for that
     relaxes_limits_by_baseline: bool  # updates like the round's reference updates are paid
     fixes_auditor_order: bool  # when an audit starts, so that `verify` can check its signers
+    admits_with_backlog: bool  # keys that have left close no slot, and get half of the audits
+    audits_awards_separately: bool  # while the budget has room, no award vests on a sample
+    replays_accepted_updates: bool  # a round awaits their replays if its budget covers them
 
 
 @functools.cache

@@ -1,16 +1,21 @@
 """Pending awards, the choice of updates to audit, and what an audit vests or forfeits.
 
-An audit replays one update, drawn secretly and in proportion to its award. It therefore passes
-with a probability equal to the honest share of the amount, so no mix of honest and dishonest
-updates can expect more than its honest awards. Half of a passed amount is held, and takes part in
-the next audit's draw with an independent sample, which makes every such mix a loss.
+While the audit budget has room, each award has a separate account, and so its own replay.
+
+Otherwise a key's awards share an account, and an audit replays one update, drawn secretly and in
+proportion to its award. It therefore passes with a probability equal to the honest share of the
+amount, so no mix of honest and dishonest updates can expect more than its honest awards. Half of a
+passed amount is held, and takes part in the next audit's draw with an independent sample, which
+makes every such mix a loss.
 """
 
+import itertools
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 
 import msgspec
 
+from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.committees.records import (
     AuditProgress,
     AuditRequest,
@@ -22,6 +27,7 @@ from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche, TranchePart
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.version import PROTOCOL_VERSION, ProtocolRules, get_rules
 
@@ -34,11 +40,14 @@ MAX_COLLATERAL_RATIO = 4
 FIRST_AUDIT_PRIORITY_FACTOR = 16
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
+MAX_AUDIT_BACKLOG_ROUNDS = 10  # with more pending audits, a key's awards share one
 _CURRENT_RULES = get_rules(PROTOCOL_VERSION)
+
+AccountId = str  # KEY for a key's shared account, or KEY/ROUND for a separate one
 
 
 class PendingAccount(msgspec.Struct, array_like=True, gc=False):
-    """One key's pending amounts, from the newest to the oldest."""
+    """Pending amounts of one key, from the newest to the oldest, with one audit at a time."""
 
     unaudited: Tranche | None = None
     in_audit: Tranche | None = None  # takes no further award, since auditors know its first sample
@@ -89,19 +98,30 @@ class VestingLedger(msgspec.Struct):
     refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
     past_tolerances: list[tuple[int, float]] = []  # (last round, `audit_tolerance`), oldest first
 
-    def list_audit_queue(self, round_number: int, rules: ProtocolRules) -> list[PublicKey]:
-        """Return the keys in audit order: unfinished audits, then by amount times squared age.
+    def sum_amounts_by_key(self) -> dict[PublicKey, int]:
+        """Return each key's pending amount."""
+        amounts: Counter[PublicKey] = Counter()
+        for account_id, account in self.accounts.items():
+            amounts[_get_key(account_id)] += account.amount
+        return dict(amounts)
+
+    def count_shared_accounts(self) -> int:
+        """Return the number of accounts whose audits are samples."""
+        return sum(account_id == _get_key(account_id) for account_id in self.accounts)
+
+    def list_audit_queue(self, round_number: int, rules: ProtocolRules) -> list[AccountId]:
+        """Return the accounts in audit order: unfinished audits, then by amount times squared age.
 
         The age lets a small amount of a departed key overtake the growing amounts of active ones.
         Deferred audits wait while there are others. Each one also lowers the priority of other
         updates of its round, whose model may be lost.
         """
         accounts = self.accounts
-        deferred_keys = {key for key, item in accounts.items() if item.retry_round > round_number}
-        deferred_counts = Counter(accounts[key].audit_target.round_number for key in deferred_keys)
+        deferred = (account for account in accounts.values() if account.retry_round > round_number)
+        deferred_counts = Counter(account.audit_target.round_number for account in deferred)
 
-        def get_priority(key: PublicKey) -> tuple[bool, int]:
-            account = accounts[key]
+        def get_priority(account_id: AccountId) -> tuple[bool, int]:
+            account = accounts[account_id]
             tranche = account.next_tranche
             priority = tranche.amount * (round_number - tranche.first_round) ** 2
             if rules.prioritizes_first_audits and account.held is None:
@@ -109,19 +129,22 @@ class VestingLedger(msgspec.Struct):
             deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
             return account.in_audit is not None, priority >> 2 * deferred_count
 
-        due_keys = [key for key in accounts if key not in deferred_keys]
-        return sorted(due_keys or accounts, key=get_priority, reverse=True)
+        blocked_ids = self._find_blocked_accounts()
+        ids = [item for item in accounts if item not in blocked_ids]
+        due_ids = [item for item in ids if accounts[item].retry_round <= round_number]
+        queue = sorted(due_ids or ids, key=get_priority, reverse=True)
+        return self._interleave_queue(queue, round_number) if rules.admits_with_backlog else queue
 
     def build_requests(
-        self, keys: Sequence[PublicKey], parameters: Parameters, rules: ProtocolRules, seed: Seed
+        self, ids: Sequence[AccountId], parameters: Parameters, rules: ProtocolRules, seed: Seed
     ) -> Iterator[AuditRequest]:
-        """Yield the next audit of each of `keys`. `seed`, which is never disclosed, draws them."""
-        for key in keys:
-            account = self.accounts[key]
+        """Yield the next audit of each of `ids`. `seed`, which is never disclosed, draws them."""
+        for account_id in ids:
+            account = self.accounts[account_id]
             tranche, held = account.next_tranche, account.held
             collateral = held.amount if held and held is not tranche else 0
             if rules.samples_held_amounts and account.in_audit is None:
-                draw = int(hash_tagged("held-sample", seed, key), 16)
+                draw = int(hash_tagged("held-sample", seed, account_id), 16)
                 account.is_held_sampled = draw % (collateral + tranche.amount) < collateral
             size = get_auditor_count(parameters, tranche.amount, collateral)
             target = account.audit_target
@@ -130,9 +153,9 @@ class VestingLedger(msgspec.Struct):
             )
             yield AuditRequest(target, size, account.progress, next(tolerances, None))
 
-    def start_audits(self, keys: Sequence[PublicKey]) -> None:
-        """Record that the requests of `keys` have been disclosed to auditors."""
-        for account in map(self.accounts.__getitem__, keys):
+    def start_audits(self, ids: Sequence[AccountId]) -> None:
+        """Record that the requests of `ids` have been disclosed to auditors."""
+        for account in map(self.accounts.__getitem__, ids):
             account.in_audit = account.next_tranche
             if account.in_audit is account.unaudited:
                 account.unaudited = None
@@ -147,13 +170,15 @@ class VestingLedger(msgspec.Struct):
         audits: Sequence[AuditResult],
         unfinished_audits: Sequence[AuditRequest],
         rules: ProtocolRules = _CURRENT_RULES,
+        *,
+        replays_every_award: bool = False,
     ) -> list[Transfer]:
         """Add a round's `awards`, apply its `audits`, and return the transfers.
 
         `sample_seed` is never disclosed, so no key knows which of its updates will be replayed.
         """
         for request in unfinished_audits:
-            account = self.accounts[request.target.shard.worker]
+            account = self.accounts[self._find_account_id(request.target)]
             account.progress = request.progress
             if request.is_stalled and account.retry_round <= round_number:
                 account.stall_count += 1
@@ -171,20 +196,25 @@ class VestingLedger(msgspec.Struct):
         for award, draws in _attach_draws(awards, sample_seed):
             if award.target.shard.worker in replayed_keys:
                 transfers.append(_build_vesting(award.target, award.amount))
+            elif replays_every_award:
+                self._add_award(_build_separate_id(award.target), round_number, award, draws, 1)
             else:
-                self._add_award(round_number, award, draws, 1)
+                self._add_award(award.target.shard.worker, round_number, award, draws, 1)
         claim_draws = draw_integers(sample_seed, len(awards), DRAW_LIMIT, "claims").tolist()
         self.refunds.add_claims(round_number, awards, claim_draws)
         # Failures come first, so that they also forfeit what another audit of the key would vest.
+        failed_keys = {audit.target.shard.worker for audit in audits if not audit.is_passed}
+        forfeited_amounts = self._remove_accounts(failed_keys)
         for audit in sorted(audits, key=lambda audit: audit.is_passed):
             target, key = audit.target, audit.target.shard.worker
             if not audit.is_passed:
-                amount = self.accounts.pop(key, PendingAccount()).amount
+                amount = forfeited_amounts.pop(key, 0)
                 self.refunds.forfeit_claims(key, amount)
                 reason = TransferReason.AUDIT_FAILED
                 transfers.append(Transfer(key, 0, amount, reason, target.round_number))
-            elif target.round_number < round_number and key in self.accounts:
-                transfers.append(_build_vesting(target, self._release_audited(key, round_number)))
+            elif target.round_number < round_number and key not in failed_keys:
+                amount = self._release_audited(self._find_account_id(target), round_number)
+                transfers.append(_build_vesting(target, amount))
         self.pending_amount -= sum(item.vested + item.forfeited for item in transfers)
         return transfers
 
@@ -193,7 +223,7 @@ class VestingLedger(msgspec.Struct):
     ) -> list[Transfer]:
         """Vest the pay of rounds up to `last_round` in each open audit of one of those rounds."""
         transfers = []
-        for key, account in list(self.accounts.items()) if last_round else ():
+        for account_id, account in list(self.accounts.items()) if last_round else ():
             if account.in_audit and (number := account.audit_target.round_number) <= last_round:
                 previous_amount, tranche = account.amount, account.sampled_tranche
                 later = tranche.select_later_rounds(last_round) if rules.waives_by_round else None
@@ -204,11 +234,11 @@ class VestingLedger(msgspec.Struct):
                 else:
                     account.in_audit = later
                 account.reset_audit()
-                amount = previous_amount - account.amount
+                key, amount = _get_key(account_id), previous_amount - account.amount
                 transfers.append(Transfer(key, amount, 0, TransferReason.AUDIT_WAIVED, number))
                 self.pending_amount -= amount
                 if not account.amount:
-                    del self.accounts[key]
+                    del self.accounts[account_id]
         return transfers
 
     def convert_version_3(self, final_round: int) -> None:
@@ -234,9 +264,16 @@ class VestingLedger(msgspec.Struct):
             f"before, or else set last_waived_round={last_round}"
         )
 
+    def count_departed_accounts(self, active_keys: Set[PublicKey]) -> int:
+        """Return the number of accounts that belong to none of `active_keys`."""
+        return sum(_get_key(account_id) not in active_keys for account_id in self.accounts)
+
     def build_refund_inputs(self, max_amount: int) -> RefundInputs:
         """Return the inputs of the refunds that are due, up to `max_amount`."""
-        return self.refunds.build_inputs(self._awaits_audit, max_amount)
+        first_rounds = self._find_unaudited_rounds() if self.refunds.periods else {}
+        return self.refunds.build_inputs(
+            lambda key, last: key in first_rounds and first_rounds[key] <= last, max_amount
+        )
 
     def issue_refunds(
         self, round_number: int, sample_seed: Seed, inputs: RefundInputs
@@ -245,8 +282,9 @@ class VestingLedger(msgspec.Struct):
         refunds = self.refunds.issue_refunds(round_number, inputs)
         amounts: Counter[PublicKey] = Counter()
         for refund, draws in _attach_draws(refunds, sample_seed, "refunds"):
-            self._add_award(round_number, refund, draws, SAMPLE_COUNT)  # it is for several updates
-            amounts[refund.target.shard.worker] += refund.amount
+            key = refund.target.shard.worker
+            self._add_award(key, round_number, refund, draws, SAMPLE_COUNT)  # for several updates
+            amounts[key] += refund.amount
         self.pending_amount += amounts.total()
         return [
             Transfer(key, 0, 0, TransferReason.REFUND, round_number, amount)
@@ -262,20 +300,64 @@ class VestingLedger(msgspec.Struct):
                 samples += (part.sample for part in tranche.parts if part.sample)
         return samples
 
-    def _awaits_audit(self, key: PublicKey, last_round: int) -> bool:
-        """Return whether `key` has an unaudited award up to `last_round` that can be audited."""
-        if (account := self.accounts.get(key)) is None or account.stall_count > 1:
-            return False
-        tranche = account.in_audit or account.unaudited
-        return tranche is not None and tranche.first_round <= last_round
+    def _find_account_id(self, target: AuditTarget) -> AccountId:
+        """Return the account whose audit replays `target`."""
+        separate_id = _build_separate_id(target)
+        return separate_id if separate_id in self.accounts else target.shard.worker
+
+    def _find_blocked_accounts(self) -> set[AccountId]:
+        """Return the shared accounts with a refund whose sample still awaits its own audit."""
+        accounts = self.accounts
+        keys = {key for item in accounts if (key := _get_key(item)) != item and key in accounts}
+        return {
+            key
+            for key in keys
+            for tranche in accounts[key].tranches
+            if _build_separate_id(tranche.samples[0]) in accounts
+        }
+
+    def _interleave_queue(self, queue: list[AccountId], round_number: int) -> list[AccountId]:
+        """Give every second new audit to an account with an award of the last round.
+
+        Keys that have left can then at most double the wait of those that stay.
+        """
+        started_ids: list[AccountId] = []
+        groups: tuple[list[AccountId], list[AccountId]] = ([], [])
+        for account_id in queue:
+            account = self.accounts[account_id]
+            is_active = account.next_tranche.parts[-1].round_number == round_number - 1
+            group = started_ids if account.in_audit else groups[(round_number + is_active) % 2]
+            group.append(account_id)
+        return [*started_ids, *filter(None, itertools.chain(*itertools.zip_longest(*groups)))]
+
+    def _remove_accounts(self, keys: Set[PublicKey]) -> Counter[PublicKey]:
+        """Remove every account of `keys`, and return each key's amount."""
+        amounts: Counter[PublicKey] = Counter()
+        for account_id in [item for item in self.accounts if _get_key(item) in keys]:
+            amounts[_get_key(account_id)] += self.accounts.pop(account_id).amount
+        return amounts
+
+    def _find_unaudited_rounds(self) -> dict[PublicKey, int]:
+        """Return each key's first round with an unaudited award that can be audited."""
+        first_rounds: dict[PublicKey, int] = {}
+        for account_id, account in self.accounts.items():
+            if (tranche := account.in_audit or account.unaudited) and account.stall_count <= 1:
+                key, number = _get_key(account_id), tranche.first_round
+                first_rounds[key] = min(number, first_rounds.get(key, number))
+        return first_rounds
 
     def _add_award(
-        self, round_number: int, award: Award, draws: Sequence[int], award_count: int
+        self,
+        account_id: AccountId,
+        round_number: int,
+        award: Award,
+        draws: Sequence[int],
+        award_count: int,
     ) -> None:
-        """Add to the key's unaudited tranche, by weighted reservoir sampling."""
+        """Add to the account's unaudited tranche, by weighted reservoir sampling."""
         target, amount = award.target, award.amount
-        if (account := self.accounts.get(target.shard.worker)) is None:
-            account = self.accounts[target.shard.worker] = PendingAccount()
+        if (account := self.accounts.get(account_id)) is None:
+            account = self.accounts[account_id] = PendingAccount()
         if (tranche := account.unaudited) is None:
             tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
         tranche.add_part(target, amount, draws[SAMPLE_COUNT])
@@ -285,9 +367,9 @@ class VestingLedger(msgspec.Struct):
             if draw % tranche.amount < amount:
                 tranche.samples[index] = target
 
-    def _release_audited(self, key: PublicKey, round_number: int) -> int:
-        """Close the passed audit of `key`, and return the amount that vests."""
-        account = self.accounts[key]
+    def _release_audited(self, account_id: AccountId, round_number: int) -> int:
+        """Close the passed audit of `account_id`, and return the amount that vests."""
+        account = self.accounts[account_id]
         tranche, previous_amount = account.next_tranche, account.amount
         has_unreplayed_award = tranche.award_count > 1 or account.is_held_sampled
         account.in_audit = account.held = None
@@ -301,7 +383,7 @@ class VestingLedger(msgspec.Struct):
                 tranche.parts,
             )
         if not account.amount:
-            del self.accounts[key]
+            del self.accounts[account_id]
         return previous_amount - account.amount
 
 
@@ -309,6 +391,45 @@ def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> i
     """Return the matching replays that vest `amount`, if a failure also forfeits `collateral`."""
     has_collateral = collateral * MAX_COLLATERAL_RATIO >= amount
     return parameters.audit_size if has_collateral else parameters.first_audit_size
+
+
+def count_first_audits(opening: RoundOpening) -> int:
+    """Return how many audits of accounts without held pay a round's budget covers."""
+    parameters, validator_count = opening.parameters, len(opening.validators)
+    return compute_audits_per_round(parameters, validator_count, parameters.first_audit_size)
+
+
+def can_replay_every_award(
+    opening: RoundOpening, award_count: int, account_count: int, shared_count: int
+) -> bool:
+    """Return whether the budget has room for a separate audit of each of a round's awards.
+
+    `shared_count` of the `account_count` pending accounts are shared. A pool with such accounts
+    and more awards than audits keeps sampling, since held pay makes those audits cheaper.
+    """
+    audit_count = count_first_audits(opening)
+    has_room = account_count + award_count <= MAX_AUDIT_BACKLOG_ROUNDS * audit_count
+    is_overloaded = shared_count > 0 and award_count > audit_count
+    return opening.protocol_rules.audits_awards_separately and has_room and not is_overloaded
+
+
+def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:
+    """Return the remedy if the `departed_count` accounts of absent keys are a long backlog."""
+    round_count = departed_count // count_first_audits(opening)
+    if round_count <= MAX_AUDIT_BACKLOG_ROUNDS:
+        return None
+    return (
+        f"keys that have left await {departed_count} audits, which take at least {round_count} "
+        "rounds. Add validators, or raise replays_per_validator"
+    )
+
+
+def _build_separate_id(target: AuditTarget) -> AccountId:
+    return f"{target.shard.worker}/{target.round_number}"
+
+
+def _get_key(account_id: AccountId) -> PublicKey:
+    return account_id.partition("/")[0]
 
 
 def _attach_draws(

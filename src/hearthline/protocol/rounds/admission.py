@@ -4,13 +4,14 @@ import heapq
 import itertools
 from collections.abc import Collection
 
-from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, Refusal
+from hearthline.protocol.ledger.vesting import MAX_AUDIT_BACKLOG_ROUNDS, count_first_audits
+from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundOpening
 
 _TICKET_BIT_COUNT = 256
-MAX_AUDIT_BACKLOG_ROUNDS = 10
+MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
 
 
 def compute_ticket(public_seed: Seed, worker: PublicKey, nonce: int) -> int:
@@ -29,17 +30,16 @@ def solve_ticket(public_seed: Seed, worker: PublicKey, bits: int, start_nonce: i
     return next(nonce for nonce in nonces if count_ticket_bits(public_seed, worker, nonce) >= bits)
 
 
-def count_open_slots(opening: RoundOpening, established_count: int, departed_key_count: int) -> int:
+def count_open_slots(opening: RoundOpening, established_count: int, pool: PoolState) -> int:
     """Return the slots for keys that are not established.
 
-    Every key that earns once needs a first audit. While departed keys alone are a long backlog,
-    new ones are admitted at half the rate of such audits, which bounds the wait and the state.
+    Every key that earns once needs an account until its audit, so the ledger must have room too.
     """
-    parameters, count = opening.parameters, opening.capacity - established_count
-    rate = compute_audits_per_round(
-        parameters, len(opening.validators), parameters.first_audit_size
-    )
-    has_backlog = departed_key_count > MAX_AUDIT_BACKLOG_ROUNDS * rate
+    count = opening.capacity - established_count
+    if opening.protocol_rules.admits_with_backlog:
+        return min(count, opening.capacity + MAX_BACKLOG_ACCOUNT_COUNT - len(pool.vesting.accounts))
+    rate = count_first_audits(opening)
+    has_backlog = pool.departed_key_count > MAX_AUDIT_BACKLOG_ROUNDS * rate
     return min(count, -(-rate // 2)) if has_backlog else count
 
 
@@ -51,17 +51,12 @@ class Admission:
     """
 
     def __init__(
-        self,
-        opening: RoundOpening,
-        established_workers: Collection[PublicKey],
-        departed_key_count: int,
+        self, opening: RoundOpening, established_workers: Collection[PublicKey], pool: PoolState
     ) -> None:
         self.is_draw_closed = False
         self._opening = opening
         self._slot_holders = set(established_workers)
-        self._open_slot_count = count_open_slots(
-            opening, len(self._slot_holders), departed_key_count
-        )
+        self._open_slot_count = count_open_slots(opening, len(self._slot_holders), pool)
         self._tickets: dict[PublicKey, int] = {}  # of the keys that would win the draw now
         self._heap: list[tuple[int, PublicKey]] = []  # negated, so the worst ticket is first
         self._cutoff_bits = 0  # of the last ticket that a better one displaced

@@ -12,6 +12,7 @@ from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
 from hearthline.protocol.crypto import Digest, Seed, derive_seed, derive_signing_key, sign_message
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.ledger.vesting import can_replay_every_award, describe_backlog
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
@@ -205,8 +206,15 @@ def _settle_awards(
         ]
         awards = []
     rules, waived_round = opening.protocol_rules, opening.parameters.last_waived_round
+    counts = (len(awards), len(vesting.accounts), vesting.count_shared_accounts())
     transfers += vesting.settle_round(
-        number, sample_seed, awards, results.audits, results.unfinished_audits, rules
+        number,
+        sample_seed,
+        awards,
+        results.audits,
+        results.unfinished_audits,
+        rules,
+        replays_every_award=can_replay_every_award(opening, *counts),
     )
     if round_.abandon_reason is None or not rules.waives_by_round:
         transfers += vesting.waive_audits(waived_round, rules)
@@ -265,8 +273,9 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     accepted_counts = count_accepted_sequences(body)
     pool.established.add_round(body, header, accepted_counts)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
-    pool.audit_warning = pool.vesting.describe_stalled_audits()
     pool.last_reveal_count = header.reveal_count
-    departed_count = len(pool.vesting.accounts.keys() - accepted_counts)
+    departed_count = pool.vesting.count_departed_accounts(accepted_counts.keys())
+    backlog_warning = describe_backlog(body.opening, departed_count)
+    pool.audit_warning = pool.vesting.describe_stalled_audits() or backlog_warning
     if accepted_counts or departed_count < pool.departed_key_count:
         pool.departed_key_count = departed_count

@@ -88,7 +88,7 @@ class Round:
         self._established_workers = pool.established.select_slot_holders(
             opening.parameters, opening.capacity
         )
-        admission = Admission(opening, self._established_workers, pool.departed_key_count)
+        admission = Admission(opening, self._established_workers, pool)
         self.submissions = Submissions(pool_id, spec, opening, self.seed, admission)
         self.committees = Committees(spec, opening, self.seed)
         self.challenge: RoundChallenge | None = None

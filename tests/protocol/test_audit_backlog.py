@@ -1,0 +1,60 @@
+"""Keys that change faster than they are audited: slots, waits, and the size of the ledger."""
+
+from collections import Counter
+
+from devtools.pay_study import FALSE_WORK, HONEST_WORK
+from devtools.simulation import world
+from hearthline.protocol.rounds import admission
+from hearthline.protocol.scoring.rules import compute_capacity
+from tests.protocol.test_pay import create_study, get_rewards, list_problems
+from tests.support.simulation import create_pool
+
+STAYING_KEYS = world.build_keys("staying", 4)
+
+
+def run_changing_keys(study, round_count):
+    """Run rounds with STAYING_KEYS and 24 new keys each; return the commit counts."""
+    counts = []
+    for number in range(round_count):
+        works = dict.fromkeys(STAYING_KEYS + world.build_keys(f"honest-{number}", 16), HONEST_WORK)
+        works |= dict.fromkeys(world.build_keys(f"false-{number}", 8), FALSE_WORK)
+        counts.append(study.run_round(works).header.commit_count)
+    return counts
+
+
+def test_newcomers_get_a_slot_while_the_pool_has_room():
+    pool, keys = create_pool(8), world.build_keys("newcomer", 600)
+    for start in range(0, len(keys), 30):
+        pool.start_round(keys[start : start + 30])
+        assert pool.run_until_final().header.commit_count == 30
+
+
+def test_keys_that_have_left_are_reported_and_paid_only_for_honest_updates():
+    study = create_study(8, full_reward_worker_count=100)
+    assert run_changing_keys(study, 20) == [28] * 20
+    assert "keys that have left await" in study.pool.machine.get_status().audit_warning
+    study.run_remaining_audits()
+    expected = sum((Counter(get_rewards(record)) for record in study.records), Counter())
+    for number in range(20):
+        assert sum(expected.pop(key, 0) for key in world.build_keys(f"false-{number}", 8))
+    assert +study.vested_amounts == expected
+    assert (study.pool.machine.get_status().audit_warning, list_problems(study)) == (None, [])
+
+
+def test_keys_that_have_left_do_not_take_the_audits_of_those_that_stay():
+    study = create_study(8, full_reward_worker_count=100)
+    assert run_changing_keys(study, 30) == [28] * 30
+    transfers = (item for record in study.records[-3:] for item in record.body.transfers)
+    assert {item.key for item in transfers if item.vested} >= set(STAYING_KEYS)
+
+
+def test_keys_that_earn_once_and_leave_cannot_grow_the_ledger_without_bound(monkeypatch):
+    pool = create_pool(7, replays_per_validator=4)
+    capacity = compute_capacity(world.SPEC, pool.machine.parameters, 7)
+    monkeypatch.setattr(admission, "MAX_BACKLOG_ACCOUNT_COUNT", 130 - capacity)
+    keys, account_counts = world.build_keys("new", 600), []
+    for start in range(0, len(keys), 30):
+        pool.start_round(keys[start : start + 30])
+        assert pool.run_until_final().header.commit_count
+        account_counts.append(len(pool.machine.pool.vesting.accounts))
+    assert 100 < max(account_counts) <= 130

@@ -1,0 +1,80 @@
+"""While the audit budget has room, every award is replayed before it vests."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.pay_study import FALSE_WORK, HONEST_WORK
+from devtools.simulation import world
+from hearthline.protocol import entries
+from hearthline.protocol.committees.records import AuditResult
+from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.transfers import TransferReason
+from hearthline.protocol.ledger.vesting import VestingLedger
+from tests.protocol.test_pay import create_study, get_rewards, list_problems
+from tests.protocol.test_vesting import KEY, RULES, SEED, add_awards, build_target
+
+KEYS = world.build_keys("worker", 24)
+
+
+def run_rounds(works, validator_count=8, offline_count=0):
+    study = create_study(validator_count, full_reward_worker_count=100)
+    study.pool.offline = set(study.pool.validator_keys[:offline_count])
+    for work in works:
+        study.run_round(dict.fromkeys(KEYS, work))
+    return study
+
+
+@pytest.mark.parametrize(("validator_count", "offline_count"), [(3, 0), (8, 0), (20, 2)])
+@pytest.mark.parametrize("false_index", [0, 2, 4])
+def test_no_award_vests_without_its_replay(validator_count, offline_count, false_index):
+    works = [FALSE_WORK if index == false_index else HONEST_WORK for index in range(5)]
+    study = run_rounds(works, validator_count, offline_count)
+    study.run_remaining_audits()
+    replayed_amounts = Counter()
+    for audit in (item for record in study.records for item in record.body.audits):
+        key, record = audit.target.shard.worker, study.records[audit.target.round_number - 1]
+        replayed_amounts[key] += get_rewards(record)[key] * audit.is_passed
+    assert study.vested_amounts <= replayed_amounts and study.vested_amounts.total()
+    assert list_problems(study) == []
+
+
+def test_pool_beyond_its_budget_samples_and_still_pays_every_honest_award():
+    study = run_rounds([HONEST_WORK] * 14)
+    assert study.pool.machine.pool.vesting.count_shared_accounts()
+    study.run_remaining_audits()
+    assert study.vested_amounts.total() == sum(item.header.worker_reward for item in study.records)
+    assert list_problems(study) == []
+
+
+def test_waiver_vests_only_the_separate_awards_of_its_rounds():
+    study = run_rounds([HONEST_WORK, HONEST_WORK, FALSE_WORK])
+    pool = study.pool
+    pool.propose_entry(entries.SetParameters(replace(pool.machine.parameters, last_waived_round=2)))
+    pool.offline = set(pool.validator_keys)
+    transfers = study.run_round({}).body.transfers
+    assert {item.reason for item in transfers} == {TransferReason.AUDIT_WAIVED}
+    pool.offline = set()
+    study.run_remaining_audits()
+    expected_amount = sum(record.header.worker_reward for record in study.records[:2])
+    assert (study.vested_amounts.total(), list_problems(study)) == (expected_amount, [])
+
+
+def test_verify_rejects_a_separate_audit_that_vests_a_second_award():
+    study = run_rounds([HONEST_WORK] * 4)
+    transfers = study.records[-1].body.transfers
+    transfers[0] = replace(transfers[0], vested=2 * transfers[0].vested)
+    assert f"no audit of {transfers[0].key} can vest" in " ".join(list_problems(study))
+
+
+def test_two_accounts_never_audit_one_update_at_once():
+    ledger, target = VestingLedger(), build_target(1)
+    ledger.settle_round(1, SEED, [Award(target, 100)], [], [], replays_every_award=True)
+    add_awards(ledger, {1: 30})  # as a refund with that sample does
+    assert ledger.sum_amounts_by_key() == {KEY: 130}
+    for number, expected_amount in [(2, 100), (3, 30)]:
+        (account_id,) = ledger.list_audit_queue(number, RULES)
+        ledger.start_audits([account_id])
+        (transfer,) = ledger.settle_round(number, SEED, [], [AuditResult(target, True)], [])
+        assert transfer.vested == expected_amount
