@@ -1,6 +1,7 @@
 """Consistent records that the holder of the pool key has forged, and honest ones like them."""
 
 import itertools
+import random
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -14,9 +15,11 @@ from hearthline.operations.record_checks import StoredRecord, find_stored_proble
 from hearthline.operations.transfer_checks import PendingAmounts, recompute_rewards
 from hearthline.operations.verify import RoundVerifier
 from hearthline.protocol import entries
+from hearthline.protocol.committees.audit_draws import list_auditor_order
 from hearthline.protocol.committees.pay import PayCounter
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.transfers import TransferReason
+from hearthline.protocol.records import Extension, ExtensionCause, Phase, compute_header_digest
 from hearthline.protocol.rounds.established import WorkerStanding
 from tests.protocol.test_evidence import change_value
 from tests.protocol.test_pay import REVISED, create_study
@@ -123,11 +126,94 @@ def test_failed_audit_cannot_be_omitted_with_its_replays(study):
     assert omit_failed_audit(study, keeps_replays=False)
 
 
+@pytest.mark.parametrize("is_carried", [False, True])
+@pytest.mark.parametrize("is_passed", [False, True])
+def test_audit_needs_its_drawn_auditors(is_passed, is_carried):
+    study = create_study(40, scoring=REVISED, replays_per_validator=4)
+    study.run_round(WORKS)
+    if is_carried:
+        study.pool.offline = set(study.pool.validator_keys)
+        study.run_round({})
+        study.pool.offline = set()
+    body = (record := study.run_round({})).body
+    assert forge_record(study, record) == ""
+    shard = next(item.target.shard for item in body.audits if item.is_passed == is_passed)
+    index = [audit.shard for audit in body.evidence.audits].index(shard)
+    reports = body.evidence.audits[index].reports
+    other_keys = sorted(set(body.opening.validators) - {report.key for report in reports})
+    for kept_count in (0, 4):
+        forged = reports[:kept_count] + tuple(
+            world.sign_body(study.pool.machine.pool_id, key, report.body)
+            for key, report in zip(other_keys, reports[kept_count:], strict=False)
+        )
+        change = (f"body.evidence.audits.{index}.reports", lambda _, forged=forged: forged)
+        assert f"the audit of {shard.worker}" in forge_record(study, record, change)
+
+
+@pytest.mark.parametrize("validator_count", [10, 30])
+def test_unfinished_audits_verify_while_validators_change(validator_count):
+    study = create_study(validator_count, scoring=REVISED, replays_per_validator=2, quorum_size=2)
+    state, keys, rng = study.pool.machine.pool, study.pool.validator_keys, random.Random(0)
+    stakes = dict(state.stakes)
+    for _ in range(10):
+        inactive_keys = rng.sample(keys, validator_count // 5)
+        state.stakes = {key: stake for key, stake in stakes.items() if key not in inactive_keys}
+        study.pool.offline = set(rng.sample(keys, validator_count // 5))
+        study.run_round(WORKS)
+    assert any(
+        report.body.round_number < record.header.round_number
+        for record in study.records
+        for audit in record.body.evidence.audits
+        for report in audit.reports
+    )
+    assert list_problems(study.pool.genesis_json, study.records) == []
+
+
+def extend_reveal_window(duration_ms):
+    extension = Extension(Phase.REVEAL, ExtensionCause.LOG_OUTAGE, duration_ms)
+    names = ("extension_ms", "deadlines.send_by_ms", "deadlines.reveal_deadline_ms")
+    changes = [(f"header.{name}", lambda value: value + duration_ms) for name in names]
+    return [*changes, ("header.extensions", lambda _: (extension,))]
+
+
+@pytest.mark.xfail(strict=True, reason="only the operator's nodes observe an outage")
+def test_extension_cannot_be_invented(study):
+    assert forge_record(study, study.records[-1], *extend_reveal_window(1000))
+
+
+def test_extension_cannot_shorten_a_window(study):
+    assert "shortens" in forge_record(study, study.records[-1], *extend_reveal_window(-1000))
+
+
+@pytest.mark.parametrize("name", ["draw_deadline_ms", "commit_deadline_ms", "reveal_deadline_ms"])
+@pytest.mark.parametrize("parts", [["header"], ["header", "body.opening"]])
+def test_deadline_cannot_move_without_an_extension(study, name, parts):
+    changes = [(f"{part}.deadlines.{name}", lambda value: value + 1) for part in parts]
+    assert "deadline" in forge_record(study, study.records[-1], *changes)
+
+
+def test_extension_cannot_overlap_the_next_round(study):
+    first, second = study.records[:2]
+    for path, change in extend_reveal_window(3_600_000):
+        first = change_value(first, path, change)
+    first = sign_record(first, study.pool.secret, study.pool.machine.pool_id)
+    for path in ("header.previous_digest", "body.opening.previous_digest"):
+        second = change_value(second, path, lambda _: compute_header_digest(first.header))
+    second = sign_record(second, study.pool.secret, study.pool.machine.pool_id)
+    problem = list_problems(study.pool.genesis_json, [first, second])[0]
+    assert "before the previous round's deadline" in problem
+
+
 def test_first_audit_needs_first_audit_size_replays(study):
     record, index = find_transfer(study, TransferReason.AUDIT_PASSED)
     workers = [audit.shard.worker for audit in record.body.evidence.audits]
-    path = f"body.evidence.audits.{workers.index(record.body.transfers[index].key)}.reports"
-    assert "2 replays, expected 6" in forge_record(study, record, (path, lambda items: items[:2]))
+    body, index = record.body, workers.index(record.body.transfers[index].key)
+    offset = body.evidence.audits[index].draw.offset
+    later_keys = list_auditor_order(body.seed, body.opening.validators, offset)[2:]
+    removal = remove_items(
+        f"body.evidence.audits.{index}.reports", lambda item: item.key in later_keys
+    )
+    assert "2 replays, expected 6" in forge_record(study, record, removal)
 
 
 @pytest.mark.parametrize("change", [lambda _: 0, lambda x: x - 1, lambda x: x + 1])

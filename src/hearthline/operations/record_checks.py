@@ -15,6 +15,7 @@ from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
+    Phase,
     RoundRecord,
     UpdateResult,
     compute_body_digest,
@@ -22,6 +23,7 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
     is_header_signed,
 )
+from hearthline.protocol.rounds.windows import compute_deadlines
 from hearthline.protocol.scoring.baseline import compute_recorded_baseline
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.duplicates import has_duplicate_check
@@ -74,6 +76,7 @@ def find_stored_problems(
         yield "the pool key did not sign the header"
     yield from _check_inheritance(genesis, record, previous.view if previous else None)
     yield from _check_opening(genesis.model, record)
+    yield from _check_deadlines(record, previous.view if previous else None)
     yield from _check_updates(pool_id, genesis.model, record)
     yield from _check_rewards(record)
     yield from _check_totals(record)
@@ -136,12 +139,38 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield f"it has {len(body.updates)} commitments, but its capacity is {capacity}"
     if opening.reward_budget > parameters.round_reward:
         yield f"reward_budget is {opening.reward_budget}, more than round_reward"
-    deadline_ms = opening.deadlines.reveal_deadline_ms + header.extension_ms
-    yield from compare_values("the deadline", header.deadlines.reveal_deadline_ms, deadline_ms)
     if header.reveal_count and header.abandon_reason is None:
         count = len(body.score_batches) + (body.step_batch is not None)
         expected_count = body.challenge.rules.gradient_batch_count + 1
         yield from compare_values("the number of held-out batches", count, expected_count)
+
+
+def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Iterator[str]:
+    """Check that the windows have their published lengths, plus the recorded extensions."""
+    header, opening = record.header, record.body.opening
+    opened_ms = opening.deadlines.commit_deadline_ms - opening.parameters.commit_window_ms
+    commit_ms = sum(item.duration_ms for item in header.extensions if item.phase is Phase.COMMIT)
+    published, of_commits, of_reveals = (
+        compute_deadlines(opening.parameters, opened_ms + extension_ms)
+        for extension_ms in (0, commit_ms, header.extension_ms)
+    )
+    yield from compare_values("opening.deadlines", opening.deadlines, published)
+    deadline_ms = header.deadlines.reveal_deadline_ms
+    yield from compare_values("the deadline", deadline_ms, of_reveals.reveal_deadline_ms)
+    draw_deadline_ms = max(header.deadlines.draw_deadline_ms, published.draw_deadline_ms)
+    expected = replace(
+        of_reveals,
+        draw_deadline_ms=min(draw_deadline_ms, of_commits.draw_deadline_ms),
+        commit_deadline_ms=of_commits.commit_deadline_ms,
+        reveal_deadline_ms=deadline_ms,
+    )
+    yield from compare_values("header.deadlines", header.deadlines, expected)
+    if any(extension.duration_ms < 0 for extension in header.extensions):
+        yield "an extension shortens its window"
+    if previous and previous.header.protocol_version > 1 and previous.header.abandon_reason is None:
+        end_ms = previous.header.deadlines.reveal_deadline_ms
+        if opened_ms < end_ms:
+            yield f"it opened at {opened_ms} ms, before the previous round's deadline, {end_ms}"
 
 
 def _check_updates(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Iterator[str]:

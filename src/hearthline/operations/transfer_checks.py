@@ -1,5 +1,6 @@
 """Checks that awards vest, and are forfeited and refunded, only as the recorded audits allow."""
 
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -8,7 +9,7 @@ from msgspec import UNSET
 from hearthline.compat.v1.checks import compare_values
 from hearthline.compat.v1.state import convert_paid_workers
 from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
-from hearthline.protocol.committees.penalties import list_suspended
+from hearthline.protocol.committees.audit_checks import ReplayCounter
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
@@ -92,7 +93,7 @@ class PendingAmounts:
 
     def __init__(self) -> None:
         self.amounts: Counter[PublicKey] = Counter()
-        self._round_seeds: dict[int, Seed] = {}
+        self._rounds: dict[int, tuple[Seed, tuple[PublicKey, ...]]] = {}  # seed and validators
         self._tolerances: dict[int, float] = {}  # of the rounds whose audits must use their own
         self._shortfalls: Counter[PublicKey] = Counter()  # that no refund has covered
         self._refundable_amount = 0
@@ -172,9 +173,9 @@ class PendingAmounts:
 
     def _apply_transfers(self, body: RoundBody, transfers: list[Transfer]) -> Iterator[str]:
         number, parameters = body.opening.round_number, body.opening.parameters
-        majority = (len(body.validators) - len(list_suspended(body))) // 2 + 1
+        counter = ReplayCounter(body, self._rounds)
         replay_counts = {
-            (item.shard.worker, item.round_number): len(item.reports)
+            (item.shard.worker, item.round_number): counter.count_replays(item)
             for item in body.evidence.audits
         }
         self._progress.add_transfers(transfers)
@@ -197,7 +198,7 @@ class PendingAmounts:
                 count = replay_counts.get((key, transfer.audited_round), 0)
                 if required_count is None:
                     yield f"no audit of {key} can vest {vested} of its pending {pending}"
-                elif count < min(required_count, majority):
+                elif count < min(required_count, counter.majority):
                     yield f"the audit of {key} has {count} replays, expected {required_count}"
             if remainder <= 0:
                 del self._tranches[key]
@@ -206,12 +207,20 @@ class PendingAmounts:
 
     def _check_audits(self, body: RoundBody) -> Iterator[str]:
         number, current = body.opening.round_number, body.opening.parameters.audit_tolerance
-        self._round_seeds[number] = body.seed
+        self._rounds[number] = (body.seed, tuple(map(sys.intern, body.opening.validators)))
+        counter = ReplayCounter(body, self._rounds)
+        counts = {
+            item.shard: counter.count_replays(item)
+            for item in body.evidence.audits
+            if not item.draw or item.draw.round_number in self._rounds
+        }
         if body.opening.protocol_rules.keeps_audit_tolerances:
             self._tolerances[number] = current
         for audit in body.audits:
             target = audit.target
-            seed, key = self._round_seeds.get(target.round_number), target.shard.worker
+            (seed, _), key = self._rounds.get(target.round_number, (None, ())), target.shard.worker
+            if counts.get(target.shard, 0) < counter.compute_min_count(audit):
+                yield f"too few of its drawn auditors signed the audit of {key}"
             if seed is None or target.shard.seed != derive_shard_seed(seed, key):
                 yield f"the audit of {key} replays a shard that the key never had"
             tolerance = current if audit.tolerance is UNSET else audit.tolerance

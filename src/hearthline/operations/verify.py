@@ -131,7 +131,10 @@ class RoundVerifier:
     def _list_skipped_checks(self, record: RoundRecord) -> list[str]:
         if record.header.protocol_version == 1:
             return ["the signatures of the pool and of the committees, which version 1 lacks"]
-        checks = ["vested amounts, refunds, first audits and total_budget; pass --first-round 1"]
+        checks = [
+            "vested amounts, refunds, first audits, auditors drawn in earlier rounds "
+            "and total_budget; pass --first-round 1"
+        ]
         if self._pending is not None:
             checks = self._pending.list_skipped_checks()
         keys = check_penalties(self._connection.info.pool_id, record).unchecked_keys

@@ -1,6 +1,6 @@
 """Checks a final round's audit results against the signed replays."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import UNSET
 
@@ -13,13 +13,49 @@ from hearthline.protocol.committees.answer_checks import (
     run_checks,
     run_task_checks,
 )
+from hearthline.protocol.committees.audit_draws import convert_auditor_order, list_auditor_order
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
+from hearthline.protocol.committees.penalties import list_suspended
 from hearthline.protocol.committees.records import (
     AuditEvidence,
+    AuditResult,
 )
+from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.records import RoundRecord
+from hearthline.protocol.records import RoundBody, RoundRecord
 from hearthline.protocol.shards import Shard
+
+
+class ReplayCounter:
+    """Counts the replays in `body` as their votes did. `rounds` has (seed, validators) by round."""
+
+    def __init__(
+        self, body: RoundBody, rounds: Mapping[int, tuple[Seed, Sequence[PublicKey]]]
+    ) -> None:
+        self._opening, self._rounds = body.opening, rounds
+        self._indexes = {key: index for index, key in enumerate(body.opening.validators)}
+        self._suspended = list_suspended(body)
+        self.majority = (len(self._indexes) - len(self._suspended)) // 2 + 1
+
+    def count_replays(self, audit: AuditEvidence) -> int:
+        """Return the signers' margin over the other validators that were drawn before one of them.
+
+        All replays count if they are a majority of the pool, or if their draw is not in `rounds`.
+        """
+        signers, draw = {self._indexes.get(report.key, -1) for report in audit.reports}, audit.draw
+        if not draw or draw.round_number not in self._rounds or len(signers) >= self.majority:
+            return len(signers)
+        keys = list_auditor_order(*self._rounds[draw.round_number], draw.offset)
+        order = convert_auditor_order(keys, self._indexes)
+        end = max((index for index, item in enumerate(order) if item in signers), default=0)
+        return max(0, len(signers) - len(set(order[:end]) - signers - self._suspended))
+
+    def compute_min_count(self, result: AuditResult) -> int:
+        """Return the least count with which any key's audit can have `result`."""
+        parameters = self._opening.parameters
+        if result.is_passed and result.target.round_number < self._opening.round_number:
+            return min(parameters.audit_size, parameters.first_audit_size, self.majority)
+        return min(audits.compute_failure_margin(parameters), self.majority)
 
 
 class AuditChecker(AnswerChecker):
@@ -27,6 +63,8 @@ class AuditChecker(AnswerChecker):
 
     def __init__(self, spec: ModelSpec, record: RoundRecord) -> None:
         super().__init__(spec, record)
+        rounds = {self._opening.round_number: (self._body.seed, self._opening.validators)}
+        self._counter = ReplayCounter(self._body, rounds)
         self._replays: dict[tuple[int, Shard], tuple[int, list[int]]] = {}
 
     def iterate_problems(self) -> Iterator[str]:
@@ -41,8 +79,11 @@ class AuditChecker(AnswerChecker):
         )
         require_evidence(audit.reports and key not in self._replays, "it is empty or repeated")
         self._check_signers(audit.reports, set(self._indexes.values()), lambda _: input_digest)
+        if self._opening.protocol_rules.fixes_auditor_order:
+            numbers = range(audit.round_number, self._opening.round_number + 1)
+            require_evidence(audit.draw and audit.draw.round_number in numbers, "it has no draw")
         rows = [decode_report(item, (1, audits.AUDIT_VALUE_COUNT)) for item in audit.reports]
-        self._replays[key] = (len(rows), compute_medians(rows)[0].tolist())
+        self._replays[key] = (self._counter.count_replays(audit), compute_medians(rows)[0].tolist())
 
     def _check_audit_results(self) -> None:
         parameters = self._parameters
@@ -50,11 +91,9 @@ class AuditChecker(AnswerChecker):
             target = result.target
             name = f"the audit of {target.shard.worker} in round {target.round_number}"
             count, row = self._replays.pop((target.round_number, target.shard), (0, []))
-            margin = audits.compute_failure_margin(parameters)
-            if result.is_passed and target.round_number < self._opening.round_number:
-                margin = min(parameters.audit_size, parameters.first_audit_size)
             require_evidence(
-                count >= min(margin, self._majority), f"{name} has only {count} signed replays"
+                count >= self._counter.compute_min_count(result),
+                f"{name} has only {count} signed replays beyond its other drawn auditors",
             )
             tolerance = (
                 parameters.audit_tolerance if result.tolerance is UNSET else result.tolerance

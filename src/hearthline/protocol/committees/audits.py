@@ -10,12 +10,14 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
+from hearthline.protocol.committees import audit_draws
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
 from hearthline.protocol.committees.draws import BalancedDraw
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.committees.records import (
+    AuditDraw,
     AuditEvidence,
     Auditor,
     AuditProgress,
@@ -31,6 +33,7 @@ from hearthline.protocol.committees.votes import (
     Comparator,
     Row,
     Vote,
+    VoteResult,
     VoteSpec,
     build_sketch_comparator,
     compute_median,
@@ -89,7 +92,7 @@ def build_replay_comparator(audit_tolerance: float) -> Comparator:
 
 
 class _Budget:
-    """The replays that a round may still assign. Every validator is drawn equally often.
+    """The replays that a round may still assign. Validators are drawn about equally often.
 
     Skipping validators with unfinished replays would favor colluders, which can answer at once.
     """
@@ -99,17 +102,33 @@ class _Budget:
         self.used_count = 0
         self._share = registry.parameters.replays_per_validator
         self._carried_counts: Counter[int] = Counter()
-        self._draw = BalancedDraw(seed, len(registry.keys), "auditors")
+        self._share_counts: Counter[int] = Counter()  # for audits of earlier rounds
+        self._draw_counts: Counter[int] = Counter()
+        self._registry, self._seed = registry, seed
+        self.version_3_draw = BalancedDraw(seed, len(registry.keys), "auditors")
 
     def charge_carried_replay(self, validator: int) -> None:
         """Charge at most its own share, so that an absent validator never blocks the others."""
         self._carried_counts[validator] += 1
         self.used_count += self._carried_counts[validator] <= self._share
 
-    def iterate_auditors(self, excluded: set[int]) -> Iterator[int]:
-        validators = self._draw.iterate_distinct(excluded)
+    def take_share(self, validator: int) -> bool:
+        """Count a new replay toward the share of `validator`, and return whether it fits."""
+        self._share_counts[validator] += 1
+        return self._share_counts[validator] <= self._share
+
+    def start_draw(self, auditor_count: int) -> tuple[AuditDraw, list[PublicKey]]:
+        """Return the draw and order whose first `auditor_count` validators were drawn least."""
+        registry = self._registry
+        list_order = functools.partial(audit_draws.list_auditor_order, self._seed, registry.keys)
+        counts = [self._draw_counts[registry.indexes[key]] for key in list_order(0)]
+        offset = audit_draws.find_least_drawn_offset(counts, auditor_count)
+        return AuditDraw(registry.opening.round_number, offset), list_order(offset)
+
+    def iterate_auditors(self, validators: Iterator[int]) -> Iterator[int]:
         while self.used_count < self.total_count and (item := next(validators, None)) is not None:
             self.used_count += 1
+            self._draw_counts[item] += 1
             yield item
 
 
@@ -122,6 +141,7 @@ class Audit(Vote):
         self.shard = shard
         self.request = request
         self._budget = budget
+        self._is_blocked = False  # its next validator has no replay left in this round
         self.round_number = (request.target if request else registry.opening).round_number
         tolerance = request.tolerance if request else None
         self._tolerance = registry.parameters.audit_tolerance if tolerance is None else tolerance
@@ -134,11 +154,16 @@ class Audit(Vote):
             is_close=build_replay_comparator(self._tolerance),
             work_ms=registry.costs.estimate_compute_ms(token_count),
         )
+        super().__init__(registry, budget.iterate_auditors(self._iterate_order()), vote_spec)
         progress = request.progress if request and request.progress else AuditProgress()
+        if registry.opening.protocol_rules.fixes_auditor_order and not progress.draw:
+            progress = AuditProgress()  # an audit that version 3 has drawn starts again
         indexes = registry.indexes
         auditors = {indexes[item.key]: item for item in progress.auditors if item.key in indexes}
-        super().__init__(registry, budget.iterate_auditors(set(auditors)), vote_spec)
         self.draw_count, self.is_carried = len(auditors), bool(auditors)
+        self.draw, self._auditor_keys = progress.draw, list(progress.order)
+        if self.draw and auditors:
+            self.draw_count = max(map(self._list_order().index, auditors)) + 1
         for validator, auditor in auditors.items():
             self.assigned_ms[validator] = registry.clock_ms - auditor.age_ms
             if auditor.report is None:
@@ -153,7 +178,7 @@ class Audit(Vote):
     @property
     def has_budget(self) -> bool:
         """Whether the round can draw a further auditor."""
-        return self._budget.used_count < self._budget.total_count
+        return not self._is_blocked and self._budget.used_count < self._budget.total_count
 
     @property
     def is_stalled(self) -> bool:
@@ -164,7 +189,16 @@ class Audit(Vote):
         timeout_ms = registry.parameters.task_timeout_ms + MAX_QUEUE_LENGTH * self.vote_spec.work_ms
         is_overdue = registry.clock_ms - min(self.assigned_ms.values()) > timeout_ms
         has_new_report = len(self.rows) > self._carried_report_count
-        return self.result is not None or (is_overdue and not has_new_report)
+        awaits_share = self._is_blocked and bool(self.rows)
+        return self.result is not None or (is_overdue and not has_new_report and not awaits_share)
+
+    def advance_vote(self) -> VoteResult | None:
+        """First assign the drawn validators that were suspended or not in the pool at the time."""
+        if self.draw and self.is_open and len(self.assigned_ms) < self.draw_count:
+            for validator in self._list_order()[: self.draw_count]:
+                if validator not in self.assigned_ms:
+                    self.assign_validator(validator)
+        return super().advance_vote()
 
     def get_max_draw_count(self) -> int:
         """Allow for the margin of a failure, however small `jury_size` is."""
@@ -207,7 +241,25 @@ class Audit(Vote):
                 report = entry.message if isinstance(entry, ReportEntry) else None
                 age_ms = registry.clock_ms - assigned_ms
                 auditors.append(Auditor(registry.keys[validator], age_ms, report))
-        return AuditProgress(tuple(auditors))
+        if not auditors:
+            return AuditProgress()
+        return AuditProgress(tuple(auditors), self.draw, tuple(self._auditor_keys))
+
+    def _list_order(self) -> list[int]:
+        return audit_draws.convert_auditor_order(self._auditor_keys, self.registry.indexes)
+
+    def _iterate_order(self) -> Iterator[int]:
+        """Yield the validators after those of earlier rounds. It runs at the first draw."""
+        if not self.registry.opening.protocol_rules.fixes_auditor_order:
+            yield from self._budget.version_3_draw.iterate_distinct(self.assigned_ms)
+            return
+        if not self.draw:
+            self.draw, self._auditor_keys = self._budget.start_draw(self.count_missing(frozenset()))
+        for validator in self._list_order()[self.draw_count :]:
+            if self.request and not self._budget.take_share(validator):
+                self._is_blocked = True
+                return
+            yield validator
 
 
 class Audits:
@@ -338,7 +390,9 @@ class Audits:
     def build_evidence(self) -> tuple[AuditEvidence, ...]:
         """Return the matching replays of each conclusive audit."""
         return tuple(
-            AuditEvidence(audit.round_number, audit.shard, audit.build_answers().reports)
+            AuditEvidence(
+                audit.round_number, audit.shard, audit.build_answers().reports, audit.draw
+            )
             for audit in self._audits
             if audit.result and audit.result.is_conclusive
         )

@@ -48,10 +48,19 @@ class Auditor(msgspec.Struct, frozen=True, array_like=True):
     report: Signed[Report] | None
 
 
+class AuditDraw(msgspec.Struct, frozen=True, array_like=True):
+    """An audit draws from `offset` on in the auditors' order of round `round_number`."""
+
+    round_number: int
+    offset: int
+
+
 class AuditProgress(msgspec.Struct, frozen=True):
     """What an unfinished audit carries into the next round. It is secret until the audit ends."""
 
     auditors: tuple[Auditor, ...] = ()
+    draw: AuditDraw | msgspec.UnsetType = msgspec.UNSET
+    order: tuple[PublicKey, ...] = ()  # the validators of that round, in the order of `draw`
 
 
 class AuditRequest(msgspec.Struct, frozen=True):
@@ -102,6 +111,7 @@ class AuditEvidence(msgspec.Struct, frozen=True):
     round_number: int
     shard: Shard
     reports: tuple[Signed[Report], ...]
+    draw: AuditDraw | msgspec.UnsetType = msgspec.UNSET  # from version 4 on
 
 
 class Evidence(msgspec.Struct, frozen=True, kw_only=True):

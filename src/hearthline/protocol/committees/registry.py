@@ -167,9 +167,13 @@ class OpenTask(ABC):
         count = min(draw_count, len(self.registry.keys)) - self.draw_count
         for validator in itertools.islice(self._order, max(0, count)):
             self.draw_count += 1
-            if validator not in self.registry.suspended:
-                self.assigned_ms[validator] = self.registry.clock_ms
-                self.publish_assignment(validator)
+            self.assign_validator(validator)
+
+    def assign_validator(self, validator: int) -> None:
+        """Assign the task to the drawn `validator`, unless it is suspended."""
+        if validator not in self.registry.suspended:
+            self.assigned_ms[validator] = self.registry.clock_ms
+            self.publish_assignment(validator)
 
     def draw_missing(self, max_draw_count: int) -> None:
         """Draw validators while even the answers of all awaited assignees would not suffice."""
