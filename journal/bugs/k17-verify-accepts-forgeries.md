@@ -13,11 +13,11 @@ recomputes those three.
 |---|---|
 | 1. Another sketch for an audited update | Fails, while the update is stored. |
 | 2. An omitted failed audit | Fails if its replays remain. Otherwise no record shows it. |
-| 3. A first audit with two signers; undrawn auditors | The first fails. The draw depends on timing, and stays trusted. |
+| 3. A first audit with two signers; undrawn auditors | Both fail, [the second](k17-undrawn-auditors.md) from version 4. |
 | 4. Any vested amount, or none for a pass | Fails. |
 | 5. A penalty without an error; a larger slash | Fails from version 4, unless it cites a discarded task, which is printed. A slash must fit the remaining stake. |
 | 6. A shortened baseline | Belongs to the rule that chooses the baseline (K29). |
-| 7. An invented extension or abandonment; removed dissent | No record shows it. |
+| 7. An invented extension or abandonment; removed dissent | [No record shows it.](k17-omissions-and-outages.md) |
 | 8. Early or withheld refunds, spending over the budget, another mean or preview | Fails. An audit that may have stalled twice excuses an early refund. |
 | 9. A start after round 1 | Prints the skipped checks. |
 

@@ -1,0 +1,36 @@
+# `verify` accepted an audit that any validators had signed
+
+**Found by** a review of the code. With six colluding validators, the holder of the pool key could record a pass for
+any update, and with nine a failure.
+
+**Cause.** All audits of a round took turns on one sequence of validators, so each audit's share of it depended on
+timing. `verify` accepted every validator of the round.
+
+**Fix.** From version 4, an audit draws from one offset of its first round's shuffle, also in later rounds, and the
+record names both. `verify` requires the vote's margin over all validators that were drawn before the last signer.
+A dissenting auditor whose report was removed therefore still counts against the result.
+
+The draw must stay balanced. Simulated with 300 workers, three seeds and 12 rounds in all; each cell has the most
+replays that one validator was assigned in a round (the budget is 8), then the finished audits:
+
+| Validators, absent, failing keys | Shared sequence | Least-drawn offset | And waiting for a validator's share |
+|---|---|---|---|
+| 30, 0, none | 8; 480 | 8; 480 | 8; 480 |
+| 12, 2, none | 8; 104 | 13; 116 | 8; 93 |
+| 30, 0, a third | 9; 414 | 10; 414 | 8; 393 |
+| 30, 5, a third | 8; 202 | 14; 214 | 8; 207 |
+| 100, 15, a third | 8; 759 | 15; 775 | 8; 749 |
+
+The second column broke the flat budget, because replacements fall on the successors of absent validators. In the
+third, which was kept, an audit waits a round if its next validator has no replay left. Recording the turns of the
+shared sequence was rejected unbuilt: a forger gives each unwanted validator to an invented unfinished audit.
+
+**Limit.** The operator can still try every offset and round. With 100 validators and 15% colluders, the bound of the
+vote gives at most 0.3% per round for a first audit, by calculation. Two adjacent colluders, who suffice for a key with
+held pay, nearly always exist.
+
+**Cost.** Up to 11% fewer audits per round in the table. An unfinished audit keeps its round's validator keys in the
+checkpoint. One that is unfinished at the upgrade starts again, and its earlier replays are not paid.
+
+**Test.** `test_audit_needs_its_drawn_auditors` in `tests/operations/test_forged_records.py`. In 90 simulated honest
+histories with crashes and with absent, lying and changing validators, all 4,498 audits verified; 1,016 spanned rounds.
