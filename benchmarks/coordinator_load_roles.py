@@ -32,6 +32,7 @@ from hearthline.service.connections import raise_open_file_limit
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.store import BlobStore
 from tests.support import synthetic_pool as synthetic
 
@@ -80,7 +81,8 @@ async def run_storage(pool, context):
 
     application = service.create_application("storage")
     application.router.add_post("/reveals", log_reveal)
-    HomeService(context, SimpleNamespace(store_copies=store_copies)).add_routes(application)
+    replicator, ingress = SimpleNamespace(store_copies=store_copies), Ingress(context, heartbeats)
+    HomeService(context, replicator, ingress).add_routes(application)
     listen = pool.config.get_storage_config(context.name).listen
     async with (
         service.serve_application(application, listen, pool.config.tls),
@@ -88,6 +90,7 @@ async def run_storage(pool, context):
     ):
         tasks.create_task(context.follow_status())
         await context.wait_for_status()
+        tasks.create_task(ingress.advance_read_time())
         tasks.create_task(heartbeats.send_heartbeats())
         if context.name in [node.name for node in pool.config.storage[:JOINING_NODE_COUNT]]:
             tasks.create_task(log_models())

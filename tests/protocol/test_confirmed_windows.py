@@ -2,6 +2,7 @@
 
 import pytest
 from hypothesis import given, settings, strategies
+from msgspec.structs import replace
 
 from devtools.simulation import world
 from hearthline.protocol.entries import Batch, HeartbeatEntry, StorageStopped
@@ -110,6 +111,19 @@ def test_commit_counts_after_a_majority_was_silent_for_the_last_two_seconds():
     advance_to(machine, COMMIT_DEADLINE_MS + TICK_MS, NAMES[:2])
     advance_to(machine, machine.time_ms + TICK_MS)
     assert isinstance(apply_entry(machine, commit), Receipt)
+
+
+def test_commits_close_briefly_after_their_confirmation_if_a_live_node_has_not_drained():
+    machine = open_round()
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
+    advance_to(machine, COMMIT_DEADLINE_MS)
+    advance_to(machine, COMMIT_DEADLINE_MS + 1000, NAMES[1:])
+    late = replace(commit, arrival_ms=COMMIT_DEADLINE_MS + 1)
+    assert apply_entry(machine, late).code is ErrorCode.UNAVAILABLE
+    assert isinstance(apply_entry(machine, replace(commit, arrival_ms=COMMIT_DEADLINE_MS)), Receipt)
+    assert machine.get_challenge() is None
+    advance_to(machine, COMMIT_DEADLINE_MS + 1750, NAMES[1:])
+    assert (machine.get_status().phase, machine.get_status().extension_ms) == (Phase.REVEAL, 0)
 
 
 def test_log_gap_and_the_silence_after_it_are_one_outage():

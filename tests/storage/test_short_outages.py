@@ -2,9 +2,13 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
+from hearthline.client.storage_reveals import UploadState
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
+from tests.support.homes import open_round, reserve_submission
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"
@@ -42,6 +46,39 @@ async def test_reveal_counts_after_a_pause_of_two_seconds_over_the_deadline(tmp_
         cluster.processes.resume_node(NODE)
         (receipt,) = await upload
         assert receipt.body.worker == submissions[0].reveal.key
+
+
+async def test_commit_counts_by_its_arrival_during_a_short_log_gap(cluster):
+    home = await cluster.create_home(NODE)
+    await open_round(cluster, home, commit_window_ms=20_000, failover_ms=10_000)
+    (timely, _), (late, _) = [await reserve_submission(cluster, home) for _ in range(2)]
+
+    def post_commit(messages):
+        body = msgspec.json.encode(messages.commit_request)
+        request = cluster.client.send_request(NODE, "POST", "/v1/commits", dict, data=body)
+        return asyncio.create_task(request)
+
+    await cluster.wait_for_status(lambda status: status.now_ms > status.commit_deadline_ms - 2000)
+    cluster.processes.pause_node("coordinator-0")
+    timely_request = post_commit(timely)
+    await asyncio.sleep(2.1)
+    late_request = post_commit(late)
+    await asyncio.sleep(0.4)
+    cluster.processes.resume_node("coordinator-0")
+    with pytest.raises(RefusedError, match=r"unavailable|commit_late"):
+        await late_request
+    assert "signature" in await timely_request
+    status = await cluster.wait_for_status(lambda status: status.phase is Phase.REVEAL)
+    assert (status.commit_count, status.extension_ms) == (1, 0)
+
+
+async def test_node_tells_an_upload_the_time_until_the_deadline(single_node_cluster):
+    cluster = single_node_cluster
+    (submission,) = await cluster.open_reveal_window(reveal_window_ms=600_000)
+    await cluster.upload_reveals([submission])
+    path = f"/v1/reveals/{cluster.round_number}/{submission.reveal.key}"
+    state = await cluster.client.send_request(NODE, "GET", path, UploadState)
+    assert 300_000 < state.remaining_ms <= 600_000
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])

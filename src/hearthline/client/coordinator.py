@@ -217,15 +217,21 @@ class CoordinatorClient(StatusClient):
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
         return await self.send_request("/v1/reservations", Signed[Slot], message)
 
-    async def check_commit(self, message: Signed[Commit]) -> Outcome:
+    async def check_commit(
+        self, message: Signed[Commit], arrival_ms: int | msgspec.UnsetType = msgspec.UNSET
+    ) -> Outcome:
         """Return whether a commit is logged, refused or acceptable. Needs a token."""
-        return await self.send_request("/internal/v1/commit-checks", Outcome, message)
+        query = "" if arrival_ms is msgspec.UNSET else f"?arrival_ms={arrival_ms}"
+        return await self.send_request(f"/internal/v1/commit-checks{query}", Outcome, message)
 
     async def submit_commit(
-        self, message: Signed[Commit], holders: tuple[str, ...] = ()
+        self,
+        message: Signed[Commit],
+        holders: tuple[str, ...] = (),
+        arrival_ms: int | msgspec.UnsetType = msgspec.UNSET,
     ) -> Signed[Receipt]:
         """Log a commit whose declarations are fsynced on `holders`. Needs a token."""
-        entry = CommitEntry(message, holders)
+        entry = CommitEntry(message, holders, arrival_ms)
         return await self.send_request("/internal/v1/commits", Signed[Receipt], entry)
 
     async def submit_report(self, message: Signed[Report]) -> None:

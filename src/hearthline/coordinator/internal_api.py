@@ -48,6 +48,10 @@ class _MeanInputsQuery(LongPollQuery):
     known_version: Count = 0
 
 
+class _CommitQuery(msgspec.Struct):
+    arrival_ms: Count | msgspec.UnsetType = msgspec.UNSET
+
+
 class _RevealQuery(msgspec.Struct):
     round_number: Count
     key: PublicKey
@@ -122,9 +126,11 @@ async def get_logged_reveal(coordinator: Coordinator, parameters: _RevealQuery) 
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/commit-checks", Outcome, caller="storage")
-async def check_commit(coordinator: Coordinator, message: Signed[Commit]) -> Outcome:
+async def check_commit(
+    coordinator: Coordinator, parameters: _CommitQuery, message: Signed[Commit]
+) -> Outcome:
     """Check a commit without logging it."""
-    return await coordinator.submissions.check_upload(message)
+    return await coordinator.submissions.check_upload(message, parameters.arrival_ms)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/commits", Signed[Receipt], caller="storage")

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from typing import Any
 
+from msgspec import UNSET, UnsetType
+
 from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.compat.v1.views import decode_update_result
 from hearthline.coordinator import ledger_tables
@@ -25,6 +27,7 @@ from hearthline.protocol.entries import (
     ReservationEntry,
     RevealEntry,
     StorageEntry,
+    get_commit_stamp,
 )
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, Refusal, RefusedError
 from hearthline.protocol.ledger.accounts import Account
@@ -129,11 +132,13 @@ class SubmissionHandler:
         return await self._replica.database.run_query(ledger_tables.read_account, key, stake)
 
     async def check_upload(
-        self, message: Signed[Commit] | Signed[Reveal] | Signed[SumClaim]
+        self,
+        message: Signed[Commit] | Signed[Reveal] | Signed[SumClaim],
+        arrival_ms: int | UnsetType = UNSET,
     ) -> SignedOutcome:
         """Tell a storage node whether to read the body that accompanies `message`."""
         self._reader.require_available()
-        if isinstance(outcome := await self._precheck_message(message), Refusal):
+        if isinstance(outcome := await self._precheck_message(message, arrival_ms), Refusal):
             outcome = await self._find_archived_receipt(message, outcome)
         return self._sign_outcome(outcome)
 
@@ -159,11 +164,13 @@ class SubmissionHandler:
 
         Entries with an equal conflict key are serialized, so only one of them is logged.
         """
-        conflict_key = _get_conflict_key(entry.message)
-        while (outcome := await self._precheck_message(entry.message)) is None:
+        conflict_key, arrival_ms = _get_conflict_key(entry.message), get_commit_stamp(entry)
+        while (outcome := await self._precheck_message(entry.message, arrival_ms)) is None:
             may_be_obsolete = self._proposal_slots.locked()
             async with self._proposal_slots:
-                if may_be_obsolete and self._replica.machine.check_message(entry.message):
+                if may_be_obsolete and self._replica.machine.check_message(
+                    entry.message, arrival_ms
+                ):
                     continue
                 if conflict_key not in self._in_flight:
                     self._in_flight[conflict_key] = self._writer.propose_entries([entry])
@@ -174,14 +181,14 @@ class SubmissionHandler:
             await asyncio.wait([self._in_flight[conflict_key]])
         return outcome
 
-    async def _precheck_message(self, message: Signed[Any]) -> Outcome:
+    async def _precheck_message(self, message: Signed[Any], arrival_ms: int | UnsetType) -> Outcome:
         """Check `message`. An outcome that a later record can change needs a barrier."""
-        outcome = self._replica.machine.check_message(message)
+        outcome = self._replica.machine.check_message(message, arrival_ms)
         is_refused = isinstance(outcome, Refusal) and outcome.code not in OBSOLETE_ANSWER_CODES
         if not (is_refused or (isinstance(outcome, Slot) and outcome.shard_seed is None)):
             return outcome
         await self._reader.wait_for_barrier()
-        return self._replica.machine.check_message(message)
+        return self._replica.machine.check_message(message, arrival_ms)
 
     async def _find_archived_receipt(
         self, message: Signed[Any], refusal: Refusal

@@ -27,6 +27,12 @@ class CommitEntry(LogEntry, frozen=True):
 
     message: Signed[Commit]
     holders: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # of its fsynced declarations
+    arrival_ms: Count | msgspec.UnsetType = msgspec.UNSET  # at the storage node; an upper bound
+
+
+def get_commit_stamp(entry: LogEntry) -> int | msgspec.UnsetType:
+    """Return the `arrival_ms` of `entry` if it is a commit."""
+    return entry.arrival_ms if isinstance(entry, CommitEntry) else msgspec.UNSET
 
 
 class RevealEntry(LogEntry, frozen=True):

@@ -146,10 +146,12 @@ class StateMachine:
             if round_ is self._round and round_.committees.mean is not None:
                 round_.committees.build_results()
 
-    def check_message(self, message: Signed[Any]) -> Outcome:
+    def check_message(
+        self, message: Signed[Any], arrival_ms: int | msgspec.UnsetType = msgspec.UNSET
+    ) -> Outcome:
         """Return the outcome of a message that would change nothing, else None.
 
-        The signature is not checked.
+        The signature is not checked. `arrival_ms` is a storage node's stamp of a commit.
         """
         body, round_ = message.body, self._round
         if isinstance(body, PayoutAddress):
@@ -165,7 +167,9 @@ class StateMachine:
         if isinstance(body, Reservation):
             return round_.submissions.check_reservation(message)
         if isinstance(body, Commit):
-            return round_.submissions.check_commit(message)
+            deadline_ms = round_.windows.deadlines.commit_deadline_ms
+            has_timely_stamp = arrival_ms is not msgspec.UNSET and arrival_ms <= deadline_ms
+            return round_.submissions.check_commit(message, has_timely_stamp)
         if isinstance(body, Reveal):
             return round_.submissions.check_reveal(message)
         return round_.committees.check_answer(message)
@@ -304,7 +308,8 @@ class StateMachine:
                 return self.check_message(entry.message)
             return self._round.committees.process_entry(entry)
         if isinstance(entry, _WorkerEntry):
-            return self.check_message(entry.message) or self._process_worker_entry(entry)
+            outcome = self.check_message(entry.message, entries.get_commit_stamp(entry))
+            return outcome or self._process_worker_entry(entry)
         if isinstance(entry, SchedulerEntry):
             if self._round is None or self._round.number != entry.round_number:
                 return Refusal(ErrorCode.WRONG_ROUND, f"round {entry.round_number} is not open")

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from weakref import WeakValueDictionary
 
 from aiohttp import web
+from msgspec import UNSET, UnsetType
 
 from hearthline import service
 from hearthline.client.home import MAX_FORWARDED_ITEMS_SIZE
@@ -19,6 +20,7 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import count_ticket_bits
 from hearthline.service.relay import PublicationQuery, PublicationRelay
 from hearthline.storage.context import NodeContext
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
@@ -35,10 +37,11 @@ _BASE64_SIZE_PER_GAIN = 6  # 4 bytes in base64, rounded up
 class HomeService:
     """Only the log decides whether a message is timely, and the pool signs each answer."""
 
-    def __init__(self, context: NodeContext, replicator: Replicator) -> None:
+    def __init__(self, context: NodeContext, replicator: Replicator, ingress: Ingress) -> None:
         self._context = context
         self._coordinator = context.coordinator
         self._replicator = replicator
+        self._ingress = ingress
         self._relay = PublicationRelay(context.coordinator)
         self._message_limit = ConcurrencyLimit(MAX_FORWARDED_MESSAGES, "forwarded messages")
         self._key_limit = ConcurrencyLimit(MAX_RESERVATIONS_PER_KEY, "reservations per key")
@@ -118,16 +121,26 @@ class HomeService:
         max_size = max(_MIN_COMMIT_SIZE_LIMIT, 2 * _BASE64_SIZE_PER_GAIN * max_count)
         body = await service.read_message(request, CommitRequest, max_size)
         self._context.check_signature(message := Signed(body.body, body.key, body.signature))
-        with self._message_limit.acquire_slot(request.path):
-            # Repetitions wait for the receipt: their copies would look like a storage outage.
-            async with self._commit_locks.setdefault(message.key, asyncio.Lock()):
-                outcome = await wait_for_coordinator(self._coordinator.check_commit(message))
-                outcome.raise_refusal()
-                receipt = outcome.receipt or await self._log_commit(message, body.declarations)
+        # Repetitions wait for the receipt: their copies would look like a storage outage, and
+        # their stamps would delay the confirmation of the deadline.
+        lock = self._commit_locks.setdefault(message.key, asyncio.Lock())
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self._message_limit.acquire_slot(request.path))
+            arrival_ms: int | UnsetType = UNSET
+            if not lock.locked():
+                arrival_ms = stack.enter_context(self._ingress.stamp_request(request))
+            async with lock:
+                check = self._coordinator.check_commit(message, arrival_ms)
+                (outcome := await wait_for_coordinator(check)).raise_refusal()
+                receipt = outcome.receipt or await self._log_commit(
+                    message, body.declarations, arrival_ms
+                )
         self._relay.add_key(message.body.round_number, message.key)
         return service.encode_response(receipt)
 
-    async def _log_commit(self, message: Signed[Commit], declarations: bytes) -> Signed[Receipt]:
+    async def _log_commit(
+        self, message: Signed[Commit], declarations: bytes, arrival_ms: int | UnsetType
+    ) -> Signed[Receipt]:
         """Make `declarations` durable, and only then log `message`, whose key has a slot."""
         commit, store = message.body, self._context.store
         actual = (len(declarations), compute_digest(declarations))
@@ -145,6 +158,7 @@ class HomeService:
             file.append(declarations)
             blob = await store.add_file(file, location)
         blob = await self._replicator.store_copies(blob, location, is_urgent=True)
-        receipt = await wait_for_coordinator(self._coordinator.submit_commit(message, blob.holders))
+        request = self._coordinator.submit_commit(message, blob.holders, arrival_ms)
+        receipt = await wait_for_coordinator(request)
         self._context.unrevealed_commits[message.key] = commit
         return receipt

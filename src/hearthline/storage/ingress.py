@@ -6,7 +6,7 @@ import math
 import socket
 import sys
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from dataclasses import dataclass, field
 
 from aiohttp import web
@@ -129,6 +129,16 @@ class Ingress:
         sample_ms, sample_s = self._clock_sample
         elapsed_s = max(0.0, time.monotonic() - age_s - sample_s)
         return min(now_ms, math.ceil(max(now_ms - 1000 * age_s, sample_ms + 1000 * elapsed_s)))
+
+    @contextlib.contextmanager
+    def stamp_request(self, request: web.Request) -> Iterator[int]:
+        """Yield the arrival of the complete `request`, and confirm no later deadline meanwhile."""
+        arrivals_ms, key = self._heartbeats.unlogged_arrivals_ms, object()
+        arrivals_ms[key] = self.get_arrival_ms(request)
+        try:
+            yield arrivals_ms[key]
+        finally:
+            del arrivals_ms[key]
 
     async def advance_read_time(self) -> None:
         """Tell the heartbeats until when all bytes that arrived are read, until cancelled."""

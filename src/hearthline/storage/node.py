@@ -152,8 +152,11 @@ class StorageServer:
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
-        HomeService(self._context, self._replicator).add_routes(application)
-        self._ingress.admission_queues = [application[ADMISSION_QUEUES]["/v1/reveals"]]
+        home = HomeService(self._context, self._replicator, self._ingress)
+        home.add_routes(application)
+        self._ingress.admission_queues = [
+            application[ADMISSION_QUEUES][route] for route in ("/v1/commits", "/v1/reveals")
+        ]
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
             ("blobs", "Stored blobs.", lambda: store.blob_count),

@@ -21,6 +21,7 @@ class ConfirmedWindows(Windows):
         super().__init__(opening, storage)
         self._opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._phase = Phase.COMMIT  # of the first unconfirmed deadline; SCORE after both
+        self._commit_close_ms = 0  # the latest, once the commit deadline is confirmed
         self._confirming_nodes: set[str] = set()
         self._interrupted_nodes: set[str] = set()
         self._lost_upload_counts: dict[str, int] = {}  # at the send-by time
@@ -36,8 +37,14 @@ class ConfirmedWindows(Windows):
         return self._phase is Phase.SCORE
 
     def is_commit_close_due(self, now_ms: int) -> bool:
-        """Return whether a quorum has confirmed the commit deadline."""
-        return self._phase is not Phase.COMMIT
+        """Return whether a quorum has confirmed the commit deadline, and other nodes had time to.
+
+        They may hold timely commits. That wait is brief, since it shortens the reveal window.
+        """
+        if self._phase is Phase.COMMIT:
+            return False
+        undrained_nodes = self._storage.get_undrained_nodes(self.deadlines.commit_deadline_ms)
+        return now_ms > self._commit_close_ms or set(undrained_nodes) <= set(self._get_down_nodes())
 
     def process_interval(self, start_ms: int, end_ms: int, uptime_ms: int) -> None:
         """Account for the time between two batches, of which the log was up for `uptime_ms`."""
@@ -88,6 +95,7 @@ class ConfirmedWindows(Windows):
             self._phase = Phase.SCORE
             return
         self._phase, self._initial_lost_upload_counts = Phase.REVEAL, self._get_lost_upload_counts()
+        self._commit_close_ms = now_ms + self._margin_ms // 4
         if delay_ms > self._margin_ms:  # no worker could reveal in that part of its window
             had_log_gap = self._drain_idle_ms < delay_ms
             cause = ExtensionCause.LOG_OUTAGE if had_log_gap else ExtensionCause.NO_WRITE_QUORUM

@@ -58,7 +58,9 @@ class Submissions:
         self.admission.add_ticket(message.key, message.body.ticket_nonce)
         return self._build_slot(message.key)
 
-    def check_commit(self, message: Signed[Commit]) -> Receipt | Refusal | None:
+    def check_commit(
+        self, message: Signed[Commit], has_timely_stamp: bool
+    ) -> Receipt | Refusal | None:
         """Return the receipt of an identical commit, a refusal, or None for a new valid commit."""
         commit = message.body
         if (index := self.indexes.get(message.key)) is not None:
@@ -68,7 +70,7 @@ class Submissions:
                 ErrorCode.COMMIT_CONFLICT,
                 f"this key already made another commitment in round {commit.round_number}",
             )
-        if refusal := self._check_commit_window():
+        if refusal := self._check_commit_window(has_timely_stamp):
             return refusal
         shard_size = self._opening.procedure.shard_sequence_count
         if not 1 <= commit.sequence_count <= shard_size:
@@ -123,11 +125,11 @@ class Submissions:
         self.reveals[index] = entry
         return self._build_receipt("reveal", index)
 
-    def _check_commit_window(self) -> Refusal | None:
+    def _check_commit_window(self, has_timely_stamp: bool = False) -> Refusal | None:
         deadline = f"the commit deadline of round {self._opening.round_number}"
         if self.are_commits_closed:
             return Refusal(ErrorCode.COMMIT_LATE, f"{deadline} passed")
-        if self.has_commit_deadline_passed:
+        if self.has_commit_deadline_passed and not has_timely_stamp:
             return Refusal(ErrorCode.UNAVAILABLE, f"{deadline} passed, but may still move; retry")
         return None
 
