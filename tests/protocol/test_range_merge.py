@@ -19,7 +19,7 @@ from hearthline.protocol.committees.entries import (
     SumEntry,
 )
 from hearthline.protocol.committees.leaves import Leaf
-from hearthline.protocol.entries import StorageStopped
+from hearthline.protocol.entries import RevealEntry, StorageStopped
 from hearthline.protocol.records import Phase
 from hearthline.scheduler.hedging import BackupPlanner
 from tests.support.committees import (
@@ -245,6 +245,29 @@ def test_open_audits_delay_no_bundle_sum(content):
     assert not any(result.suspension_reason for result in body.validators)
 
 
+def test_window_that_reopens_after_its_last_wave_discloses_nothing_and_scores_new_reveals():
+    pool, withheld = create_pool(20), []
+
+    def withhold_reveal(entry):
+        if isinstance(entry, RevealEntry) and entry.message.key in WORKERS[:10]:
+            withheld.append(entry)
+        return entry in withheld
+
+    pool.is_entry_lost = withhold_reveal
+    pool.start_round(WORKERS[:60])
+    machine, deadline_ms = pool.machine, pool.machine.get_status().reveal_deadline_ms
+    for name in pool._drain_ms:
+        pool._drain_ms[name] += 22_000  # beyond `drain_timeout_ms`
+    run_until(pool, lambda: machine.get_status().reveal_deadline_ms > deadline_ms)
+    assert not machine.committees.attempt.waves.open_update_count
+    assert (machine.get_disclosed_batches().step, machine.get_status().mean) == (None, None)
+    assert machine.get_mean_inputs(1).total_weight == 0
+    reveal = max(withheld, key=lambda item: item.message.body.digest)  # it has the largest gain
+    apply_entry(machine, reveal)
+    updates = {item.commit.key: item for item in finish_round(pool).body.updates}
+    assert updates[reveal.message.key].weight
+
+
 def test_wave_closes_after_a_task_timeout_although_a_minority_still_drains():
     pool = create_preview_pool()
     pool.start_round(WORKERS)
@@ -254,8 +277,7 @@ def test_wave_closes_after_a_task_timeout_although_a_minority_still_drains():
     assert timeline_ms["sealed"] > timeline_ms["reveal_deadline"] + 5500
 
 
-def test_wave_closes_after_a_task_timeout_although_storage_nodes_still_drain(monkeypatch):
-    use_version_3_deadlines(monkeypatch)
+def test_wave_closes_after_a_task_timeout_although_storage_nodes_still_drain():
     pool = create_preview_pool(timing=Timing(reveal_ms=6000))
     pool.start_round(WORKERS)
     timeline_ms = finish_round(pool).diagnostics.timeline_ms

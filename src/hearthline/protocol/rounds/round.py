@@ -257,14 +257,16 @@ class Round:
     def _advance_drain(self) -> None:
         """Close ever smaller waves as the storage nodes that still send heartbeats drain."""
         deadline_ms, storage = self.windows.deadlines.reveal_deadline_ms, self._pool.storage_health
-        if self._pool.time_ms <= deadline_ms or not self.windows.is_reveal_deadline_final:
+        is_overdue = self._pool.time_ms > deadline_ms + self.opening.parameters.task_timeout_ms
+        # Scoring discloses nothing, so it does not wait for a slow confirmation.
+        may_score = is_overdue or self.windows.is_reveal_deadline_final
+        if self._pool.time_ms <= deadline_ms or not may_score:
             return
         draining = set(storage.get_undrained_nodes(deadline_ms)) - self._list_silent_nodes()
         parameters, stage = self.opening.parameters, self.committees.reveal_stage
         is_link_bound = has_previews(parameters, self._spec.value_count)
         divisor = PREVIEW_STRAGGLER_DIVISOR if is_link_bound else STRAGGLER_DIVISOR
         if stage is RevealStage.OPEN:
-            is_overdue = self._pool.time_ms > deadline_ms + parameters.task_timeout_ms
             if len(draining) > len(storage.nodes) // divisor and not is_overdue:
                 return
             self._draining_count = len(draining)
