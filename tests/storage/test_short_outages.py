@@ -9,7 +9,12 @@ from hearthline.client.storage_reveals import UploadState
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 from tests.support.homes import open_round, reserve_submission
-from tests.support.storage_cluster import read_raw_response, run_cluster
+from tests.support.storage_cluster import (
+    read_raw_response,
+    run_cluster,
+    run_proxied_cluster,
+    wait_until,
+)
 
 NODE = "storage-0"
 
@@ -108,3 +113,30 @@ async def test_burst_loses_no_reveal_that_arrived_or_was_sent_in_time(tmp_path, 
         assert len(await uploads) == 100
         assert timely_count
         assert [item for item in responses[:timely_count] if "signature" not in item] == []
+
+
+async def test_busy_node_does_not_redirect_a_timely_reveal_after_the_deadline(tmp_path):
+    async with run_proxied_cluster(tmp_path, value_count=10_000) as cluster:
+        first, second = await cluster.open_reveal_window(
+            2, reveal_window_ms=8000, storage_timeout_ms=600_000
+        )
+        reader, writer = await cluster.connect_to_node(NODE)
+        for name in cluster.names[1:]:
+            cluster.proxies[name].is_forwarding.clear()  # so `first` waits for its copies
+        await cluster.wait_for_deadline(-2500)
+        _, first_writer = await cluster.send_prefix(first, len(first.data))
+        await wait_until(lambda: cluster.list_holders(first.blob))
+        cluster.processes.pause_node(NODE)
+        path = "/v1/reveals?max_backlog_ms=0"
+        writer.write(
+            cluster.encode_upload_head(path, second.reveal, len(second.data)) + second.data
+        )
+        await cluster.wait_for_deadline(1)
+        cluster.processes.resume_node(NODE)
+        response = asyncio.create_task(read_raw_response(reader))
+        await wait_until(lambda: response.done() or cluster.list_holders(second.blob))
+        for proxy in cluster.proxies.values():
+            proxy.is_forwarding.set()
+        assert "signature" in await response
+        first_writer.close()
+        writer.close()

@@ -89,14 +89,15 @@ class Ingress:
         if self.priority_s:  # copies pause, so reveals will have the whole link
             is_saturated, rate = True, max(rate, context.parameters.storage_bytes_per_s)
         is_late = sum(sizes) + size > rate * remaining_s
-        move_s = max(context.compute_transfer_s(size), STALL_TIMEOUT_S)  # with a new connection
-        if is_saturated and is_late and move_s < remaining_s:
+        if is_saturated and is_late and self._has_time_to_move(size):
             message = f"{len(sizes)} other uploads would delay this one past the deadline"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 
     def check_backlog(self, uncopied_count: int, max_backlog_ms: int) -> None:
         """Refuse a reveal if earlier ones need the link for over `max_backlog_ms` per copy."""
         context = self._context
+        if not self._has_time_to_move(0):  # all its bytes may have arrived in time
+            return
         if 2 * self._get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
             uncopied_count += len(self._list_outstanding_sizes())
         if 1000 * context.compute_transfer_s(uncopied_count * self._update_size) > max_backlog_ms:
@@ -170,6 +171,10 @@ class Ingress:
             ):
                 return
             await asyncio.sleep(timing.TRANSFER_POLL_S)
+
+    def _has_time_to_move(self, size: int) -> bool:
+        """Return whether a new connection could bring `size` bytes to another node in time."""
+        return max(self._context.compute_transfer_s(size), STALL_TIMEOUT_S) < self.get_remaining_s()
 
     def _list_outstanding_sizes(self) -> list[int]:
         """Return the remaining bytes of each upload, unless its sender has stalled."""
