@@ -12,8 +12,8 @@
   cannot see an outage that starts in the last heartbeats. The first version sealed without confirmation when no node
   was left to wait for.
 - **Cost:** One heartbeat at the commit deadline. The mean and the step votes no longer overlap the wait for a silent
-  node. A reveal that was late counts if an outage then moves the deadline. A fault shorter than a failover still moves
-  nothing. [Measurements](../confirmed-deadlines.md).
+  node. A reveal that was late counts if an outage then moves the deadline. [Short faults](short-outage-over-deadline.md) were
+  fixed later. [Measurements](../confirmed-deadlines.md).
 - **Found afterwards by a tester:** A restart of all hosts before send-by lost the partial uploads unseen, because the
   log was down too. Lost uploads now count from the window's opening (`test_quick_restart_of_a_majority_repeats_the_reveal_window`).
 - **Test:** `tests/protocol/test_confirmed_windows.py`,
