@@ -396,6 +396,19 @@ async def test_refund_in_an_export_of_lost_rounds_is_not_paid_again(
     assert paid_keys and paid_keys.isdisjoint(map(get_public_key, WORKERS))
 
 
+async def test_second_restore_keeps_the_exports_of_lost_rounds(start_operator):
+    async with start_operator(version=3) as operator:
+        await operator.run_round(HONEST_COUNT)
+        operator.paid_through_round = operator.records[-1].header.round_number
+        await operator.restore_backup(0)
+        backup_amount = (await operator.client.get_status()).spent_amount
+        await operator.run_round()
+        await operator.settle_rewards()
+        await operator.restore_backup(0)
+        assert (await operator.client.get_status()).spent_amount >= backup_amount + ROUND_REWARD
+    assert operator.paid_amount == 0  # the export may have refunded the backup's claims
+
+
 @pytest.mark.parametrize(("host_count", "is_covered"), [(1, False), (2, True)])
 def test_running_storage_nodes_bound_the_round_by_their_hosts(host_count, is_covered):
     config = build_local_config(1, 3, PARAMETERS)

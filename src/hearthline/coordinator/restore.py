@@ -133,6 +133,10 @@ def rebase_database(
             state.progress.spent_amount += lost_amounts.total()
             if state.next_round_number > state.final_round_number + 1:
                 state.vesting.refunds.add_lost_payments(lost_amounts)
+            for settlement in settlements:
+                # Without addresses, it stands for exports of rounds that an earlier restore lost.
+                if settlement.is_paid and not any(item.address for item in settlement.payments):
+                    state.count_lost_payouts(settlement.last_round)
             state.progress.prepaid_amounts = read_prepaid_amounts(connection)
             machine_state = machine.get_checkpoint()
             assert machine_state is not None

@@ -10,6 +10,7 @@ import msgspec
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
+from hearthline.coordinator.addresses import compile_address_pattern
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.config import get_configured_name, read_config
 from hearthline.pool.config_editing import (
@@ -168,6 +169,8 @@ async def _log_parameters(
     connection: PoolClients, pool: PoolDirectory, previous: Parameters, parameters: Parameters
 ) -> None:
     """Replace `previous` by `parameters` from the next round on."""
+    if parameters.payout_address_pattern != previous.payout_address_pattern:
+        compile_address_pattern(parameters.payout_address_pattern)
     if parameters != previous:
         round_number = (await connection.coordinator.get_status()).round_number
         record_usage_limit(pool.path, build_usage_limit(round_number, parameters))
@@ -229,7 +232,9 @@ async def _plan_storage_nodes(
     nodes = [msgspec.structs.replace(node, token_version=versions[node.name]) for node in nodes]
     changes += list_changes("token_version", requested | old, old | versions)
     if removed_names := storage.urls.keys() - urls.keys():
-        await _check_removal(storage, await coordinator.get_parameters(), old_nodes, removed_names)
+        await _check_removal(
+            storage, await _fetch_replica_count(connection), old_nodes, removed_names
+        )
     return changes, [entries.SetStorageNodes(tuple(nodes), previous=old_nodes)] if changes else []
 
 
@@ -242,9 +247,18 @@ def list_changes(name: str, old: Any, new: Any) -> Iterator[Change]:
         yield Change(name, old, new)
 
 
+async def _fetch_replica_count(connection: PoolClients) -> int:
+    """Return the `replica_count` that storage nodes apply. A higher one needs a round first."""
+    coordinator = connection.coordinator
+    count = (await coordinator.get_parameters()).replica_count
+    if number := (await coordinator.get_status()).round_number:
+        count = min(count, (await coordinator.get_opening(number)).parameters.replica_count)
+    return count
+
+
 async def _check_removal(
     storage: StorageClient,
-    parameters: Parameters,
+    replica_count: int,
     nodes: Sequence[StorageNode],
     removed_names: set[str],
 ) -> None:
@@ -256,11 +270,12 @@ async def _check_removal(
     if removed_names.isdisjoint(reports):
         return
     hosts = {node.name: node.host or node.name for node in nodes}
-    quorum = compute_write_quorum(parameters.replica_count, len(set(hosts.values())))
+    quorum = compute_write_quorum(replica_count, len(set(hosts.values())))
     if len({hosts.get(name, name) for name in removed_names}) >= quorum:
         raise HearthlineError(
             f"removing {', '.join(sorted(removed_names))} could lose a blob that has only {quorum} "
-            "acknowledged copies; add the new nodes first, then remove one node at a time"
+            "acknowledged copies; add the new nodes first, then remove one node at a time. "
+            "A raised replica_count applies once a round has opened"
         )
     for name in sorted(storage.urls):
         report = reports.get(name)

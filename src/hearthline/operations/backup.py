@@ -30,11 +30,11 @@ MANIFEST_FILE = "backup.json"
 GENESIS_COPY = f"{layout.GENESIS_FILE}.backup"
 
 STORE_PATTERN = "[0-9a-f]" * 64
-_STORE_PATTERNS = [
+STORE_PATTERNS = [
     f"{directory}/{STORE_PATTERN}"
     for directory in (layout.PUBLIC_DIRECTORY, layout.HELD_OUT_DIRECTORY)
 ]
-_FILE_PATTERNS = [layout.SECRET_FILE, layout.CONFIG_FILE, *_STORE_PATTERNS]
+_FILE_PATTERNS = [layout.SECRET_FILE, layout.CONFIG_FILE, *STORE_PATTERNS]
 _FILE_PATTERNS += [f"{SETTLEMENTS_DIRECTORY}/[!.]*"]
 _FILE_PATTERNS += [f"{layout.CORPUS_DIRECTORY}/[!.]*", f"{layout.NODES_DIRECTORY}/*/key"]
 
@@ -129,7 +129,7 @@ def _copy_pool_files(pool_path: Path, path: Path) -> None:
     copy_file(pool_path / layout.GENESIS_FILE, path / GENESIS_COPY)
     for pattern in _FILE_PATTERNS:
         for source in pool_path.glob(pattern):
-            if pattern in _STORE_PATTERNS:
+            if pattern in STORE_PATTERNS:
                 files.check_stored_file(source)
             copy_file(source, path / source.relative_to(pool_path))
 

@@ -20,6 +20,7 @@ from hearthline.coordinator.restore import LaterChanges, build_restore_point, re
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.backup import (
     GENESIS_COPY,
+    STORE_PATTERNS,
     Manifest,
     copy_file,
     read_manifest,
@@ -34,6 +35,7 @@ from hearthline.pool.directory import (
     SECRET_FILE,
     PoolDirectory,
 )
+from hearthline.pool.files import check_stored_file, compute_file_digest
 from hearthline.pool.keys import load_key
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
@@ -73,7 +75,7 @@ async def restore_backup(
 ) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
-    Existing files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
+    Intact files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
     are still running tell it, or else the backup's age bounds it; a bound that would skip over half
     of the held-out data is refused. Unless `keep_addresses`, payout addresses, storage tokens and
     stakes are revoked and the pool is paused. With `assume_no_changes`, `pool_path` counts as a
@@ -121,9 +123,7 @@ async def restore_backup(
         *(limit.round_number for limit in limits),
         *(number + 1 for number in observed_rounds.values()),
     )
-    for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
-        if not (pool_path / name).exists():
-            copy_file(backup_path / name, pool_path / name)
+    _copy_missing_files(manifest, backup_path, pool_path)
     batch_count = max(limit.gradient_batch_count for limit in limits)
     changes = LaterChanges(
         gradient_batch_count=MAX_GRADIENT_BATCH_COUNT if are_batches_lost else batch_count,
@@ -154,6 +154,19 @@ async def restore_backup(
     return RestoreResult(
         final_round, state.next_round_number, has_records, max(0, skip_count), unconfirmed_keys
     )
+
+
+def _copy_missing_files(manifest: Manifest, backup_path: Path, pool_path: Path) -> None:
+    """Copy the files that `pool_path` lacks, or that do not match their digests."""
+    for pattern in STORE_PATTERNS:
+        for path in pool_path.glob(pattern):
+            if (name := path.relative_to(pool_path).as_posix()) not in manifest.files:
+                check_stored_file(path)
+            elif compute_file_digest(path) != path.name:
+                copy_file(backup_path / name, path)
+    for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
+        if not (pool_path / name).exists():
+            copy_file(backup_path / name, pool_path / name)
 
 
 def _advance_manifest(manifest: Manifest, point: RestorePoint) -> Manifest:

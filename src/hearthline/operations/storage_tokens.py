@@ -9,7 +9,7 @@ from hearthline.operations.administration import apply_storage_nodes
 from hearthline.operations.backup import STORE_PATTERN, copy_file
 from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
-from hearthline.pool.config import get_configured_name
+from hearthline.pool.config import get_configured_name, read_config
 from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
@@ -25,6 +25,13 @@ def write_storage_files(pool: PoolDirectory, name: str, path: Path) -> None:
         raise HearthlineError(f"{path} holds a pool secret; choose another directory")
     if (path / layout.GENESIS_FILE).exists() and PoolDirectory(path).pool_id != pool.pool_id:
         raise HearthlineError(f"{path} holds another pool than {pool.pool_id}")
+    config_path = path / layout.CONFIG_FILE
+    has_object_store = config_path.exists() and read_config(config_path).object_store
+    if has_object_store and not pool.config.object_store:
+        raise HearthlineError(
+            f"copy [object_store] from {config_path} to {pool.config_path} first; without it, the "
+            "node would not serve its archived updates"
+        )
     _copy_authority(pool, path)
     for source in pool.public_directory.glob(STORE_PATTERN):
         if not (target := path / layout.PUBLIC_DIRECTORY / source.name).exists():

@@ -169,7 +169,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             )
         try:
             re.compile(self.payout_address_pattern, re.ASCII)
-        except re.error as error:
+        except (re.error, OverflowError) as error:
             raise ValueError(f"payout_address_pattern is invalid: {error}") from error
 
 

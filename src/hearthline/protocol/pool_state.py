@@ -245,11 +245,11 @@ class PoolState(msgspec.Struct, kw_only=True):
             )
         self.settled_rounds.append(entry.last_round)
         if entry.is_paid and not count and get_rules(self.protocol_version).counts_lost_payouts:
-            self._count_lost_payouts(entry.last_round)
+            self.count_lost_payouts(entry.last_round)
         self.vesting.refunds.restored_refunds = []
         return None
 
-    def _count_lost_payouts(self, paid_round: int) -> None:
+    def count_lost_payouts(self, paid_round: int) -> None:
         """Spend the most that exports up to `paid_round` can have paid, if a restore lost it."""
         for first, last in self.lost_rounds:
             if first <= paid_round <= last:

@@ -1,0 +1,14 @@
+# An unusable address pattern gave HTTP 500 or a traceback
+
+**Found by** a tester who did not write the code, with `[[:alphanum:]]+` and `a{99999999999}`.
+
+**Cause.** Patterns were validated with `re` and matched with `regex`, whose syntax differs. `re` can also raise
+`OverflowError`.
+
+**Fix.** `pool set` and `pool apply` also compile a changed pattern with `regex`. For one that is already stored or
+comes from `init`, the coordinator refuses each address and names the parameter. `Parameters` keeps `re`, so that
+stored logs decode.
+
+**Cost.** None.
+
+**Test.** `test_unusable_address_pattern_is_refused` in `tests/operations/test_command_checks.py`.
