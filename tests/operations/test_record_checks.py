@@ -17,7 +17,7 @@ OTHER_DIGEST = "0" * 64
 @pytest.fixture(scope="module")
 def history():
     """A pool and its two rounds. The second has passed and failed audits of the first."""
-    pool, records = create_pool(9, replays_per_validator=12), []
+    pool, records = create_pool(9, replays_per_validator=8), []
     workers = world.build_keys("worker", 18)
     for _ in range(2):
         pool.start_round(workers, dict.fromkeys(workers[::6], "copy"), unrevealed=workers[-1:])

@@ -126,10 +126,10 @@ def test_further_draws_do_not_let_colluders_decide_while_honest_auditors_are_abs
 def test_replays_that_outlast_a_round_finish_and_do_not_delay_finality():
     options = {"shard_sequence_count": 8192}  # 19 to 38 s per replay, in rounds of 15 s
     pool = create_pool(4, committee_size=3, training=TrainingConfig(**options))
-    records = [run_round(pool, 2) for _ in range(6)]
+    records = [run_round(pool, 20) for _ in range(6)]  # too many for in-round audits
     assert not records[1].body.audits and any(item.header.vested_amount for item in records)
     open_pool = create_pool(4, committee_size=3, training=TrainingConfig(mode="open", **options))
-    assert max(map(get_finality_ms, records)) < get_finality_ms(run_round(open_pool, 2)) + 200
+    assert max(map(get_finality_ms, records)) < get_finality_ms(run_round(open_pool, 20)) + 200
 
 
 @pytest.mark.parametrize("validator_count", [3, 4, 12])

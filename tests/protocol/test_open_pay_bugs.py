@@ -6,7 +6,6 @@ from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy
 from devtools.simulation import world
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.rules import plan_evidence
-from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import run_hostile_round, run_round, split_results
 from tests.support.simulation import create_pool
 
@@ -40,10 +39,3 @@ def test_validators_that_force_reviews_are_ejected():
 def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations():
     plans = [plan_evidence(world.SPEC, Parameters(), 14, count) for count in (500, 2000)]
     assert plans[1].tokens_per_validator <= 1.25 * plans[0].tokens_per_validator
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K23")
-def test_unreplayed_false_update_cannot_supply_a_whole_step():
-    pool = create_pool(12, training=TrainingConfig(shard_sequence_count=8192))
-    record = run_round(pool, 1, contents=dict.fromkeys(world.build_keys("worker", 1), "copy"))
-    assert record.header.step == 0

@@ -69,15 +69,15 @@ def prepare_unstable_slice(round_):
 
 def prepare_unstable_mean(round_):
     """Make one leading token of the step batch and the next round unstable, at a lower loss."""
-    network, adapter, trained = round_.network, round_.adapter, round_.train_update("crafted")
+    names = ("crafted", "crafted-2")  # a single accepted update would be replayed before the merge
+    network, adapter = round_.network, round_.adapter
+    trained = sum(round_.train_update(name) // 8 * 5 for name in names)
     _, step_batch, next_batch = read_batches(round_)
-    # The audit budget covers a lone commitment, which would be replayed before the merge.
-    round_.add_worker("saturated", np.full(round_.spec.value_count, -32768))
     for token in sorted({*step_batch[:, 0]} & {*next_batch[:, 0]}, reverse=True):
         values = cancel_layer_output(network, adapter, trained, token, 0.4 * round_.max_norm, 0)
         loss = network.compute_loss(apply_step(round_.spec, adapter, values, 1000), step_batch)
         if loss < 0.998 * network.compute_loss(adapter, step_batch):
-            return round_.add_worker("crafted", values)
+            return [round_.add_worker(name, values) for name in names]
     pytest.fail("no crafted update lowers the loss")
 
 

@@ -18,6 +18,7 @@ async def run_round(live_pool, loses_previews):
         values = round_.add_worker("honest")
         round_.add_worker("copier", values)
         round_.files["liar"] = round_.files["honest"]
+        round_.add_worker("second")  # a single accepted update would be replayed
         await round_.open_round()
         await asyncio.gather(*map(round_.send_commit, round_.files))
         status = await connection.coordinator.get_status()
@@ -44,7 +45,7 @@ def test_previews_alone_separate_honest_work_from_copies(tmp_path, loses_preview
     with start_live_pool(tmp_path / "pool", options, **parameters) as live_pool:
         round_, values = asyncio.run(run_round(live_pool, loses_previews))
         invoke_command("verify", live_pool.urls[0])
-    honest, copier, liar = map(round_.get_result, round_.files)
+    honest, copier, liar, _ = map(round_.get_result, round_.files)
     assert not round_.record.body.audits
     assert honest.preview_digest and honest.measurement.norm == compute_update_norm(values)
     assert honest.reward and not copier.reward and not copier.has_false_row

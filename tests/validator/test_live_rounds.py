@@ -6,6 +6,8 @@ import json
 import pytest
 
 from hearthline.model.network import Network
+from hearthline.model.training import count_public_sequences
+from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.errors import HearthlineError
 from hearthline.validator.node import run_validator
 from hearthline.worker.connection import connect_pool
@@ -40,6 +42,9 @@ def test_unrevealed_commitments_cost_only_their_row_gradients(live_pool):
     spec, rules = live_pool.pool.genesis.model, record.body.challenge.rules
     token_count = rules.shared_token_count + rules.tokens_per_update
     token_count += 101 * -(-rules.row_check_percent // 100) * 3 * spec.sequence_length
+    (audit,) = record.body.audits  # of the only accepted update
+    token_count += count_replay_tokens(spec, audit.target.shard.sequence_count)
+    token_count += count_replay_tokens(spec, count_public_sequences(record.body.opening.procedure))
     max_count = 3 * rules.gradient_batch_count + 1 + len(record.header.step_losses)
     for name in VALIDATOR_NAMES:
         live_pool.wait_for_log(name, f"served round {record.header.round_number}")

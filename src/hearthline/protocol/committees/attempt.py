@@ -71,6 +71,8 @@ class Attempt:
         self._step_search: StepSearch | None = None
         self._unweighted_leaves: list[Leaf] = []  # locked, and awaiting an audit or the baseline
         self._waiting_since_ms: dict[Leaf, int] = {}
+        self._accepted_updates: dict[Leaf, list[RevealedUpdate]] = {}  # until the audits are final
+        self._are_audits_final = not audits.can_replay_updates(())  # no further one can open
         self._reissued_sums: list[Sum] = []
 
     @property
@@ -239,12 +241,14 @@ class Attempt:
         self._unweighted_leaves, is_open = [], self._stage is RevealStage.OPEN
         is_sealed = self._stage is RevealStage.SEALED
         is_baseline_final = self._collector.advance_baseline(is_sealed=is_sealed)
+        if is_baseline_final and not self._are_audits_final:
+            self._audit_accepted_updates(leaves)
         registry, timeout_ms = self.context.registry, self._audits.compute_timeout_ms()
         for leaf in leaves:
             wait_ms = registry.clock_ms - self._waiting_since_ms.get(leaf, registry.clock_ms)
             if not (is_baseline_final or registry.opening.protocol_rules.uses_all_references):
                 self._unweighted_leaves.append(leaf)
-            elif not is_baseline_final or (
+            elif not (is_baseline_final and self._are_audits_final) or (
                 (is_open or wait_ms < timeout_ms)
                 and any(map(self._audits.is_auditing, leaf.update_indexes))
             ):
@@ -260,6 +264,24 @@ class Attempt:
         if not is_open and isinstance(self.merge, RangeMerge) and not self.merge.has_previews:
             for leaf in advanced_leaves:
                 self._start_provisional_sum(leaf, leaf.pop_estimates())
+
+    def _audit_accepted_updates(self, leaves: list[Leaf]) -> None:
+        """Replay every accepted update, if the budget still covers them when the last leaf locks.
+
+        Anyone can add commitments and rejected reveals, so those must not prevent a replay.
+        """
+        for leaf in (item for item in leaves if item not in self._accepted_updates):
+            self._accepted_updates[leaf] = [
+                item.update for item in leaf.results if self._compute_credit(item, None).credit
+            ]
+        updates = [update for items in self._accepted_updates.values() for update in items]
+        if not self._audits.can_replay_updates(updates):
+            self._are_audits_final = True
+        elif self._stage is RevealStage.SEALED and not self.waves.unlocked_count:
+            self._are_audits_final = True
+            self._audits.require_replays(updates)
+            clock_ms = self.context.registry.clock_ms
+            self._waiting_since_ms = dict.fromkeys(self._waiting_since_ms, clock_ms)
 
     def _start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
         if results and isinstance(self.merge, RangeMerge):

@@ -274,12 +274,8 @@ class Audits:
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
         self._in_round_audits: dict[int, Audit] = {}  # by update index
-
-    @property
-    def _are_awaited(self) -> bool:
-        registry = self._registry
         is_small = is_small_pool(registry.parameters, len(registry.keys))
-        return is_small and registry.opening.protocol_rules.completes_in_round_audits
+        self._are_awaited = is_small and registry.opening.protocol_rules.completes_in_round_audits
 
     def compute_timeout_ms(self, parameters: Parameters | None = None) -> int:
         """Return how long a locked leaf may wait for in-round audits after the reveal deadline."""
@@ -291,16 +287,20 @@ class Audits:
         work_ms = CostModel(registry.spec, parameters).estimate_compute_ms(token_count)
         # An auditor that answers only other tasks is replaced after `replays_per_validator`.
         period_count = parameters.replays_per_validator + len(self._in_round_audits)
+        if not is_small_pool(parameters, len(registry.keys)):  # replacements can be absent too
+            period_count += compute_failure_margin(parameters)
         return (period_count + MAX_QUEUE_LENGTH) * (parameters.task_timeout_ms + 2 * work_ms)
 
     def open_requests(self, requests: Iterable[AuditRequest], expected_commit_count: int) -> int:
         """Open the longest prefix of `requests` that the budget allows, and return its length.
 
-        Unfinished audits and one new audit precede the in-round audits, so that all pay vests.
+        Before version 4, in-round audits share that budget, after unfinished audits and a new one.
         """
         total_count, planned_count, has_new_audit = self._budget.total_count, 0, False
         in_round_count = self._count_in_round_replays(expected_commit_count)
-        limit = total_count - in_round_count * 100 // IN_ROUND_BUDGET_PERCENT
+        limit = total_count
+        if self._in_round_budget is self._budget:
+            limit -= in_round_count * 100 // IN_ROUND_BUDGET_PERCENT
         for request in requests:
             auditors = request.progress.auditors if request.progress else ()
             report_count = sum(auditor.report is not None for auditor in auditors)
@@ -333,6 +333,19 @@ class Audits:
         """Audit a newcomer's update in a round whose other commits may never be revealed."""
         if self._in_round_audits and update.update_index not in self._in_round_audits:
             self._open_if_covered({update.update_index: update.shard})
+
+    def can_replay_updates(self, updates: Iterable[RevealedUpdate]) -> bool:
+        """Return whether one budget covers those of `updates` that have no in-round audit yet."""
+        count = sum(update.update_index not in self._in_round_audits for update in updates)
+        rules = self._registry.opening.protocol_rules
+        return rules.replays_accepted_updates and self._is_within_budget(count)
+
+    def require_replays(self, updates: Iterable[RevealedUpdate]) -> None:
+        """Make the round wait for an audit of each of `updates`; see `can_replay_updates`."""
+        self._are_awaited, audits = True, self._in_round_audits
+        shards = {item.update_index: item.shard for item in updates}
+        self._in_round_budget.total_count += len(audits) * len(self._registry.keys)
+        self._open_in_round({index: item for index, item in shards.items() if index not in audits})
 
     def advance_audits(self) -> None:
         """Count the new replays, and start further audits while the queues are short."""
@@ -401,10 +414,16 @@ class Audits:
         """Audit all of `shards`, by update index, if the budget and the reveal window allow it."""
         budget, count = self._in_round_budget, self._count_in_round_replays(len(shards))
         total_count = self._count_in_round_replays(len(self._in_round_audits) + len(shards))
-        if total_count and self._are_awaited:  # every absent auditor can be replaced
-            budget.total_count += len(shards) * len(self._registry.keys)
-        if not (total_count and 0 < count <= budget.total_count - budget.used_count):
+        has_budget = self._are_awaited or count <= budget.total_count - budget.used_count
+        if not (total_count and count and has_budget):
             return False
+        self._open_in_round(shards)
+        return True
+
+    def _open_in_round(self, shards: dict[int, Shard]) -> None:
+        budget = self._in_round_budget
+        if self._are_awaited:  # every absent auditor can be replaced
+            budget.total_count += len(shards) * len(self._registry.keys)
         audits = {
             index: Audit(self._registry, budget, item, None) for index, item in shards.items()
         }
@@ -412,7 +431,14 @@ class Audits:
         self._audits += audits.values()
         self._open_audits += audits.values()
         self._unstarted_audits.clear()
-        return True
+
+    def _is_within_budget(self, update_count: int) -> bool:
+        """Return whether a budget covers the in-round audits of `update_count` updates."""
+        registry, parameters = self._registry, self._registry.parameters
+        count = update_count * self._count_replays(compute_failure_margin(parameters))
+        total_count = parameters.replays_per_validator * len(registry.keys)
+        is_covered = count <= total_count * IN_ROUND_BUDGET_PERCENT // 100
+        return is_covered and registry.opening.procedure.mode == "replayed"
 
     def _count_replays(self, margin: int) -> int:
         return min(margin, len(self._registry.keys) // 2 + 1)
@@ -424,7 +450,5 @@ class Audits:
         count = commit_count * self._count_replays(compute_failure_margin(parameters))
         token_count = count_replay_tokens(registry.spec, procedure.shard_sequence_count)
         work_ms = registry.costs.estimate_compute_ms(-(-count // len(registry.keys)) * token_count)
-        total_count = parameters.replays_per_validator * len(registry.keys)
-        is_covered = count <= total_count * IN_ROUND_BUDGET_PERCENT // 100
-        is_covered &= self._are_awaited or work_ms <= parameters.reveal_window_ms
-        return count if is_covered and procedure.mode == "replayed" else 0
+        has_time = self._are_awaited or work_ms <= parameters.reveal_window_ms
+        return count if has_time and self._is_within_budget(commit_count) else 0

@@ -1,0 +1,97 @@
+"""A round whose accepted updates fit the audit budget merges only those that pass a replay."""
+
+import pytest
+
+from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
+from devtools.simulation import world
+from hearthline.bench.coalition.view import Coalition
+from hearthline.operations.pay_defaults import fit_small_pool_replays
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.committees import finish_round, list_events, run_round, run_until
+from tests.support.simulation import create_pool
+
+LONG_SHARDS = TrainingConfig(shard_sequence_count=8192)  # a replay outlasts both windows
+WORKERS, EXTRA_KEYS = world.build_keys("worker", 12), world.build_keys("extra", 40)
+
+
+def create_small_pool(**overrides):
+    count = fit_small_pool_replays(Parameters(), 3).replays_per_validator
+    return create_pool(3, replays_per_validator=count, **overrides)
+
+
+def list_weighted_keys(record):
+    return {update.commit.key for update in record.body.updates if update.weight}
+
+
+def list_replayed_keys(record):
+    targets = (audit.target for audit in record.body.audits if audit.is_passed)
+    number = record.header.round_number
+    return {target.shard.worker for target in targets if target.round_number == number}
+
+
+def test_unreplayed_false_update_cannot_supply_a_whole_step():
+    pool = create_pool(12, training=LONG_SHARDS)
+    record = run_round(pool, 1, contents=dict.fromkeys(world.build_keys("worker", 1), "copy"))
+    assert record.header.step == 0
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("strategy", ["answer_never", "falsify_audits"])
+def test_colluding_auditors_cannot_get_a_lone_false_update_merged(strategy, seed):
+    pool = create_pool(40, seed, replays_per_validator=2, training=LONG_SHARDS)
+    keys = world.build_keys("worker", 1)
+    pool.coalition = Coalition(strategy, frozenset(pool.validator_keys[:6]), frozenset(keys))
+    pool.offline = set(pool.validator_keys[6:8])
+    pool.start_round(keys, dict.fromkeys(keys, "copy"))
+    while (record := pool.run_batch()) is None:
+        assert not pool.machine.get_status().is_overdue
+    assert (record.header.step, record.header.failed_audit_count) == (0, 1)
+
+
+@pytest.mark.parametrize("offline_count", [0, 1])
+def test_unrevealed_commitments_prevent_no_replay(offline_count):
+    pool = create_small_pool(training=LONG_SHARDS)
+    pool.coalition = Coalition("mixed", frozenset(), frozenset(WORKERS[-1:]))  # it reveals last
+    pool.offline = set(pool.validator_keys[:offline_count])
+    pool.start_round(EXTRA_KEYS + WORKERS, {WORKERS[-1]: "copy"}, EXTRA_KEYS)
+    record = finish_round(pool, timeout_ms=2_000_000)
+    assert set() < list_weighted_keys(record) <= list_replayed_keys(record) - {WORKERS[-1]}
+
+
+def test_rejected_reveals_prevent_no_replay():
+    works = dict.fromkeys(EXTRA_KEYS, Work("copy", gain_ratio=-1))
+    works |= dict.fromkeys(WORKERS, HONEST_WORK) | {WORKERS[-1]: FALSE_WORK}
+    record = PayStudy(create_small_pool()).run_round(works)
+    assert list_weighted_keys(record) == list_replayed_keys(record) == set(WORKERS[:-1])
+
+
+def test_false_newcomers_beside_twelve_workers_are_not_merged():
+    pool, newcomers = create_small_pool(), EXTRA_KEYS[:8]
+    run_round(pool, 12)
+    pool.start_round(WORKERS + newcomers, dict.fromkeys(newcomers, "copy"))
+    assert set() < list_weighted_keys(finish_round(pool)) <= set(WORKERS)
+
+
+def test_established_keys_that_do_not_reveal_prevent_no_replay():
+    pool = create_small_pool()
+    pool.start_round(EXTRA_KEYS + WORKERS)
+    finish_round(pool)
+    pool.start_round(EXTRA_KEYS + WORKERS, {WORKERS[-1]: "copy"}, EXTRA_KEYS)
+    assert set() < list_weighted_keys(finish_round(pool)) <= set(WORKERS[:-1])
+
+
+def test_in_round_audits_leave_earlier_awards_their_budget():
+    study = PayStudy(create_small_pool(commit_window_ms=10_000))
+    for keys in (EXTRA_KEYS, *[WORKERS] * 4):
+        study.run_round(dict.fromkeys(keys, HONEST_WORK))
+    assert not study.pool.machine.get_status().pending_amount
+
+
+@pytest.mark.parametrize(("worker_count", "max_count"), [(24, 24), (100, 12)])
+def test_round_replays_at_most_two_budgets_of_its_updates(worker_count, max_count):
+    pool = create_small_pool()
+    pool.start_round(world.build_keys("worker", worker_count))
+    run_until(pool, lambda: pool.machine.committees.is_scored)
+    assert len({task.shard for _, task in list_events(pool, tasks.AuditTask)}) <= max_count
