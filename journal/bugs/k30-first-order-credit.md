@@ -1,11 +1,25 @@
-# K30: credit is a first-order estimate (open)
+# K30: credit ranks similar updates inexactly (open)
 
 - **Found by:** a tester who did not write the code.
 - **How it showed:** Its rank correlation with the loss drop of an update applied whole and alone was
   0.10-0.37.
-- **Cause:** At the size at which 24 updates are merged (tiny model, rounds 1-4, one seed), the correlation
-  was 0.98, 1.00, 0.96 and 0.96 on the held-out data, and 0.96, 0.96, 0.66 and 0.77 on 2,048 other sequences.
-  So the sample of text, and not curvature, seems to limit it. The target is 0.7.
-- **Fix:** None yet.
+- **Cause:** The sample of held-out text, not curvature: a first-order estimate on the test text itself
+  reaches 0.96-0.99. Honest updates become more alike as training goes on, so the same sampling error reorders
+  more of them.
+- **Fix:** None. A curvature term from the measured divergence made it worse, and even the exact loss on the
+  same batches, which no bounded validator could afford, gained nothing. Four times the batches
+  (`gradient_batch_count = 64`) uses up the held-out data four times as fast, and still missed 0.7 in two of
+  the six late rounds.
 - **Test:** Expected to fail:
   `tests/bench/test_open_scoring_bugs.py::test_credit_follows_the_loss_drop_at_the_merged_size`
+
+Mean (and lowest) rank correlation per round with the loss drop on 4,096 unused sequences, at the size at
+which 24 honest updates are merged. Tiny model, one seed per corpus, `python -m benchmarks.credit_study`:
+
+| Estimate | Rounds 1-8, both corpora | Rounds 30-32, Python code | Rounds 30-32, novels |
+|---|---|---|---|
+| Credit | 0.88, 0.89 (0.66) | 0.72 (0.59) | 0.57 (0.31) |
+| With a curvature term | 0.83, 0.84 (0.55) | 0.70 (0.60) | 0.55 (0.37) |
+| Exact loss on the round's batches | 0.88, 0.89 (0.69) | 0.71 (0.59) | 0.57 (0.31) |
+| First order, four times the batches | 0.93, 0.92 (0.80) | 0.78 (0.61) | 0.72 (0.52) |
+| First order, on the unused sequences | 0.96, 0.99 (0.77) | 0.99 (0.97) | 0.98 (0.98) |
