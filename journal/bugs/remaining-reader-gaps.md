@@ -13,4 +13,4 @@
   the `test` files beside it.
 - **Cost:** A valid multi-line cell, such as dense code or numbers, is dropped and reported if most of its
   lines have that many delimiters and the file has unselected columns.
-- **Test:** the last seven tests of `tests/corpus/test_readers.py`.
+- **Test:** `tests/corpus/test_readers.py`

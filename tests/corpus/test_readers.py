@@ -453,3 +453,14 @@ def test_documentation_with_front_matter_is_no_data_set(tmp_path):
     for name in ("README.md", "testing.md"):
         (tmp_path / name).write_text(f"---\ntitle: {name}\n---\n")
     assert len(read_texts(tmp_path)) == 2
+
+
+@pytest.mark.parametrize("name", ["train.txt", "train.txt.gz"])
+@pytest.mark.parametrize("text", ['{"text": "a", "email": "private"}', "text,email\na,private"])
+def test_hub_text_file_with_records_is_refused(hub_repository, name, text):
+    compress = gzip.compress if name.endswith(".gz") else bytes
+    (hub_repository / name).write_bytes(compress(b"first\nsecond\n"))
+    assert read_texts(Path("owner/name")) == ["first", "second"]
+    (hub_repository / name).write_bytes(compress(text.encode()))
+    with pytest.raises(HearthlineError, match="every field would be published"):
+        read_texts(Path("owner/name"), fields=("text",))

@@ -115,6 +115,21 @@ async def test_exports_have_the_tokenizer_and_can_be_moved(tmp_path):
     assert (config.base_model_name_or_path, config.revision) == ("a/b", "0" * 40)
 
 
+async def test_export_cannot_be_loaded_before_it_has_its_adapter(tmp_path):
+    served, directory = ServedPool(tmp_path, "tiny"), tmp_path / "export"
+    download_blob = served.download_blob
+
+    async def copy_partial_export(blob, path):
+        if blob == served.model:
+            shutil.copytree(directory, tmp_path / "killed")
+        await download_blob(blob, path)
+
+    served.download_blob = copy_partial_export
+    await served.export_round(directory)
+    with pytest.raises((OSError, ValueError)):
+        load_model(AutoModelForCausalLM, tmp_path / "killed")
+
+
 async def test_exports_of_a_hub_model_have_the_weights_tokens_and_template_of_the_pool(
     tmp_path, monkeypatch
 ):

@@ -49,6 +49,15 @@ async def test_update_is_downloaded_again_after_a_disk_fault(tmp_path, monkeypat
     store.close()
 
 
+@pytest.mark.parametrize("memory_limit", [0, 1024])
+async def test_updates_need_no_writable_directory(tmp_path, monkeypatch, memory_limit):
+    monkeypatch.setattr("hearthline.validator.buffers.MEMORY_LIMIT", memory_limit)
+    store, storage = BufferStore(tmp_path / "missing"), AsyncMock()
+    storage.fetch_blob.return_value = b"values"
+    assert await Downloads(storage, store).fetch_update(BlobRef("0" * 64, 6)) == b"values"
+    store.close()
+
+
 def measure_retained_size(directory, size):
     keep_freed_memory()
     store, initial_size = BufferStore(directory), psutil.Process().memory_info().rss

@@ -49,6 +49,10 @@ async def export_model(
     spec, hub_name = genesis.model, _HUB_NAME_PATTERN.fullmatch(genesis.model.name)
     with fill_empty_directory(output_directory):
         base_directory = await assets.fetch_base_directory()
+        # In this order, a killed export loads either correctly or not at all.
+        for name in spec.base_files:
+            if not _is_model_file(name):
+                shutil.copyfile(base_directory / name, output_directory / name)
         if is_merged:
             base_model = None
             with TemporaryDirectory(dir=output_directory) as name:
@@ -60,11 +64,8 @@ async def export_model(
             copy_path = output_directory.absolute() / BASE_SUBDIRECTORY
             base_model = spec.name if hub_name else str(copy_path)
             source = hub_name.groups() if hub_name else [base_model]
-            _embed_base_model(base_directory, output_directory)
             await _write_adapter(connection, model, output_directory, base_directory, *source)
-        for name in spec.base_files:
-            if not _is_model_file(name):
-                shutil.copyfile(base_directory / name, output_directory / name)
+            _embed_base_model(base_directory, output_directory)
     return ExportResult(round_number, model.digest, str(output_directory), base_model)
 
 

@@ -9,6 +9,8 @@ import sys
 import tempfile
 import threading
 from collections.abc import Hashable
+from functools import cached_property
+from io import FileIO
 from pathlib import Path
 
 import numpy as np
@@ -28,14 +30,22 @@ class BufferStore:
         self._reserved = memoryview(b"")
         self._file_spans: dict[Hashable, tuple[int, int, Digest]] = {}  # offset, size, digest
         self._file_lock = threading.Lock()
-        self._file = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
+        self._directory = directory
+        self._open_files = contextlib.ExitStack()
+
+    @cached_property
+    def _file(self) -> FileIO:
+        """Created at the first spill, so that a round which fits in memory needs no disk."""
+        return self._open_files.enter_context(
+            tempfile.TemporaryFile(buffering=0, dir=self._directory)
+        )
 
     def close(self) -> None:
         """Free all buffers."""
         self._in_memory.clear()
         self._reserved = memoryview(b"")
         with self._file_lock:
-            self._file.close()
+            self._open_files.close()
 
     async def reserve_memory(self, size: int) -> None:
         """Prepare `size` bytes, within MEMORY_LIMIT. Call this once.

@@ -13,7 +13,14 @@ from typing import Any
 import pyarrow
 
 from hearthline.model.corpus.documents import MAX_RECORD_LENGTH, AmbiguousRow, InvalidRecordError
-from hearthline.model.corpus.sources import CSV_DELIMITERS, Source, get_suffix, open_text
+from hearthline.model.corpus.sources import (
+    CSV_DELIMITERS,
+    Source,
+    get_suffix,
+    open_text,
+    read_head,
+    starts_with_records,
+)
 from hearthline.model.hub import access_hub
 from hearthline.protocol.errors import HearthlineError
 
@@ -211,6 +218,14 @@ def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
             for path in _download_hub_files(builder.config, split):
                 yield from (record for _, record in _read_csv(path, delimiters))
             return
+        if builder.name == "text":
+            paths = list(_download_hub_files(builder.config, split))
+            if any(starts_with_records(read_head(path)) for path in paths):
+                raise HearthlineError(
+                    f"{name} has records in a text file, whose every field would be published; "
+                    "download it, and add the suffix of its format"
+                )
+            builder.config.data_files = {split: list(map(str, paths))}
         if builder.name == "csv":  # pandas would read "007" as 7 and "None" as null
             builder.config.converters = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)
             builder.config.keep_default_na = False

@@ -145,7 +145,7 @@ def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataRepo
         if source.format != "hub":
             check_not_pointer(source.path)
         is_unconfirmed = source.format == "text" and not options.text_unit
-        if is_unconfirmed and (options.fields or _has_column_names(source.path)):
+        if is_unconfirmed and (options.fields or _has_column_names(read_head(source.path))):
             raise HearthlineError(
                 f"--field does not apply to {source.path}, which would be published whole as "
                 "plain text; add the suffix of its format, or confirm with --text-unit"
@@ -153,10 +153,19 @@ def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataRepo
     return sources
 
 
-def _has_column_names(path: Path) -> bool:
-    """Return whether the text file `path` starts like a table in which a field is detected."""
+def starts_with_records(head: str) -> bool:
+    """Return whether a text file that starts with `head` is JSON, or a table with a known field."""
+    return bool(_JSON_START_PATTERN.match(head)) or _has_column_names(head)
+
+
+def read_head(path: Path) -> str:
+    """Return the first `_HEAD_LENGTH` characters of `path`."""
     with explain_read_errors(path), open_text(path, errors="replace") as file:
-        header_line = file.read(_HEAD_LENGTH).lstrip().partition("\n")[0]
+        return file.read(_HEAD_LENGTH)
+
+
+def _has_column_names(head: str) -> bool:
+    header_line = head.lstrip().partition("\n")[0]
     names = [name.strip('" ').casefold() for name in re.split(f"[{CSV_DELIMITERS}]", header_line)]
     return len(names) > 1 and not set(DETECTED_FIELDS).isdisjoint(names)
 
@@ -179,8 +188,7 @@ def _detect_format(path: Path, options: CorpusOptions) -> Format:
     if options.text_unit and not options.fields:
         return "text"
     check_not_pointer(path)
-    with explain_read_errors(path), open_text(path, errors="replace") as file:
-        return "json" if _JSON_START_PATTERN.match(file.read(_HEAD_LENGTH)) else "text"
+    return "json" if _JSON_START_PATTERN.match(read_head(path)) else "text"
 
 
 def _list_directory(directory: Path, options: CorpusOptions, report: DataReport) -> list[Source]:
