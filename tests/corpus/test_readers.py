@@ -359,7 +359,25 @@ def test_hub_csv_with_options_in_its_card_is_neither_retyped_nor_shifted(hub_rep
     (hub_repository / "train.csv").write_text("title\ntext,editor\n007,private\n")
     assert read_texts(Path("owner/name")) == ["007"]
     (hub_repository / "train.csv").write_text("title\ntext,editor\n1,private,\n2,private,\n")
-    with pytest.raises(HearthlineError, match="more cells than columns"):
+    assert read_texts(Path("owner/name")) == ["1", "2"]
+
+
+@pytest.mark.parametrize(
+    ("options", "header"),
+    [
+        ({"encoding": "utf-8"}, "\ufeffid,text,email\n"),
+        ({"encoding": "latin-1", "quoting": 3}, "id,text,email\n"),
+        ({"column_names": ["id", "text", "email"]}, ""),
+        ({"column_names": ["id", "text", "email"], "header": 0}, "x,y,z\n"),
+    ],
+)
+def test_short_rows_of_a_hub_csv_publish_no_other_column(hub_repository, options, header):
+    write_card(hub_repository, configs=[{"config_name": "default", **options}])
+    text = f"{header}1,é,private\n2,b,private\n3,broken\nline,private\n"
+    (hub_repository / "train.csv").write_text(text, options.get("encoding"))
+    assert read_texts(Path("owner/name")) == ["é", "b"]
+    write_card(hub_repository, configs=[{"config_name": "default", "comment": "#", **options}])
+    with pytest.raises(HearthlineError, match="CSV option comment"):
         read_texts(Path("owner/name"))
 
 

@@ -28,7 +28,12 @@ MAX_JSON_FILE_SIZE = 2**30  # of an array; JSON Lines are streamed
 
 _JSON_SEPARATOR_PATTERN = re.compile(r"[ \t\r\n,]*")
 _UNQUOTED_DELIMITERS = "\t|"  # no standard says whether a quote in such a file is syntax or text
-_MAX_HUB_COLUMN_COUNT = 1024
+# Options of a hub card. The last six concern types and buffers, and have no effect here.
+_DIALECT_OPTIONS = ("quotechar", "quoting", "escapechar", "doublequote", "skipinitialspace")
+_OTHER_CSV_OPTIONS = (
+    *("names", "encoding", "on_bad_lines"),
+    *("na_values", "keep_default_na", "na_filter", "decimal", "engine", "chunksize"),
+)
 _ROWS_PER_BATCH = 256
 _READ_SIZE = 2**20
 
@@ -52,9 +57,9 @@ def read_records(source: Source, is_column_needed: ColumnFilter) -> Records:
     return _number_rows(_read_hub(source.path.as_posix(), is_column_needed))
 
 
-def read_lines(path: Path, errors: str = "strict") -> Iterator[str]:
+def read_lines(path: Path, errors: str = "strict", encoding: str | None = None) -> Iterator[str]:
     """Yield the lines of `path`."""
-    with open_text(path, errors) as file:
+    with open_text(path, errors, encoding) as file:
         for number, line in enumerate(iter(lambda: file.readline(MAX_RECORD_LENGTH + 1), ""), 1):
             if len(line) > MAX_RECORD_LENGTH:
                 raise HearthlineError(
@@ -109,9 +114,14 @@ def _parse_json_file(path: Path, is_array: bool) -> Iterator[Any]:
         raise HearthlineError(f"{path}: {error}; expected an array of JSON objects") from error
 
 
-def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
+def _read_csv(
+    path: Path,
+    delimiters: str = CSV_DELIMITERS,
+    list_lines: Callable[[Path], Iterator[str]] = read_lines,
+    **dialect: Any,
+) -> Records:
     csv.field_size_limit(MAX_RECORD_LENGTH)
-    first_lines = list(itertools.islice(filter(str.strip, read_lines(path)), 2)) or [""]
+    first_lines = list(itertools.islice(filter(str.strip, list_lines(path)), 2)) or [""]
     header_line = first_lines[0]
     delimiter = max(("\t" * (get_suffix(path) == ".tsv")) + delimiters, key=header_line.count)
     if header_line == f"sep={delimiter}\n":  # Excel's declaration of the delimiter
@@ -119,7 +129,9 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
     has_padding = header_line.count(f"{delimiter} ") == header_line.count(delimiter) > 0
     delimiter_count = header_line.count(delimiter)
     may_be_unquoted = delimiter in _UNQUOTED_DELIMITERS and delimiter_count > 0
-    is_unquoted = may_be_unquoted and _has_literal_quotes(path, delimiter, delimiter_count)
+    is_unquoted = may_be_unquoted and _has_literal_quotes(
+        list_lines(path), delimiter, delimiter_count
+    )
     lines: list[str] = []  # of the current row
 
     def record_line(line: str) -> str:
@@ -132,12 +144,10 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
         prose_count = 0 if has_padding else line.count(f"{delimiter} ")
         return line.count(delimiter) - prose_count >= delimiter_count
 
+    quoting = csv.QUOTE_NONE if is_unquoted else csv.QUOTE_MINIMAL
+    dialect = {"skipinitialspace": has_padding, "quoting": quoting} | dialect
     reader = csv.reader(
-        map(record_line, read_lines(path)),
-        delimiter=delimiter,
-        skipinitialspace=has_padding,
-        quoting=csv.QUOTE_NONE if is_unquoted else csv.QUOTE_MINIMAL,
-        strict=True,
+        map(record_line, list_lines(path)), delimiter=delimiter, strict=True, **dialect
     )
     rows = (row for row in reader if any(map(str.strip, row)) and row != ["sep=", ""])
     try:
@@ -166,10 +176,10 @@ def _read_csv(path: Path, delimiters: str = CSV_DELIMITERS) -> Records:
         ) from error
 
 
-def _has_literal_quotes(path: Path, delimiter: str, delimiter_count: int) -> bool:
-    """Return whether every line of `path` is a complete row, and one has invalid CSV quoting."""
+def _has_literal_quotes(lines: Iterable[str], delimiter: str, delimiter_count: int) -> bool:
+    """Return whether each of `lines` is a complete row, and one has invalid CSV quoting."""
     has_invalid_quoting = False
-    for line in filter(str.strip, read_lines(path)):
+    for line in filter(str.strip, lines):
         if line.count(delimiter) != delimiter_count:
             return False
         try:
@@ -213,35 +223,49 @@ def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
         if builder.name == "json":
             yield from _read_hub_json(name, builder.config, split)
             return
-        if builder.name == "csv" and _has_standard_dialect(builder.config):
-            delimiters = builder.config.sep + CSV_DELIMITERS
-            for path in _download_hub_files(builder.config, split):
-                yield from (record for _, record in _read_csv(path, delimiters))
+        if builder.name == "csv":
+            yield from _read_hub_csv(name, builder.config, split)
             return
         if builder.name == "text":
             paths = list(_download_hub_files(builder.config, split))
             if any(starts_with_records(read_head(path)) for path in paths):
                 raise HearthlineError(
                     f"{name} has records in a text file, whose every field would be published; "
-                    "download it, and add the suffix of its format"
+                    "download it, and add the suffix of its format or confirm with --text-unit"
                 )
             builder.config.data_files = {split: list(map(str, paths))}
-        if builder.name == "csv":  # pandas would read "007" as 7 and "None" as null
-            builder.config.converters = dict.fromkeys(range(_MAX_HUB_COLUMN_COUNT), str)
-            builder.config.keep_default_na = False
-            builder.config.features = builder.info.features = None  # a card's are often inferred
         data_set = builder.as_streaming_dataset(split)
         for table in data_set.with_format("arrow").iter(_ROWS_PER_BATCH):
-            # pandas makes an index of surplus cells, which shifts all columns.
-            if builder.name == "csv" and "__index_level_0__" in table.schema.names:
-                raise HearthlineError(f"{name} has more cells than columns; save it as plain CSV")
             yield from _list_rows([table], is_column_needed)
 
 
-def _has_standard_dialect(config: Any) -> bool:
-    """Return whether the card of a CSV data set has no option that only pandas can apply."""
-    expected = type(config)(sep=config.sep).pd_read_csv_kwargs
-    return config.sep in list(CSV_DELIMITERS) and config.pd_read_csv_kwargs == expected
+def _read_hub_csv(name: str, config: Any, split: str) -> Rows:
+    """Download the files of `split`, and read them like local ones.
+
+    pandas would read "007" as 7, and shift the columns of a row with too few or too many cells.
+    """
+    defaults, names = type(config)().pd_read_csv_kwargs, config.names or []
+    is_supported = dict.fromkeys((*_DIALECT_OPTIONS, *_OTHER_CSV_OPTIONS), True) | {
+        "sep": len(config.sep or "") == 1,
+        "header": config.header in ("infer", 0) or (config.header is None and bool(names)),
+        "skiprows": isinstance(config.skiprows, int),
+    }
+    for option, value in config.pd_read_csv_kwargs.items():
+        if value != defaults.get(option) and not is_supported.get(option):
+            raise HearthlineError(f"{name} has the CSV option {option}; save it as plain CSV")
+    dialect = {
+        key: value for key in _DIALECT_OPTIONS if (value := getattr(config, key)) != defaults[key]
+    }
+    skipped_count = (config.skiprows or 0) + (bool(names) and config.header == 0)
+
+    def list_lines(path: Path) -> Iterator[str]:
+        if names:
+            yield config.sep.join(names) + "\n"
+        yield from itertools.islice(read_lines(path, encoding=config.encoding), skipped_count, None)
+
+    for path in _download_hub_files(config, split):
+        records = _read_csv(path, config.sep + CSV_DELIMITERS, list_lines, **dialect)
+        yield from (record for _, record in records)
 
 
 def _download_hub_files(config: Any, split: str) -> Iterator[Path]:

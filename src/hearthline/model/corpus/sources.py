@@ -102,11 +102,12 @@ def estimate_text_length(source: Source) -> int:
     return source.path.stat().st_size * (_COMPRESSION_RATIO if is_compressed else 1)
 
 
-def open_text(path: Path, errors: str = "strict") -> TextIO:
-    """Open `path` as decompressed text in UTF-8, UTF-16 or UTF-32."""
+def open_text(path: Path, errors: str = "strict", encoding: str | None = None) -> TextIO:
+    """Open `path` as decompressed text in UTF-8, UTF-16, UTF-32 or another declared `encoding`."""
     open_binary = _DECOMPRESSORS.get(path.suffix.lower(), partial(open, mode="rb"))
-    with open_binary(path) as file:
-        encoding = json.detect_encoding(file.read(4))
+    if encoding is None or encoding.lower().startswith("utf"):
+        with open_binary(path) as file:
+            encoding = json.detect_encoding(file.read(4))
     return io.TextIOWrapper(open_binary(path), encoding, errors)
 
 
