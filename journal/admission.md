@@ -25,7 +25,7 @@ rounds, in proportion to its trained part.
 The independent check then found two more holes. Vested keys could hold every slot, and idle rounds expired
 none, so 8 keys kept all honest workers out of a pool of 8 for 40 rounds; 5% now stay open, and every training
 round counts. And 60 new keys per round grew the audit backlog from 62 to 1,483 accounts in 30 rounds;
-admission now slows down to the audit rate.
+admission then slowed down to the audit rate, until [version 4](bugs/k31-departed-keys-close-slots.md).
 
 An established key's reservation changes no state: its shard seed is a hash of the round seed and the
 key. That saves 20,000 log entries per round.

@@ -1,9 +1,74 @@
-# K21: a false update vests unsampled (open)
+# K21: a false update vests unsampled (open beyond the audit budget)
 
 - **Found by:** a review of the code and the journal.
 - **How it showed:** Of 60 simulated keys that cheated in one round of eight, 42 vested more than their honest
-  updates earned.
-- **Cause:** One sampled replay releases the pay of several updates.
-- **Fix:** Not attempted yet.
-- **Test:** Expected to fail:
+  updates earned. That pool had 20 updates for each audit.
+- **Cause:** One sampled replay releases the pay of several updates. A key's awards shared an audit as soon as
+  two were pending, even if the next rounds left most of the budget unused.
+- **Fix:** While all pending audits fit into ten rounds of the budget, each award has a separate account and vests only
+  by its own replay. `verify` repeats that rule.
+- **Test:** `tests/protocol/test_separate_audits.py`. Expected to fail:
   `tests/protocol/test_open_pay_bugs.py::test_no_key_vests_more_than_its_honest_updates_earned`
+
+## Measured
+
+The real state machine with scripted validators, one seed. Cells give the share of honest keys' pay that vested without its own
+replay, and its mean wait in rounds. 20 validators have 26 first audits per round, and three have 16.
+
+| Validators, workers, rounds | Before | Now | Separate audits whenever ten rounds have room |
+|---|---|---|---|
+| 20, 24, 20 | 0, 1.0 | 0, 1.0 | 0, 1.0 |
+| 20, 32, 20 | 7%, 1.2 | 0, 2.6 | 0, 2.6 |
+| 20, 60 for three rounds and then 16, 15 | 14%, 1.7 | 0, 2.7 | 0, 2.7 |
+| 3, 40 for three rounds and then 14, 15 | 22%, 1.8 | 0, 3.1 | 0, 3.1 |
+| 20, 32, 100 | 5%, 1.2 | 7%, 4.3 | 3%, 6.2 |
+| 20, 50, 100 | 32%, 2.0 | 31%, 2.3 | 29%, 6.3 |
+| 20, 100, 100 | 61%, 3.2 | 59%, 3.3 | 65%, 6.9 |
+
+The last column keeps a standing queue and gains little, because a separate audit has no held pay as collateral, and so needs
+six replays instead of two. A pool that has begun to sample therefore continues while its awards exceed its audits.
+
+## Why the rest cannot be fixed
+
+The claim: with fixed validators, no protocol has all of these for every number of workers.
+
+1. A validator's work per round is bounded.
+2. Every honest update is paid, after a wait that does not grow with the pool's age.
+3. No key ever vests more than its honest updates earned.
+
+It assumes that some false update differs from an honest one only in a check that costs a validator at least a fixed amount
+of work for that update. Here that check is the replay: the backdoors of `docs/scoring.md` pass every other test.
+
+By 1, a round makes at most b such checks. Take n > b honest workers. By 2, about nT updates are paid by round T, of which
+at most bT were checked. So some update is paid unchecked with a probability of at least about 1 - b/n. Replace it by a false one
+with the same measurements. Until it is checked, the protocol sees the same and pays it; if its key stops there, that breaks 3.
+With 20,000 workers and 400 validators, b is 133 to 400.
+
+| Way around it | Why it fails |
+|---|---|
+| Vest only replayed awards | Breaks 2: each round of training adds 150 rounds of audits, and 18 MB of state. |
+| Pay a replayed sample n/b times its award, and the others nothing | A key whose honest update is drawn still gets more than it earned. Most honest updates get nothing. |
+| Hold back more, or draw more samples | Lowers the probability, never to zero. What is held must vest after an honest key leaves. |
+| Replay one step of every update | Still work per update, and a false update needs only one false step. |
+| Replay a sum of updates | Training is not linear in its rows, so the sum costs all the replays. |
+| Succinct proofs, or attested hardware | They escape the assumption. Neither exists here, and anonymous spare machines could not supply them in a round. |
+
+What does hold: such a key *expects* less than its honest updates earn.
+
+**Open training** has no procedure, so no update is false, and there is nothing to replay. Delaying its pay would add no
+evidence. It is off by default.
+
+## Five of six keys that turned to poison gained
+
+That run's records were not available to me, but such a result needs no fault. A key with h honest and f false awards in one
+audit gains if both samples are honest, which has the probability (h / (h + f))^2. It gains a little often, and otherwise
+loses much. The ledger alone, 4,000 trials each:
+
+| h, f | Keys that gain | Formula | Mean pay per honest update | Five or six of six gain |
+|---|---|---|---|---|
+| 2, 1 | 42% | 44% | 0.81 | 5% |
+| 3, 1 | 56% | 56% | 0.87 | 17% |
+| 7, 1 | 78% | 77% | 0.95 | 60% |
+| 19, 1 | 90% | 90% | 0.97 | 88% |
+
+Always replaying a key's latest update would catch exactly this strategy, and let the same key gain by ending with an honest one.
