@@ -59,6 +59,7 @@ def plan_deployment(
     Exits with 1 if the given hardware cannot carry the load.
     """
     from hearthline.operations.pay_defaults import (
+        fit_evaluation_budget,
         fit_full_reward_count,
         fit_replay_count,
         fit_validator_percent,
@@ -99,6 +100,7 @@ def plan_deployment(
         deployment.spec, override_parameters(parameters, assignments or [])
     )
     assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
+    parameters = fit_evaluation_budget(deployment.spec, parameters, validators)
     chosen = override_parameters(parameters, assignments)
     parameters = fit_replay_count(chosen, batch_sequence_count, chosen.evaluation_time_ms)
     parameters = fit_full_reward_count(parameters, validators)

@@ -18,6 +18,7 @@ from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
 from hearthline.operations.pay_defaults import (
+    fit_evaluation_budget,
     fit_full_reward_count,
     fit_replay_count,
     fit_small_pool_replays,
@@ -286,6 +287,8 @@ class _GenesisBuilder:
             self._report_progress,
         )
         parameters = replace(parameters, commit_window_ms=window_ms)
+        if "evaluation_budget" not in fixed_names:
+            parameters = fit_evaluation_budget(result.spec, parameters, len(set(validators)))
         if options.shard_sequence_count is None and "replays_per_validator" not in fixed_names:
             parameters = fit_replay_count(
                 parameters, result.spec.batch_sequence_count, result.evaluation_time_ms

@@ -11,10 +11,29 @@ from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
+from hearthline.protocol.scoring.rules import compute_capacity
 
 MAX_BUSY_PERCENT = 80  # of a round, for a validator's scoring and audits together
 SMALL_POOL_WORKER_COUNT = 12
+MIN_WORKERS_PER_VALIDATOR = 60  # that a pool admits: 50, even if a sixth of them are absent
 MAX_SCORING_EVALUATION_COUNT = 64  # per round, with votes, disputes and backups
+
+
+def fit_evaluation_budget(
+    spec: ModelSpec, parameters: Parameters, validator_count: int, worker_count: int = 0
+) -> Parameters:
+    """Raise `evaluation_budget` until the pool admits `worker_count` workers.
+
+    Unless the pool is small, it also admits MIN_WORKERS_PER_VALIDATOR workers per validator.
+    """
+    if not is_small_pool(parameters, validator_count):
+        worker_count = max(worker_count, MIN_WORKERS_PER_VALIDATOR * validator_count)
+    worker_count = min(parameters.max_workers, worker_count)
+    while compute_capacity(spec, parameters, validator_count) < worker_count:
+        budget = parameters.scoring.evaluation_budget + 1
+        scoring = replace(parameters.scoring, evaluation_budget=budget)
+        parameters = replace(parameters, scoring=scoring)
+    return parameters
 
 
 def fit_replay_count(
