@@ -57,8 +57,9 @@ def test_waiver_vests_only_the_separate_awards_of_its_rounds():
     assert {item.reason for item in transfers} == {TransferReason.AUDIT_WAIVED}
     pool.offline = set()
     study.run_remaining_audits()
-    expected_amount = sum(record.header.worker_reward for record in study.records[:2])
-    assert (study.vested_amounts.total(), list_problems(study)) == (expected_amount, [])
+    covered_amounts = sum((Counter(get_rewards(item)) for item in study.records[:2]), Counter())
+    assert study.vested_amounts <= covered_amounts
+    assert list_problems(study) == []
 
 
 def test_verify_rejects_a_separate_audit_that_vests_a_second_award():

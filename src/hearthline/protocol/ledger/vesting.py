@@ -35,7 +35,7 @@ SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
 # 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
 MAX_COLLATERAL_RATIO = 4
-# For a key without held pay. An active key's priority grows with the cube of its age, so it waits
+# For a key without vested pay. An active key's priority grows with the cube of its age, so it waits
 # 40% as long. With more, keys that always fail delay the others further (journal/audit-order.md).
 FIRST_AUDIT_PRIORITY_FACTOR = 16
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
@@ -109,7 +109,9 @@ class VestingLedger(msgspec.Struct):
         """Return the number of accounts whose audits are samples."""
         return sum(account_id == _get_key(account_id) for account_id in self.accounts)
 
-    def list_audit_queue(self, round_number: int, rules: ProtocolRules) -> list[AccountId]:
+    def list_audit_queue(
+        self, round_number: int, rules: ProtocolRules, vested_keys: Set[PublicKey] = frozenset()
+    ) -> list[AccountId]:
         """Return the accounts in audit order: unfinished audits, then by amount times squared age.
 
         The age lets a small amount of a departed key overtake the growing amounts of active ones.
@@ -124,7 +126,8 @@ class VestingLedger(msgspec.Struct):
             account = accounts[account_id]
             tranche = account.next_tranche
             priority = tranche.amount * (round_number - tranche.first_round) ** 2
-            if rules.prioritizes_first_audits and account.held is None:
+            has_vested = rules.audits_awards_separately and _get_key(account_id) in vested_keys
+            if rules.prioritizes_first_audits and not (account.held or has_vested):
                 priority *= FIRST_AUDIT_PRIORITY_FACTOR
             deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
             return account.in_audit is not None, priority >> 2 * deferred_count

@@ -45,6 +45,10 @@ class EstablishedWorkers(msgspec.Struct):
             holders.add(key)
         return holders
 
+    def list_vested_keys(self) -> set[PublicKey]:
+        """Return the established keys that have vested pay."""
+        return {key for key, item in self.standings.items() if item.has_vested}
+
     def list_audited_keys(self) -> set[PublicKey]:
         """Return the established keys that have passed the audit of a full shard."""
         return {key for key, item in self.standings.items() if item.has_passed_full_shard}

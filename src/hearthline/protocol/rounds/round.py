@@ -281,8 +281,8 @@ class Round:
             self.committees.close_wave()
 
     def _open_audits(self, seed: Seed) -> None:
-        vesting = self._pool.vesting
-        queue = vesting.list_audit_queue(self.number, self.opening.protocol_rules)
+        vesting, vested_keys = self._pool.vesting, self._pool.established.list_vested_keys()
+        queue = vesting.list_audit_queue(self.number, self.opening.protocol_rules, vested_keys)
         opened_count = self.committees.open_audits(
             vesting.build_requests(
                 queue, self.opening.parameters, self.opening.protocol_rules, seed
