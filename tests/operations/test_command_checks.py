@@ -1,6 +1,7 @@
 """The operator's commands repair or refuse files and settings that would break the pool later."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,9 @@ from hearthline.pool.config import build_local_config, read_config, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import check_stored_file
 from hearthline.pool.object_store import ObjectStoreConfig
-from hearthline.protocol.errors import HearthlineError
-from tests.support.operations import invoke_json, run_round, wait_for_storage
+from hearthline.protocol.errors import HearthlineError, RefusedError
+from tests.support.liveness import wait_until
+from tests.support.operations import invoke_command, invoke_json, run_round, wait_for_storage
 from tests.support.pools import build_test_parameters, create_tiny_pool
 from tests.support.synthetic_pool import create_synthetic_pool
 
@@ -66,3 +68,20 @@ def test_removal_does_not_rely_on_a_replica_count_that_no_round_has_had(tmp_path
         invoke_json("pool", "set", pool.path, "replica_count=2")
         with pytest.raises(HearthlineError, match="only 1 acknowledged"):
             invoke_json("pool", "remove-storage", pool.path, "storage-1")
+
+
+def test_running_node_with_a_revoked_token_can_be_removed(tmp_path):
+    pool = create_tiny_pool(tmp_path / "pool", validator_count=1)
+    write_config(pool.config_path, build_local_config(1, 3, pool.config.parameters))
+
+    def is_removed():
+        with suppress(RefusedError):
+            invoke_json("pool", "remove-storage", pool.path, "storage-2")
+        return len(read_config(pool.config_path).storage) == 2
+
+    with LocalPool(pool := PoolDirectory(pool.path)) as nodes:
+        nodes.start_servers()
+        wait_for_storage(pool, "storage-2")
+        invoke_json("pool", "rotate-token", pool.path, "storage-2")
+        wait_until(lambda: "down: storage-2" in invoke_command("status", nodes.urls[0]).output)
+        wait_until(is_removed)

@@ -58,6 +58,7 @@ class StorageReport(msgspec.Struct, frozen=True):
 
     round_number: int
     pending_repair_count: int
+    is_connected: bool = True
 
 
 async def fetch_forecast(connection: PoolClients) -> Forecast:
@@ -279,6 +280,8 @@ async def _check_removal(
         )
     for name in sorted(storage.urls):
         report = reports.get(name)
+        if report and name in removed_names and not report.is_connected:
+            continue  # like a stopped node, a revoked one can repair nothing
         if report.pending_repair_count if report else name not in removed_names:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
