@@ -24,3 +24,12 @@ async def test_promotion_goes_to_the_leader_and_is_not_repeated(is_learner):
     )
     await membership.promote_learner(peers, 7)
     assert [clients[name].promote_learner.await_count for name in NAMES] == [0, is_learner, 0]
+
+
+def test_contact_is_the_leader_of_the_highest_term():
+    states = {
+        name: PeerState(NAMES, stage=Stage.SERVING, leader_name=name, leader_term=term)
+        for name, term in (("former", 2), ("leader", 3))
+    }
+    peers = SimpleNamespace(coordinators=states)
+    assert {membership.choose_contact(peers, states) for _ in range(50)} == {"leader"}

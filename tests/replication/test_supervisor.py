@@ -196,11 +196,32 @@ def test_destroyed_member_is_replaced_at_a_new_address(cluster):
     cluster.wait_for_appends(names)
 
 
-async def make_host_name_unresolvable(cluster, name, contact):
-    """A label of over 63 characters fails in every resolver without a query."""
+def create_etcd_session(cluster):
     credentials = write_credentials(SECRET, {"127.0.0.1"}, cluster.directory)
     connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
-    async with aiohttp.ClientSession(connector=connector) as session:
+    return aiohttp.ClientSession(connector=connector)
+
+
+async def add_delayed_learner(cluster, coordinator):
+    """Add the learner of an earlier attempt, as a former leader does when its disk recovers."""
+    async with create_etcd_session(cluster) as session:
+        url = coordinator.etcd_peer_url.replace("//", f"//{'0' * 16}-1@")
+        await EtcdClient(session, coordinator.etcd_client_url).add_learner(url)
+
+
+@with_five_members
+def test_learner_of_an_earlier_attempt_neither_blocks_a_rejoin_nor_costs_a_voter(cluster):
+    name, restarted, *_ = cluster.member_names
+    asyncio.run(add_delayed_learner(cluster, cluster.config.coordinators[0]))
+    (member,) = psutil.Process(cluster.get_pid(name)).children()
+    cluster.restart_node(restarted)
+    cluster.wait_for_appends(cluster.member_names)
+    assert is_process_alive(member)
+
+
+async def make_host_name_unresolvable(cluster, name, contact):
+    """A label of over 63 characters fails in every resolver without a query."""
+    async with create_etcd_session(cluster) as session:
         url = contact.etcd_client_url
         members = await EtcdClient(session, url).list_members()
         (member_id,) = (member.id for member in members if member.name == name)

@@ -26,14 +26,16 @@ def get_peer_urls(peers: PeerGroup, members: list[Member]) -> dict[str, str]:
 def choose_contact(peers: PeerGroup, states: dict[str, PeerState]) -> str | None:
     """Return the leader, or a follower of an unlisted leader; None if no quorum is running.
 
-    Any other follower might forward a request to a leader that is dead, and time out.
+    Any other follower might forward a request to a leader that is dead, and time out. A former
+    leader whose disk hangs still names itself, but in a lower term.
     """
     names = [
         name
         for name, state in states.items()
         if state.leader_name and state.leader_name not in peers.coordinators.keys() - {name}
     ]
-    return random.choice(names) if names else None
+    random.shuffle(names)
+    return max(names, key=lambda name: states[name].leader_term, default=None)
 
 
 def has_own_member(peers: PeerGroup, members: list[Member]) -> bool:
@@ -52,27 +54,38 @@ async def register_learner(peers: PeerGroup, serving_name: str, is_leaving: bool
     if is_leaving and not has_own_member(peers, members):
         raise LogUnavailableError("another coordinator has removed this coordinator's member")
     for learner in (member for member in members if member.is_learner):
+        attempt_id, _, voter_id = (URL(learner.urls[0]).user or "").partition("-")
         if (name := peers.get_member_name(learner)) != peers.own.name:
-            await _check_learner_stopped(peers, name)
-            await _remove_voter(peers, client, members, name)  # which it might still do otherwise
+            await _check_attempt_ended(peers, name, attempt_id)
+        await _remove_voter(peers, client, members, voter_id)  # which it might still do otherwise
         await client.remove_member(learner.id)
     # An empty member takes its ID from the first peer that answers, by matching peer URLs. With a
-    # unique URL, a lagging peer cannot assign it the ID of the removed voter.
-    peer_url = URL(peers.own.etcd_peer_url).with_user(peers.state.attempt_id)
+    # unique URL, a lagging peer cannot assign it the ID of the removed voter. The URL also names
+    # that voter, because a delayed request can add the learner after a later attempt has succeeded.
+    voter_id = _get_own_voter_id(peers, members)
+    peer_url = URL(peers.own.etcd_peer_url).with_user(f"{peers.state.attempt_id}-{voter_id}")
     members = await client.add_learner(str(peer_url))
-    await _remove_voter(peers, client, members, peers.own.name)
+    if _get_own_voter_id(peers, members) not in (voter_id, ""):
+        raise LogUnavailableError(f"the member list of {serving_name} was outdated")
+    await _remove_voter(peers, client, members, voter_id)
     members = await client.list_members()
     if get_peer_urls(peers, members).get(peers.own.name) != str(peer_url):
         raise LogUnavailableError("another coordinator has removed this coordinator's learner")
     return members
 
 
+def _get_own_voter_id(peers: PeerGroup, members: list[Member]) -> str:
+    """Return the hexadecimal ID of this coordinator's voter, or "" if it has none."""
+    voters = (member for member in members if not member.is_learner)
+    return {peers.get_member_name(item): f"{item.id:x}" for item in voters}.get(peers.own.name, "")
+
+
 async def _remove_voter(
-    peers: PeerGroup, client: EtcdClient, members: list[Member], name: str
+    peers: PeerGroup, client: EtcdClient, members: list[Member], voter_id: str
 ) -> None:
-    """Remove the voter that the learner of `name` replaces, but keep the quorum a majority."""
+    """Remove the voter `voter_id`, which a learner replaces, but keep the quorum a majority."""
     voters = [member for member in members if not member.is_learner]
-    own_ids = [member.id for member in voters if peers.get_member_name(member) == name]
+    own_ids = [member.id for member in voters if f"{member.id:x}" == voter_id]
     inactive_ids = [member.id for member in voters if member.urls == [INACTIVE_VOTER_URL]]
     lowers_quorum = len(voters) % 2 == 0
     if own_ids:
@@ -83,12 +96,11 @@ async def _remove_voter(
         await client.remove_member(inactive_ids[0])
 
 
-async def _check_learner_stopped(peers: PeerGroup, name: str) -> None:
+async def _check_attempt_ended(peers: PeerGroup, name: str, attempt_id: str) -> None:
     for _ in range(_LEARNER_CHECK_COUNT):
         state = (await peers.fetch_states()).get(name)
         # An unreachable learner may be promoted first; a recovery cannot spare that voter.
-        is_stopped = state.stage is Stage.STOPPED if state else not peers.state.required_voter_count
-        if not is_stopped:
+        if state.attempt_id == attempt_id if state else peers.state.required_voter_count:
             raise LogUnavailableError(f"waiting for coordinator {name} to finish joining")
         await asyncio.sleep(POLL_INTERVAL_S)
 

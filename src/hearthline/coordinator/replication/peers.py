@@ -40,6 +40,7 @@ class PeerState(msgspec.Struct):
     attempt_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
     stage: Stage = Stage.STOPPED
     leader_name: str | None = None
+    leader_term: int = 0
     position: RaftPosition | None = None  # None until the disk has been read
     is_erased: bool = False  # the disk shows no trace of a voter
     cluster_id: int = 0  # of the cluster in which the disk last voted; 0 if unknown

@@ -236,7 +236,7 @@ class MemberSupervisor:
         self._peers.state.stage = Stage.JOINING if name is None else Stage.SERVING
         if name is not None and name not in self._peers.coordinators:
             name = self._peers.own.name  # requests cannot be forwarded to an unlisted coordinator
-        self._peers.state.leader_name = name
+        self._peers.state.leader_name, self._peers.state.leader_term = name, term
         self._log.set_leader(None if self._peers.state.required_voter_count else name, term)
 
     async def _stop_when_stalled(self) -> None:
