@@ -1,6 +1,7 @@
 """A log reader and a writer on a real log, with scripted peers."""
 
 import asyncio
+import time
 from contextlib import closing, suppress
 from types import SimpleNamespace
 
@@ -8,13 +9,14 @@ import msgspec
 import pytest
 
 from devtools.simulation.pool import SimulatedPool
-from hearthline.coordinator import log_reader
+from hearthline.coordinator import clock, log_reader
 from hearthline.coordinator.database import Database
-from hearthline.coordinator.formats import Checkpoint, LogBatch, Snapshot
+from hearthline.coordinator.formats import AddressChange, Checkpoint, LogBatch, Snapshot
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.replication.sqlite_log import SqliteLog
+from hearthline.coordinator.snapshots import restore_from_peers
 from hearthline.coordinator.writer import Writer
 from hearthline.protocol.entries import SetPaused
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -53,10 +55,10 @@ async def node(tmp_path):
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-async def append_peer_record(node):
+async def append_peer_record(node, time_ms=0):
     batch = LogBatch(
         protocol_version=PROTOCOL_VERSION,
-        time_ms=0,
+        time_ms=time_ms,
         writer="first",
         origin=None,
         final_round_number=0,
@@ -133,3 +135,36 @@ async def test_first_record_needs_the_state_of_the_peers(node, own, first, secon
     with suppress(RefusedError):
         await writer.propose_entries([SetPaused(True)])
     assert (await node.log.read_head() != LOG_START) == is_log_started
+
+
+async def test_batch_that_an_outage_delayed_does_not_set_the_pool_time_back(node, monkeypatch):
+    node.replica.apply_records([await append_peer_record(node)])
+    later_time = SimpleNamespace(monotonic=lambda: time.monotonic() + 3600)
+    for module in (clock, log_reader):
+        monkeypatch.setattr(module, "time", later_time)
+    node.tasks.append(asyncio.create_task(node.reader.run_barriers()))
+    while node.reader.failure is not None:
+        await asyncio.sleep(0.01)
+    node.replica.apply_records([await append_peer_record(node, time_ms=250)])
+    assert node.replica.get_status().now_ms >= 3_600_000
+    assert not node.replica.is_status_confirmed(node.replica.get_status())
+
+    # This batch was created after the barrier, so its writer's clock really is behind.
+    node.replica.apply_records([await append_peer_record(node, time_ms=500)])
+    assert node.replica.get_status().now_ms < 600_000
+    assert node.replica.is_status_confirmed(node.replica.get_status())
+
+
+async def test_snapshot_of_a_peer_that_has_just_lost_its_disk_is_no_divergence(node):
+    node.tasks.append(asyncio.create_task(node.replica.database.run_flushes()))
+    records = [await append_peer_record(node) for _ in range(2)]
+    node.replica.apply_records(records[:1])
+    node.replica.database.add_ledger_change(change := AddressChange("0" * 64, 1, "account", 0))
+    node.peers.snapshots["second"] = Snapshot(None, records, [change])
+
+    async def fetch_outdated_indexes():
+        return {"first": 2, "second": 2}
+
+    node.peers.fetch_durable_indexes = fetch_outdated_indexes
+    await restore_from_peers(node.replica, node.peers)
+    assert node.replica.position == records[-1].position

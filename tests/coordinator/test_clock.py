@@ -45,3 +45,11 @@ def test_writer_keeps_real_time(local_time):
         local_time.now_s += 1
         clock.observe_timestamp(timestamp_ms)
     assert clock.get_time_ms() == 1_000_000
+
+
+def test_slew_after_a_long_pause_is_limited(local_time):
+    clock = PoolClock()
+    clock.observe_timestamp(0)
+    local_time.now_s += 60
+    clock.observe_timestamp(250)
+    assert clock.get_time_ms() == 59_900

@@ -46,7 +46,7 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
         peers, machine = coordinator.peers, coordinator.replica.machine
         peer_indexes, connected_keys, is_model_lost = await asyncio.gather(
             peers.fetch_durable_indexes(),
-            _fetch_connected_validators(coordinator),
+            fetch_connected_validators(coordinator),
             is_blob_lost(coordinator, machine.get_status().model),
         )
         errors = [
@@ -78,7 +78,8 @@ async def list_connected_validators(coordinator: Coordinator) -> list[PublicKey]
     return coordinator.list_connected_validators()
 
 
-async def _fetch_connected_validators(coordinator: Coordinator) -> set[PublicKey]:
+async def fetch_connected_validators(coordinator: Coordinator) -> set[PublicKey]:
+    """Return the staked keys that are connected to any coordinator that answers."""
     keys, peers = set(coordinator.list_connected_validators()), coordinator.peers
 
     async def add_keys(name: str) -> None:

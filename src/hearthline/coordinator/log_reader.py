@@ -132,12 +132,14 @@ class LogReader:
         """Run one barrier at a time for all waiting requests, until cancelled."""
         while True:
             start_time = time.monotonic()
-            self._set_failure(await self._run_barrier())
-            if self.failure is None:
+            if (failure := await self._run_barrier()) is None:
                 self.is_replica_verified = True
-                if self._is_outage_long():  # also after a pause, in which no barrier fails
-                    self._replica.clock.is_synchronized = False
+                clock = self._replica.clock
+                # In a pause, no barrier fails. Slow ones must not restart each synchronization.
+                if self.failure is not None or (clock.is_synchronized and self._is_outage_long()):
+                    clock.record_outage(self._replica.position.index, start_time)
                 self._barrier_time = max(self._barrier_time, start_time)
+            self._set_failure(failure)
             self._waiters.notify_topic("finished")
             if self.failure is not None:
                 await asyncio.sleep(MIN_RETRY_DELAY_S)
@@ -200,5 +202,4 @@ class LogReader:
             _logger.warning("unavailable: %s", failure)
             self._replica.notify_all()
         elif not was_available and failure is None:
-            self._replica.clock.is_synchronized = False
             _logger.info("available at log index %d", self._replica.position.index)

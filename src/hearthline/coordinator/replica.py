@@ -205,7 +205,9 @@ class Replica:
         elif not self._precedes_finality(batch):
             self._check_header_digest(batch)
             self.confirm_round(defers_checkpoint=batch.is_confirmation)
-            self.clock.observe_timestamp(batch.time_ms)
+            index = batch.applied_index
+            index = self.position.index if index is msgspec.UNSET else index
+            self.clock.observe_timestamp(batch.time_ms, self.clock.compute_max_age_ms(index))
             round_record = None if batch.is_confirmation else self._apply_batch(batch)
         self.position, self.writer, self.origin = record.position, batch.writer, None
         self.applied_time, self._status = time.monotonic(), None

@@ -100,6 +100,8 @@ async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
         start = replica.position
     if records := [record for record in snapshot.records if record.position.index > start.index]:
         check_page(start, records, records[-1].position)
+    elif start == replica.position:  # the peer has restarted with an older disk since it was chosen
+        raise RefusedError(ErrorCode.UNAVAILABLE, f"it ends at or before index {start.index}")
     if difference := await _find_ledger_difference(database, peers, name, snapshot):
         raise LogDivergedError(
             f"this coordinator's database holds {difference} that {name} does not; if its data "

@@ -1,0 +1,53 @@
+"""Which validators the writer logs as offline."""
+
+import asyncio
+
+from hearthline.client.coordinator import CoordinatorClient
+from hearthline.coordinator.formats import decode_batch
+from hearthline.coordinator.peers import Peers
+from hearthline.coordinator.snapshots import fetch_snapshot
+from hearthline.protocol.crypto import get_public_key
+from hearthline.protocol.entries import ValidatorsOffline
+from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
+
+
+async def poll_feed(client, key):
+    async with client:
+        while True:
+            await client.get_feed(1, key, 0)
+            await asyncio.sleep(0.1)
+
+
+async def fetch_offline_indexes(cluster, name):
+    peers = Peers(cluster.urls, cluster.pool.operator_token, cluster.session)
+    return {
+        index
+        for record in (await fetch_snapshot(peers, name)).records
+        for proposal in decode_batch(record).proposals
+        for entry in proposal.entries
+        if isinstance(entry, ValidatorsOffline)
+        for index in entry.validators
+    }
+
+
+async def test_validator_that_only_another_coordinator_serves_is_not_offline(tmp_path):
+    pool = create_synthetic_pool(tmp_path / "pool", 3)
+    async with start_cluster(pool, validator_count=5) as cluster, asyncio.TaskGroup() as group:
+        opening, (remote, absent, *others) = await cluster.open_round(), cluster.validator_keys
+        writer = (await cluster.wait_for_health("coordinator-0"))["writer"]
+        follower = min(cluster.urls.keys() - {writer})
+        client = CoordinatorClient(cluster.urls[follower], pool=await cluster.client.get_pool())
+        client.replace_urls([cluster.urls[follower]])
+        tasks = [group.create_task(poll_feed(client, remote))]
+        client = cluster.create_client(follower)
+        while not await client.send_request("/internal/v1/connected-validators", list):
+            await asyncio.sleep(0.1)
+        for key in others:
+            client = CoordinatorClient(cluster.urls.values(), role="validator")
+            tasks.append(group.create_task(poll_feed(client, key)))
+        while not (indexes := await fetch_offline_indexes(cluster, writer)):
+            await asyncio.sleep(0.5)
+        for task in tasks:
+            task.cancel()
+    keys = {opening.validators[index] for index in indexes}
+    assert get_public_key(absent) in keys and get_public_key(remote) not in keys
