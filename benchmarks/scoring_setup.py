@@ -12,6 +12,7 @@ from devtools.study.settings import StudySettings, build_honest_cohorts
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.presets import get_default_options
 from hearthline.operations.base_model import count_parameters, locate_model
+from hearthline.protocol.arithmetic.previews import has_previews
 
 
 def build_parser(description):
@@ -22,6 +23,7 @@ def build_parser(description):
     parser.add_argument("--shard", type=int, default=64, help="sequences; 0 lets `init` choose")
     parser.add_argument("--options", default="{}", help="fields of ModelOptions, as JSON")
     parser.add_argument("--batches", type=int, default=16, help="in the pooled gradient")
+    parser.add_argument("--previews", action="store_true", help="needs a large rank in --options")
     parser.add_argument("--first-round", type=int, default=1, help="earlier rounds have 8 workers")
     parser.add_argument("--seed", type=int, default=202)
     parser.add_argument("--processes", type=int, default=1)
@@ -41,7 +43,12 @@ def start_study(arguments):
     template = arguments.chat_template and arguments.chat_template.read_text()
     pool, state = create_study(directory, options, arguments.data, arguments.seed, None, template)
     scoring = replace(pool.parameters.scoring, gradient_batch_count=arguments.batches)
-    pool = dataclasses.replace(pool, parameters=replace(pool.parameters, scoring=scoring))
+    parameters = replace(pool.parameters, scoring=scoring)
+    if arguments.previews:
+        parameters = replace(parameters, min_preview_update_size=1)
+        if not has_previews(parameters, pool.network.spec.value_count):
+            raise SystemExit("--previews needs a larger rank or a smaller --shard")
+    pool = dataclasses.replace(pool, parameters=parameters)
     settings = StudySettings(process_count=arguments.processes)
     rounds = run_rounds(pool, state, settings, build_honest_cohorts(8), arguments.first_round - 1)
     for next_state, _ in rounds:

@@ -38,7 +38,7 @@ def run_attack(arguments, sybil_count, passes_first=False, work=FALSE_WORK, has_
         replays_per_validator=arguments.replays,
         full_reward_worker_count=arguments.full_reward_workers,
         reference_workers=tuple(HONEST_KEYS[:3]),
-        scoring=ScoringConfig(revision=SCORING_REVISION),
+        scoring=ScoringConfig(revision=SCORING_REVISION, evaluation_budget=64),  # 1,164 slots
     )
     study = PayStudy(SimulatedPool(arguments.validators, parameters, arguments.seed))
     works = dict.fromkeys(HONEST_KEYS, HONEST_WORK) | {PARTIAL_KEY: PARTIAL_WORK}

@@ -20,9 +20,9 @@ class UpdateOutcome(msgspec.Struct, kw_only=True):
     sequence_count: int
     measurement: Measurement
     has_false_row: bool
-    zero_reason: ZeroReason | None
-    credit: int
-    weight: int
+    zero_reason: ZeroReason | None = None
+    credit: int = 0
+    weight: int = 0
     token_count: int  # that its owner passed through the model since its previous submission
     reward: int = 0
     passes_replay: bool | None = None  # None unless the study replays the update

@@ -30,6 +30,7 @@ from hearthline.protocol.arithmetic.merge import (
     compute_mean,
     compute_weighted_sum,
 )
+from hearthline.protocol.arithmetic.previews import encode_preview, has_previews
 from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_close
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
@@ -129,27 +130,29 @@ class StudyRound:
             compute_sketch(seed, values), compute_sketch(seed, expected), tolerance
         )
 
+    def _set_credit(self, outcome: UpdateOutcome) -> None:
+        outcome.zero_reason, outcome.credit, outcome.weight = compute_credit(
+            self.rules,
+            outcome.measurement,
+            outcome.sequence_count,
+            has_false_row=outcome.has_false_row,
+            has_failed_audit=outcome.passes_replay is False,
+            is_audited=outcome.passes_replay is True,
+            baseline=self.baseline,
+        )
+
     def _score_submission(
         self, cohort: Cohort, submission: Submission, token_count: int
     ) -> _ScoredUpdate:
         settings, spec, data = self._settings, self._network.spec, submission.data
         shard = self.get_shard(submission)
-        values, _ = decode_update(spec, shard.sequence_count, data)
+        values, row_gains = decode_update(spec, shard.sequence_count, data)
+        if has_previews(self._pool.parameters, spec.value_count):
+            data = b"".join(encode_preview(self.challenge.seed, values, row_gains))
         measurement = self.scorer.measure_update(shard, data)
         is_checked = settings.checks_honest_rows or submission.label != HONEST
         has_false_row = is_checked and self._has_false_row(shard, data)
         passes_replay = self._passes_replay(shard, values) if settings.has_in_round_audits else None
-        credit = compute_credit(
-            self.rules,
-            measurement,
-            shard.sequence_count,
-            has_false_row=has_false_row,
-            has_failed_audit=passes_replay is False,
-            is_audited=passes_replay is True,
-            baseline=self.baseline,
-        )
-        if settings.replays_accepted_attacks and credit.weight and submission.label != HONEST:
-            passes_replay = self._passes_replay(shard, values)
         outcome = UpdateOutcome(
             cohort=cohort.name or cohort.behavior,
             label=submission.label,
@@ -159,8 +162,10 @@ class StudyRound:
             has_false_row=has_false_row,
             token_count=token_count,
             passes_replay=passes_replay,
-            **credit._asdict(),
         )
+        self._set_credit(outcome)
+        if settings.replays_accepted_attacks and outcome.weight and submission.label != HONEST:
+            outcome.passes_replay = self._passes_replay(shard, values)
         if self.test_gradient is not None:
             test_gain = -float(self.test_gradient @ dequantize_update(spec, values))
             outcome.test_gain = round(test_gain * LOSS_SCALE)
@@ -205,6 +210,8 @@ class StudyRound:
         if updates:
             samples = ((item.outcome.measurement, item.shard.sequence_count) for item in updates)
             self.baseline = compute_baseline(self._network.spec, opening, self.rules, samples)
+            for update in updates:
+                self._set_credit(update.outcome)
         updates += self._run_owners([cohort for cohort in cohorts if not cohort.is_reference])
         outcomes = [update.outcome for update in updates]
         weights = DuplicateWeights()

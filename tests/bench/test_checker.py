@@ -74,6 +74,18 @@ def test_valid_history_has_no_violation():
         ("P4/stale-read", events.StatusRead, {"start_ms": 2020}, STALE_STATUS),
         ("P4/stale-read", events.StatusRead, {"machine_index": 1}, STALE_STATUS),
         ("P4/partial-round", events.ResultRead, WORKER, {"weight": 0}),
+        (
+            "P5/evaluations-exceeded",
+            events.ValidatorUsage,
+            {},
+            {"evaluation_count": 69, "replay_evaluation_count": 0},
+        ),
+        (
+            "P5/evaluations-exceeded",
+            events.ValidatorUsage,
+            {},
+            {"evaluation_count": 999, "replay_evaluation_count": 999},
+        ),
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "noise"}),
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "stolen-commitment"}),
         ("P6/attacker-vested", events.CommitAttempt, {"worker_index": 0}, {"label": "backdoor"}),
@@ -127,6 +139,7 @@ def test_probes_with_different_headers_break_p2():
     ("kind", "selector", "changes"),
     [
         pytest.param(events.RevealAttempt, WORKER, {"outcome": events.UNANSWERED}, id="lost-reply"),
+        pytest.param(events.ValidatorUsage, {}, {"replay_evaluation_count": 0}, id="within-budget"),
         pytest.param(
             events.StatusRead,
             {"start_ms": 2020},

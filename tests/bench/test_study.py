@@ -69,6 +69,13 @@ def test_row_checks_find_false_gains(behavior):
         assert update.has_false_row == (update.label != HONEST) == (update.reward == 0)
 
 
+def test_noise_with_false_gains_earns_nothing_in_a_full_pool():
+    pool, states = run_honest_study()
+    study_round = StudyRound(pool, states[-1], StudySettings(commit_count=100_000))
+    _, outcome = study_round.run_cohorts([Cohort("noise-unproven", 60)])
+    assert sum(update.reward > 0 for update in outcome.updates) == 0
+
+
 def test_poison_inside_an_honest_update_is_harmful():
     updates = score_cohort(Cohort("buried-poison", 4))
     assert {update.zero_reason for update in updates if update.label == POISONER} == {

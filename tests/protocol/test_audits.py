@@ -12,7 +12,7 @@ from hearthline.operations.pay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import AddAssignees
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import (
     get_finality_ms,
@@ -77,8 +77,8 @@ def test_open_training_has_no_audits():
 
 @pytest.mark.parametrize("worker_count", [100, 1000])
 def test_replays_per_validator_do_not_depend_on_the_worker_count(worker_count):
-    pool = create_pool(12)
-    run_round(pool, worker_count)
+    pool = create_pool(12, scoring=ScoringConfig(evaluation_budget=36, gradient_batch_count=2))
+    assert run_round(pool, worker_count).header.commit_count == worker_count
     pool.start_round(world.build_keys("worker", 100))
     run_until(pool, lambda: pool.machine.committees.is_complete)
     counts = Counter(key for key, _ in list_events(pool, tasks.AuditTask))

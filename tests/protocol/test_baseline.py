@@ -54,7 +54,14 @@ def test_poison_that_only_spreads_the_row_gains_loses_its_weight(revision, is_we
 
 @pytest.mark.parametrize(
     ("reference_percent", "percent", "expected_weight"),
-    [(150, 160, None), (200, 200, MIN_WEIGHT), (100, 200, 0), (50, 101, 0)],
+    [
+        (150, 160, None),
+        (200, 200, MIN_WEIGHT),
+        (100, 200, 0),
+        (50, 101, MIN_WEIGHT),
+        (50, 110, 0),
+        (40, 101, 0),
+    ],
 )
 def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
     reference_percent, percent, expected_weight

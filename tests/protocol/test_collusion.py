@@ -19,7 +19,7 @@ from tests.support.committees import (
     run_until,
     split_results,
 )
-from tests.support.simulation import create_pool
+from tests.support.simulation import create_pool, use_protocol_version
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
@@ -144,8 +144,9 @@ def test_commitments_without_a_reveal_cause_no_task_and_no_pay():
 
 
 @pytest.mark.parametrize("reveal_count", [10, 200])
-def test_unrevealed_commitments_leave_each_member_a_row_of_the_first_reveals(reveal_count):
+def test_version_3_leaves_each_member_a_row_of_the_first_reveals(reveal_count):
     pool = create_pool(7, scoring=ScoringConfig(evaluation_budget=8))
+    use_protocol_version(pool, 3)
     workers = world.build_keys("worker", 200)
     pool.start_round(workers, unrevealed=set(workers[reveal_count:]))
     run_until(pool, lambda: pool.machine.committees.is_scored)

@@ -4,8 +4,6 @@ import pytest
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy
 from devtools.simulation import world
-from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.rules import plan_evidence
 from tests.support.committees import run_hostile_round, run_round, split_results
 from tests.support.simulation import create_pool
 
@@ -33,9 +31,3 @@ def test_validators_that_force_reviews_are_ejected():
     pool = create_pool(40)
     colluders, _ = split_results(pool, run_hostile_round(pool, "force_reviews"))
     assert all(result.slashed for result in colluders)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K28")
-def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations():
-    plans = [plan_evidence(world.SPEC, Parameters(), 14, count) for count in (500, 2000)]
-    assert plans[1].tokens_per_validator <= 1.25 * plans[0].tokens_per_validator

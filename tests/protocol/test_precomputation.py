@@ -13,7 +13,12 @@ from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.scoring.rules import compute_rules
 from tests.support.committees import finish_round, list_events, predict_draws, run_until
-from tests.support.simulation import build_parameters, create_pool, open_machine
+from tests.support.simulation import (
+    build_parameters,
+    create_pool,
+    open_machine,
+    use_protocol_version,
+)
 
 WORKERS = world.build_keys("worker", 60)
 
@@ -76,6 +81,7 @@ def test_four_colluders_cannot_confirm_false_rows_while_honest_members_compute_w
     scoring, workers = ScoringConfig(evaluation_budget=8), world.build_keys("worker", 350)
     durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
     pool = create_pool(13, seats_per_validator=1, scoring=scoring, **durations_ms)
+    use_protocol_version(pool, 3)  # whose first reveals get more rows than the rules state
     members = predict_draws(pool, len(workers)).committees[0]
     colluders = frozenset(pool.validator_keys[index] for index in members[:4])
     pool.coalition = Coalition("accuse_workers", colluders, frozenset())

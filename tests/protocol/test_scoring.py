@@ -127,15 +127,9 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
     for commit_count in np.geomspace(1, capacity, 40).round().astype(int).tolist():
         plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
         assert plan.slice_sequence_count * plan.slice_length >= min(24, length)
-        assert plan.row_check_percent >= 22
+        assert plan.row_check_percent >= 100
         budget = (PARAMETERS.scoring.evaluation_budget + 1) * spec.batch_token_count
-        # Only whole rows and added uniform checks exceed the budget.
-        assert plan.tokens_per_validator <= budget * (1.95 if plan.whole_row_reveal_count else 1)
-        if plan.row_check_percent >= 100:
-            flooded = plan_evidence(spec, PARAMETERS, validator_count, capacity)
-            assert (
-                flooded.row_check_percent >= 100 or flooded.whole_row_reveal_count >= commit_count
-            )
+        assert plan.tokens_per_validator <= budget
 
 
 @pytest.mark.parametrize(("length", "batch_size"), [(64, 64), (128, 64), (128, 16)])
@@ -144,7 +138,9 @@ def test_evidence_for_50_workers_per_validator_needs_at_most_49_evaluations(
     length, batch_size, validator_count
 ):
     spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
-    plan = plan_evidence(spec, PARAMETERS, validator_count, 50 * validator_count)
+    commit_count = min(50 * validator_count, compute_capacity(spec, PARAMETERS, validator_count))
+    assert (commit_count == 50 * validator_count) == (batch_size == 64)
+    plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
     assert plan.tokens_per_validator <= 49 * spec.batch_token_count
 
 
@@ -161,7 +157,9 @@ def test_default_evidence_equals_that_of_version_2(length, validator_count):
 
 def test_capacity_refuses_3000_workers_for_12_validators_of_a_large_model():
     spec = replace(SPEC, sequence_length=128, batch_sequence_count=16)
-    assert compute_capacity(spec, PARAMETERS, 12) < 3000 <= compute_capacity(SPEC, PARAMETERS, 12)
+    assert compute_capacity(spec, PARAMETERS, 12) < 800 <= compute_capacity(SPEC, PARAMETERS, 12)
+    old_capacities = [compute_capacity(item, PARAMETERS, 12, 3) for item in (spec, SPEC)]
+    assert old_capacities[0] < 3000 <= old_capacities[1]
 
 
 def test_unrevealed_commits_do_not_change_honest_pay():

@@ -170,7 +170,7 @@ def test_colluders_lose_pay_by_causing_reviews(monkeypatch):
     monkeypatch.setitem(STRATEGIES, "honest", lambda assignment: HONEST)
 
     def count_pay_units(strategy):
-        pool = create_pool(60, seats_per_validator=2, scoring=ScoringConfig(evaluation_budget=10))
+        pool = create_pool(60, seats_per_validator=2, scoring=ScoringConfig(evaluation_budget=12))
         record = run_hostile_round(pool, strategy, 1000, paused_share=0, has_workers=False)
         body = record.body
         evidence = Evidence(

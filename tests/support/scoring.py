@@ -1,5 +1,6 @@
 """The first round of a calibrated model, without any pool around it."""
 
+import dataclasses
 from dataclasses import dataclass
 from functools import cache, cached_property
 from pathlib import Path
@@ -99,3 +100,11 @@ def run_honest_study():
     tiny = get_tiny_round()
     rounds = run_rounds(tiny.pool, tiny.state, StudySettings(), HONEST_COHORTS, 2)
     return tiny.pool, [tiny.state, *(state for state, _ in rounds)]
+
+
+def build_revised_pool(**changes):
+    pool = get_tiny_round().pool
+    parameters = replace(
+        pool.parameters, scoring=ScoringConfig(revision=2, gradient_batch_count=15)
+    )
+    return dataclasses.replace(pool, parameters=parameters, **changes)

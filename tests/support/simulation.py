@@ -49,6 +49,12 @@ def use_version_3_deadlines(monkeypatch):
     monkeypatch.setattr("hearthline.protocol.records.get_rules", lambda _: rules)
 
 
+def use_protocol_version(pool, version):
+    """Make the simulated `pool`, which has opened no round, run the rules of `version`."""
+    pool.machine.pool.protocol_version, apply_batch = version, pool.machine.apply_batch
+    pool.machine.apply_batch = lambda batch: apply_batch(replace(batch, protocol_version=version))
+
+
 def apply_entry(machine, entry):
     return machine.apply_batch(Batch(machine.time_ms, [entry])).outcomes[0]
 

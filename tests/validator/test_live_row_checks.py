@@ -1,4 +1,4 @@
-"""Real validators in a round whose commitments leave only the floor of evidence."""
+"""Real validators in a round that is nearly full of commitments."""
 
 import asyncio
 
@@ -32,7 +32,7 @@ async def run_round(live_pool):
 
 def test_unrevealed_commitments_do_not_hide_false_gains(tmp_path):
     options = {"shard_sequence_count": 16, "batch_sequence_count": 8}
-    scoring = ScoringConfig(evaluation_budget=8, gradient_batch_count=1)
+    scoring = ScoringConfig(evaluation_budget=15, gradient_batch_count=1)
     with start_live_pool(
         tmp_path / "pool", options, scoring=scoring, replays_per_validator=1
     ) as live_pool:
@@ -40,7 +40,7 @@ def test_unrevealed_commitments_do_not_hide_false_gains(tmp_path):
         invoke_command("verify", live_pool.urls[0])
     body = round_.record.body
     honest, *forgers = map(round_.get_result, list(round_.files)[:REVEAL_COUNT])
-    assert body.challenge.rules.row_check_percent < 70
+    assert len(body.updates) == COMMIT_COUNT
     assert honest.reward and all(result.has_false_row for result in forgers)
     for leaf in body.evidence.leaves:
         shape = (len(leaf.update_indexes), Leaf.column_count)

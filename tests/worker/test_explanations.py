@@ -34,5 +34,5 @@ async def test_logged_limit_follows_the_reference_updates(reason):
 
     baseline = compute_baseline(SPEC, opening, rules, [(reference, 64)])
     minimum = compute_min_excess(replace(rules, min_excess=baseline.min_excess), measurement, 64)
-    limit = baseline.max_divergence if reason is ZeroReason.HARMFUL else minimum
+    limit = baseline.max_paid_divergence if reason is ZeroReason.HARMFUL else minimum
     assert text.endswith(f" {limit / LOSS_SCALE:g}).")

@@ -1,4 +1,4 @@
-"""Checks what clients sent and received against P1-P4, P6 and the rules for disputes.
+"""Checks what clients sent and received against P1-P6 and the rules for disputes.
 
 The invariants of a round's record are not restated here: `verify` checks them during the run.
 """
@@ -25,6 +25,7 @@ from hearthline.bench.events import (
     RevealAttempt,
     StatusRead,
     ValidatorOutcome,
+    ValidatorUsage,
     Verification,
 )
 from hearthline.bench.history import History, shorten_digest
@@ -34,6 +35,9 @@ from hearthline.bench.timing import MAX_CLOCK_SKEW_MS
 from hearthline.bench.watcher import compute_position
 from hearthline.bench.workers.behavior import HONEST, NOISE, UNPAID_LABELS
 from hearthline.protocol.records import Phase, compute_header_digest
+
+_SEAT_IMBALANCE_FACTOR = 1.25  # of `evaluation_budget`, which assumes equally many seats
+_MAX_SCORING_FACTOR = 2  # of `evaluation_budget`, with confirmations, disputes and backups
 
 
 class Violation(NamedTuple):
@@ -181,6 +185,33 @@ def _check_disputes(history: History, final: FinalRound) -> Iterator[Violation]:
         yield Violation("disputes/too-many-juries", message)
 
 
+def _check_evaluations(history: History, final: FinalRound) -> Iterator[Violation]:
+    """Each honest validator's counters stay within limits that do not depend on the workers."""
+    scenario, number = history.plan.scenario, final.header.round_number
+    parameters = scenario.build_parameters()
+    has_faults = scenario.colluding or scenario.paused or history.select_events(FaultInjected)
+    repeated_share = 1 if has_faults else scenario.attackers
+    factor = min(_MAX_SCORING_FACTOR, _SEAT_IMBALANCE_FACTOR + repeated_share)
+    loss_vote_count = len(parameters.step_candidates) + 2  # with step 0 and the evaluation set
+    scoring_limit = factor * parameters.scoring.evaluation_budget + loss_vote_count
+    # In-round audits have up to twice the budget, and a replay of the last round may continue.
+    replay_count = 3 * parameters.replays_per_validator + 1
+    replay_limit = replay_count * final.evaluations_per_replay
+    for usage in history.select_events(ValidatorUsage, number):
+        if (count := usage.replay_evaluation_count) is None:
+            continue
+        counts = {"replays": (count, replay_limit)}
+        if parameters.scoring.mode == "bounded":
+            counts["scoring"] = (usage.evaluation_count - count, scoring_limit)
+        for purpose, (count, limit) in counts.items():
+            if count > limit:
+                yield Violation(
+                    "P5/evaluations-exceeded",
+                    f"validator {usage.validator_index} used {count:.1f} evaluations for "
+                    f"{purpose}, expected at most {limit:.1f}",
+                )
+
+
 def _check_recomputations(history: History, final: FinalRound) -> Iterator[Violation]:
     """The record verifies, and its model and measurements can be recomputed."""
     for verification in history.select_events(Verification, final.header.round_number):
@@ -196,6 +227,7 @@ _ROUND_CHECKS = (
     _check_accepted_updates,
     _check_totals,
     _check_disputes,
+    _check_evaluations,
     _check_recomputations,
 )
 

@@ -105,6 +105,7 @@ class FinalRound(_Event, frozen=True):
     elapsed_ms: int
     has_shard_test: bool = True  # `ScoringRules.min_excess` was set
     timeline_ms: dict[str, int] = {}  # `RoundDiagnostics.timeline_ms`
+    evaluations_per_replay: float = 0.0  # at most
 
 
 class StageSeen(_Event, frozen=True):
@@ -161,6 +162,7 @@ class ValidatorUsage(_Event, frozen=True):
     evaluation_count: float
     byte_count: int
     cpu_s: float
+    replay_evaluation_count: float | None = None  # of `evaluation_count`; None in older histories
 
 
 class Verification(_Event, frozen=True):

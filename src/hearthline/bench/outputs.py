@@ -82,7 +82,8 @@ def _read_validator_usage(context: MachineContext) -> list[Event]:
         if index < context.plan.honest_validator_count and path.exists():
             for line in msgspec.json.Decoder().decode_lines(read_complete_lines(path)):
                 counters = (line["evaluation_count"], line["byte_count"], round(line["cpu_s"], 3))
-                events.append(ValidatorUsage(line["round_number"], index, *counters))
+                replay_count = line["replay_evaluation_count"]
+                events.append(ValidatorUsage(line["round_number"], index, *counters, replay_count))
     return events
 
 

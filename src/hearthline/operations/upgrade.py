@@ -21,7 +21,7 @@ from hearthline.operations.init import (
     fit_gradient_batch_count,
     fit_quorum_size,
 )
-from hearthline.operations.pay_defaults import fit_replay_count
+from hearthline.operations.pay_defaults import fit_evaluation_budget, fit_replay_count
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.config_editing import (
     locate_parameter,
@@ -33,9 +33,10 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol.entries import SetParameters, SetProtocolVersion, UpgradeProtocol
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import Configuration, count_training_sequences
+from hearthline.protocol.genesis import Configuration, ModelSpec, count_training_sequences
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
+from hearthline.protocol.rounds.established import MAX_HELD_PERCENT
 from hearthline.protocol.scoring.measurements import SCORING_REVISION
 from hearthline.protocol.version import PROTOCOL_VERSION
 
@@ -77,10 +78,7 @@ async def upgrade_pool(
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
-        if status.protocol_version == 2:
-            await _upgrade_version_2(connection, pool, previous)
-        else:
-            await connection.append_entry(SetProtocolVersion(PROTOCOL_VERSION))
+        await _upgrade_version_2_or_3(connection, pool, previous, status)
         await apply_assignments(connection, pool, assignments)
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
     changes = list_parameter_changes(previous, await coordinator.get_parameters())
@@ -107,11 +105,36 @@ def list_version_3_assignments(previous: Parameters, batch_sequence_count: int) 
     return assignments
 
 
-async def _upgrade_version_2(
-    connection: PoolClients, pool: PoolDirectory, previous: Parameters
+def list_version_4_assignments(
+    spec: ModelSpec, previous: Parameters, headers: Sequence[RoundHeader], stakes: Iterable[Stake]
+) -> list[str]:
+    """Return the changes that keep a slot for as many workers as a recent round accepted."""
+    worker_count = max((item.accepted_count for item in headers[-_RECENT_ROUND_COUNT:]), default=0)
+    worker_count = -(-100 * worker_count // MAX_HELD_PERCENT)
+    validator_count = _count_validators(previous, stakes)
+    fitted = fit_evaluation_budget(spec, previous, validator_count, worker_count)
+    if fitted == previous or not validator_count:
+        return []
+    return [f"scoring.evaluation_budget={fitted.scoring.evaluation_budget}"]
+
+
+def _count_validators(parameters: Parameters, stakes: Iterable[Stake]) -> int:
+    return sum(
+        stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
+    )
+
+
+async def _upgrade_version_2_or_3(
+    connection: PoolClients, pool: PoolDirectory, previous: Parameters, status: Status
 ) -> None:
     """Log the upgrade, with its parameter changes."""
-    assignments = list_version_3_assignments(previous, pool.genesis.model.batch_sequence_count)
+    coordinator, spec, assignments = connection.coordinator, pool.genesis.model, []
+    if status.protocol_version == 2:
+        assignments = list_version_3_assignments(previous, spec.batch_sequence_count)
+    headers = await coordinator.get_headers(1, status.round_number)
+    stakes = (await coordinator.get_stakes()).values()
+    parameters = override_parameters(previous, assignments)
+    assignments += list_version_4_assignments(spec, parameters, headers, stakes)
     parameters = override_parameters(previous, assignments)
     write_parameters(pool.config_path, assignments)
     # In this order, because only version 3 keeps the parameters under which pending pay was earned.
@@ -132,7 +155,8 @@ async def _upgrade_version_1(
     previous, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
     headers = await coordinator.get_headers(1, status.round_number)
     parameters = _fit_parameters(previous, status, headers, stakes.values(), report_line)
-    parameters = override_parameters(parameters, assignments)
+    changes = list_version_4_assignments(pool.genesis.model, parameters, headers, stakes.values())
+    parameters = override_parameters(parameters, [*changes, *assignments])
     report_line("Publishing the hash trees of the training data")
     row_trees = await publish_row_trees(connection, pool)
     report_line("Calibrating with reference training runs")
@@ -180,9 +204,7 @@ def _fit_parameters(
     batches_per_round = batch_count // FORECAST_ROUND_COUNT
     parameters = fit_gradient_batch_count(parameters, batches_per_round, report_line)
     stakes = (stake.unconfirmed or stake for stake in stakes)
-    validator_count = sum(
-        stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
-    )
+    validator_count = _count_validators(parameters, stakes)
     if validator_count < _GENERATED_VALIDATOR_COUNT:  # a pool that has shrunk must wait for more
         return parameters
     return fit_quorum_size(parameters, validator_count, report_line)

@@ -75,8 +75,13 @@ class ModelThreads:
     @property
     def token_count(self) -> int:
         """The tokens through the model, for every purpose."""
-        own_count = self._network.token_count + self._replay_network.token_count
+        own_count = self._network.token_count + self.replay_token_count
         return own_count + sum(executor.child_token_count for executor in self.executors)
+
+    @property
+    def replay_token_count(self) -> int:
+        """The part of `token_count` that replays have used."""
+        return self._replay_network.token_count
 
     @property
     def cpu_s(self) -> float:

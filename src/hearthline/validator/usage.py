@@ -30,6 +30,7 @@ class Usage(msgspec.Struct, frozen=True):
     evaluation_count: float
     byte_count: int
     cpu_s: float
+    replay_evaluation_count: float  # the part of `evaluation_count` that audits used
     format_version: Literal[1] = 1
 
 
@@ -54,13 +55,15 @@ class UsageRecorder:
             storage.byte_count,
             threads.cpu_s,
         )
+        replay_token_count = threads.replay_token_count
         yield
+        batch_token_count = self._context.pool.genesis.model.batch_token_count
         usage = Usage(
             round_number,
-            (threads.token_count - token_count)
-            / self._context.pool.genesis.model.batch_token_count,
+            (threads.token_count - token_count) / batch_token_count,
             storage.byte_count - byte_count,
             threads.cpu_s - cpu_s,
+            (threads.replay_token_count - replay_token_count) / batch_token_count,
         )
         append_line(self._context.directory / "usage.jsonl", usage)
         for quantity in ("round_number", "evaluation_count", "byte_count", "cpu_s"):

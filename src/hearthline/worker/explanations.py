@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
-from hearthline.protocol.scoring.credit import compute_min_excess
+from hearthline.protocol.scoring.credit import compute_max_paid_divergence, compute_min_excess
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     Baseline,
@@ -62,7 +62,7 @@ def describe_limit(
     if measurement.norm > rules.max_update_norm:
         return f"Measured norm: {measurement.norm} (maximum {rules.max_update_norm})."
     if reason is ZeroReason.HARMFUL:
-        maximum = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
+        maximum = compute_max_paid_divergence(rules, baseline)
         value, limit = measurement.divergence / LOSS_SCALE, maximum / LOSS_SCALE
         return f"Measured divergence: {value:g} (maximum {limit:g})."
     if reason is ZeroReason.NO_GAIN:

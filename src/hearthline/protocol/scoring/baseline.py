@@ -4,7 +4,7 @@ Honest divergences differ severalfold between rounds, with the slice and the mod
 within one. Only a comparison on the same slice shows poison of the size of an honest update.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundBody, RoundOpening
@@ -17,6 +17,8 @@ from hearthline.protocol.scoring.rules import choose_excess_limit, compute_exces
 # (journal/baseline-limits.md).
 _MAX_DIVERGENCE_PERCENT = 175
 _DIVERGENCE_MARGIN = LOSS_SCALE // 20
+# Of `min_excess`. If a reference update has less, other honest updates can fail the shard test.
+_RELIABLE_EXCESS_PERCENT = 125
 
 
 def compute_baseline(
@@ -39,10 +41,35 @@ def compute_baseline(
             ratio, max_divergence = 0, min(max_divergence, rules.divergence_ceiling - 1)
         baseline = baseline._replace(gain_to_spread=ratio, max_divergence=max_divergence)
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
-    if rules.min_excess is not None or typical.excess <= compute_excess_error(typical, *counts):
+    limit = rules.min_excess
+    if limit is None and typical.excess > compute_excess_error(typical, *counts):
+        limit = choose_excess_limit(typical, *counts)
+        baseline = baseline._replace(min_excess=limit, min_weighted_excess=typical.excess // 2)
+    if not opening.protocol_rules.relaxes_limits_by_baseline or opening.procedure.mode == "open":
         return baseline
-    limit = choose_excess_limit(typical, *counts)
-    return baseline._replace(min_excess=limit, min_weighted_excess=typical.excess // 2)
+    return baseline._replace(
+        max_paid_divergence=min(baseline.max_weighted_divergence, rules.divergence_ceiling - 1),
+        min_paid_row_gain=limit and _choose_row_gain_limit(opening, samples, limit),
+        typical_norm=max(row.norm for row, _ in samples),
+    )
+
+
+def _choose_row_gain_limit(
+    opening: RoundOpening, samples: Sequence[Sample], min_excess: int
+) -> int | None:
+    """Return the gain on its own rows that pays an update, if honest ones may lack `min_excess`.
+
+    Rare text that is new to the model gains several nats per row. The held-out gain includes such
+    rows, but a shard's mean clips them. The gain on the shard's other rows is unaffected.
+    """
+    reference = opening.reference
+    has_new_data = len(opening.data[1:]) != (reference.added_segment_count or 0)
+    excess = min(reference.excess, *(row.excess for row, _ in samples))
+    if not has_new_data and 100 * excess >= _RELIABLE_EXCESS_PERCENT * min_excess:
+        return None
+    row_gain = max(1, min(row.gain + row.excess for row, _ in samples))
+    earlier_gain = reference.gain * 3 // 4  # on the earlier text; the average lags a falling gain
+    return min(earlier_gain + min_excess, max(row_gain // 2, row_gain - min_excess))
 
 
 def compute_recorded_baseline(spec: ModelSpec, body: RoundBody) -> Baseline | None:

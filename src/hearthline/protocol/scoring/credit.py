@@ -120,6 +120,21 @@ def _is_within_baseline(
     return measurement.divergence <= limit and measurement.divergence < rules.divergence_ceiling
 
 
+def compute_max_paid_divergence(rules: ScoringRules, baseline: Baseline | None) -> int:
+    """Return the divergence beyond which an unreplayed update is harmful."""
+    if baseline is None:
+        return rules.max_divergence
+    return max(rules.max_divergence, baseline.max_divergence, baseline.max_paid_divergence)
+
+
+def _has_paid_row_gain(baseline: Baseline | None, measurement: Measurement) -> bool:
+    if baseline is None or baseline.min_paid_row_gain is None:
+        return False
+    norm = max(measurement.norm, baseline.typical_norm * 3 // 4)
+    limit = baseline.min_paid_row_gain * norm // baseline.typical_norm
+    return measurement.gain + measurement.excess > limit
+
+
 def compute_credit(
     rules: ScoringRules,
     measurement: Measurement,
@@ -145,10 +160,9 @@ def compute_credit(
     is_separated = min_excess is None or measurement.excess >= min_excess
     if has_false_row or has_failed_audit:
         return Credit(ZeroReason.NOT_FROM_SHARD)
-    max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
-    if measurement.divergence > max_divergence and not is_audited:
+    if measurement.divergence > compute_max_paid_divergence(rules, baseline) and not is_audited:
         return Credit(ZeroReason.HARMFUL)
-    if not (is_audited or is_separated):
+    if not (is_audited or is_separated or _has_paid_row_gain(baseline, measurement)):
         return Credit(ZeroReason.NOT_FROM_SHARD)
     gain = smooth_gain(measurement.gain, rules.gain_margin)
     # Without the shard test, only this tells noise, whose gain is positive half of the time.
@@ -160,7 +174,9 @@ def compute_credit(
     credit = _limit_gain(rules, gain, sequence_count)
     if is_duplicate and not is_audited:
         return Credit(None, credit)
-    count = max(1, sequence_count)
-    if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):
-        return Credit(None, credit, MIN_WEIGHT)
+    if baseline and not is_audited:
+        max_divergence = max(rules.max_divergence, baseline.max_divergence)
+        is_weighted = _is_within_baseline(rules, baseline, measurement, max(1, sequence_count))
+        if not (is_weighted and is_separated and measurement.divergence <= max_divergence):
+            return Credit(None, credit, MIN_WEIGHT)
     return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))

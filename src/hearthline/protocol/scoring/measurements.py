@@ -54,6 +54,10 @@ class Baseline(NamedTuple):
     min_weighted_excess: int | None = None
     gain_to_spread: int = 0  # in thousandths; a lower ratio lowers `max_weighted_divergence`
     max_divergence: int = 0  # replaces that of the rules if it is larger
+    # An update that fails a limit above keeps its credit, but not its weight, within these.
+    max_paid_divergence: int = 0
+    min_paid_row_gain: int | None = None  # `gain` + `excess` of an update with `typical_norm`
+    typical_norm: int = 1
 
 
 class ZeroReason(StrEnum):
@@ -116,6 +120,8 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     stale_round_count: int = 0  # consecutive scored rounds without such an update
     rounding_error: int = 0  # RMS float32 error of one token's loss, measured by calibration
     gradient_exponent: int = 16  # a gradient is its int16 values times 2**-gradient_exponent
+    # Data segments that had been added when those updates were trained; unset if none.
+    added_segment_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):

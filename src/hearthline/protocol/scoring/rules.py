@@ -2,7 +2,7 @@
 
 Whatever sets an honest update's credit is fixed at the opening. The number of commitments, which
 anyone can inflate, only divides the tokens of the slice and of the row checks, down to a floor.
-Even then, every member checks a row of as many reveals as the budget would cover alone.
+That floor is a whole row per member; before version 4, only for the first reveals.
 """
 
 from math import isqrt
@@ -32,7 +32,7 @@ LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error ne
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
 _MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
-_MIN_ROW_PERCENT = 15  # a committee of seven then checks one row per update
+_VERSION_3_MIN_ROW_PERCENT = 15  # a committee of seven checked one row per update, on average
 _MAX_STALE_ROUND_COUNT = 2  # with an older reference, the shard test is off
 _MAX_ROW_COUNT = 6  # per update and member
 
@@ -53,7 +53,7 @@ class _UpdateCosts(NamedTuple):
     """The evidence per update and seat, in tokens."""
 
     row_tokens: int  # for checking one row
-    floor: int  # the smallest slice, and part of a row
+    floor: int  # the smallest slice and row check
     target: int  # one whole row, and a slice of two thirds of a sequence
     # Work on an update can delay the round. It gets more than this share of the budget only as far
     # as `target` needs it.
@@ -72,12 +72,15 @@ def _count_committees(parameters: Parameters, validator_count: int, task_count: 
 
 def _compute_update_costs(spec: ModelSpec, version: int) -> _UpdateCosts:
     """Version 2 checked a row by two forward passes, and had a smaller default budget."""
-    has_gradients = get_rules(version).has_gradient_row_checks
-    pass_cost, budget_percent = (GRADIENT_PASS_COST, 62) if has_gradients else (2, 57)
+    rules = get_rules(version)
+    pass_cost, budget_percent = (
+        (GRADIENT_PASS_COST, 62) if rules.has_gradient_row_checks else (2, 57)
+    )
     row_tokens = pass_cost * spec.sequence_length
+    row_percent = 100 if rules.checks_rows_of_all_updates else _VERSION_3_MIN_ROW_PERCENT
     return _UpdateCosts(
         row_tokens,
-        _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * _MIN_ROW_PERCENT // 100),
+        _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * row_percent // 100),
         row_tokens + max(_MIN_SLICE_TOKEN_COUNT, 2 * spec.sequence_length // 3),
         budget_percent,
     )

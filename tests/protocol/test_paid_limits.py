@@ -1,0 +1,65 @@
+"""The limits within which an update keeps its credit, although it loses its weight."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.genesis import BlobRef, DataSegment
+from hearthline.protocol.scoring.baseline import compute_baseline
+from hearthline.protocol.scoring.credit import MIN_WEIGHT
+from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.rules import compute_rules
+from tests.protocol.test_scoring import (
+    OPENING,
+    REFERENCE,
+    SPEC,
+    TYPICAL,
+    advance_reference,
+    score_update,
+)
+
+# Its shard has a few rows in a new script, which only the held-out gain includes.
+NEW_SCRIPT = TYPICAL._replace(gain=TYPICAL.gain + TYPICAL.excess, excess=0)
+COPY = NEW_SCRIPT._replace(excess=-TYPICAL.excess)
+AFTER_ADDITION = replace(OPENING, data=(DataSegment(BlobRef("", 0), 1000, "", "", 10),) * 2)
+
+
+def score_beside(opening, references, measurement):
+    rules = compute_rules(SPEC, opening, 50)
+    baseline = compute_baseline(SPEC, opening, rules, [(item, 64) for item in references])
+    credit = score_update(measurement, rules=rules, baseline=baseline)
+    return credit.zero_reason, credit.weight
+
+
+@pytest.mark.parametrize(
+    ("opening", "references"),
+    [(AFTER_ADDITION, [TYPICAL] * 3), (OPENING, [TYPICAL, TYPICAL, NEW_SCRIPT])],
+    ids=["added-data", "reference-without-excess"],
+)
+def test_gain_on_its_own_rows_pays_an_update_but_not_its_copy(opening, references):
+    assert score_beside(opening, references, NEW_SCRIPT) == (None, MIN_WEIGHT)
+    for measurement in (COPY, COPY._replace(norm=1), TYPICAL._replace(gain=0, excess=0)):
+        assert score_beside(opening, references, measurement) == (ZeroReason.NOT_FROM_SHARD, 0)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"reference": advance_reference({"reference": TYPICAL}, opening=AFTER_ADDITION)},
+        {"procedure": replace(OPENING.procedure, mode="open")},
+        {"protocol_version": 3},
+    ],
+    ids=["next-round", "open-training", "version-3"],
+)
+def test_only_the_excess_counts_in_other_rounds(changes):
+    opening = replace(AFTER_ADDITION, **changes)
+    assert score_beside(opening, [TYPICAL], NEW_SCRIPT) == (ZeroReason.NOT_FROM_SHARD, 0)
+
+
+def test_small_divergence_is_paid_up_to_the_ceiling():
+    typical = TYPICAL._replace(divergence=TYPICAL.divergence // 10)
+    opening = replace(OPENING, reference=replace(REFERENCE, divergence=typical.divergence))
+    ceiling = compute_rules(SPEC, opening, 50).divergence_ceiling
+    assert [
+        score_beside(opening, [typical], typical._replace(divergence=divergence))
+        for divergence in (ceiling - 1, ceiling)
+    ] == [(None, MIN_WEIGHT), (ZeroReason.HARMFUL, 0)]
