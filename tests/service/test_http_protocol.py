@@ -152,3 +152,19 @@ async def test_idle_connections_keep_no_response(server):
         for _ in range(RESPONSE_SIZE // 2**16):
             await reader.readexactly(2**16)
     assert psutil.Process().memory_info().rss - initial_size < 6 * RESPONSE_SIZE
+
+
+@pytest.mark.parametrize("next_header_count", [0, 40])
+async def test_unparsed_chunks_do_not_count_as_a_head_but_the_next_head_does(
+    server, next_header_count
+):
+    chunks = b"10000\r\n%s\r\n" % bytes(2**16) * 8 + b"0\r\n\r\n"
+    next_head = b"GET /wait HTTP/1.1\r\n" + build_headers(next_header_count, 1000)
+    reader, _ = await server.send_request(b"POST /wait", b"Transfer-Encoding: chunked\r\n")
+    await wait_until(lambda: server.running)
+    server.transports[0].get_protocol().data_received(chunks + next_head)  # as one read
+    server.is_released.set()
+    if next_header_count:
+        await wait_until(server.transports[0].is_closing)
+    else:
+        assert b" 200 " in await reader.readline()

@@ -54,6 +54,7 @@ class BoundedHttpProtocol(web.RequestHandler):
     """Limits request heads and unread responses, and cancels the reads of a closed connection."""
 
     _latest_body: StreamReader = EMPTY_PAYLOAD  # of the latest parsed request
+    _is_chunked = False  # that body
     _head_size = 0  # bytes outside bodies, since the queue of requests was last emptied
     _has_complete_head = False  # among those bytes
     _blocked_transport: asyncio.Transport | None = None  # a close keeps its unsent bytes
@@ -70,6 +71,8 @@ class BoundedHttpProtocol(web.RequestHandler):
         for message, _ in islice(self._messages, queued_count, None):
             if isinstance(message, _ErrInfo):  # a reference cycle would keep `data`
                 message.exc.__traceback__ = None
+            else:
+                self._is_chunked = message.chunked
         bodies = [
             self._latest_body,
             *(item[1] for item in islice(self._messages, queued_count, None)),
@@ -78,7 +81,11 @@ class BoundedHttpProtocol(web.RequestHandler):
         self._has_complete_head |= len(bodies) > 1
         self._latest_body = bodies[-1]
         pipelined_size = sum(body.total_bytes for _, body in islice(self._messages, 1, None))
-        if self._head_size + pipelined_size > MAX_HEAD_SIZE:
+        head_size = self._head_size
+        if self._is_chunked and self._reading_paused and not self._latest_body.is_eof():
+            # The parser holds back the rest of one read, which is counted once it is parsed.
+            head_size, self._has_complete_head = 0, False
+        if head_size + pipelined_size > MAX_HEAD_SIZE:
             self._refuse_head()
         return None
 
