@@ -156,6 +156,19 @@ async def test_retention_covers_the_bucket_while_the_first_node_cannot_use_it(tm
         await wait_until(lambda: key not in server.objects)
 
 
+async def test_retention_frees_a_bucket_that_refuses_uploads(tmp_path, server):
+    config = server.build_config(1)
+    async with run_cluster(tmp_path, config=config, start_storage=start_storage) as cluster:
+        (submission,) = await cluster.reveal_before_seal(1)
+        number = (await cluster.finish_round()).round_number
+        key = f"{cluster.pool.pool_id}/blobs/{submission.blob.digest}/{number}"
+        await wait_until(lambda: key in server.objects)
+        server.fault = "deny-put"
+        await cluster.reveal_before_seal(1, retention_rounds=1)
+        await cluster.finish_round()
+        await wait_until(lambda: key not in server.objects, 60)
+
+
 @pytest.mark.parametrize("name", [*CREDENTIALS, "AWS_SESSION_TOKEN"])
 async def test_line_ending_in_a_credential_is_named(server, monkeypatch, name):
     monkeypatch.setenv(name, "secret\n")

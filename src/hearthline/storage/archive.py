@@ -65,11 +65,18 @@ class Archiver:
         return False
 
     async def _run_pass(self) -> None:
+        try:
+            for location in self._context.store.list_locations():
+                is_due = location == PERMANENT or self._is_final_update(location)
+                if is_due and not self._context.is_expired(location):
+                    await self._archive_location(location)
+        except RefusedError:
+            await self._apply_retention()  # the bucket may be full
+            raise
+        await self._apply_retention()
+
+    async def _apply_retention(self) -> None:
         context, final_round_number = self._context, self._context.status.final_round_number
-        for location in context.store.list_locations():
-            is_due = location == PERMANENT or self._is_final_update(location)
-            if is_due and not context.is_expired(location):
-                await self._archive_location(location)
         names = context.peers.rank_live_nodes(context.pool_id)
         if context.name in names and self._expiry_round_number < final_round_number:
             # Each host waits a round longer than its predecessor, so it deletes only if that fails.
