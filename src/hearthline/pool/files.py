@@ -72,6 +72,12 @@ def create_temporary_file(directory: Path) -> Iterator[Path]:
         Path(name).unlink(missing_ok=True)
 
 
+def remove_temporary_files(directory: Path) -> None:
+    """Delete what `create_temporary_file` left in the locked `directory` when it was killed."""
+    for path in directory.glob(".????????.partial"):
+        path.unlink(missing_ok=True)
+
+
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create the data `directory` of a node, and exclude other nodes from it."""

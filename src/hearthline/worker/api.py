@@ -24,7 +24,7 @@ from hearthline.client.retries import compute_backoff_s
 from hearthline.model.adapter import Adapter, build_lora_config
 from hearthline.model.network import Network, load_base_model
 from hearthline.model.training import count_public_sequences
-from hearthline.pool.files import lock_directory
+from hearthline.pool.files import lock_directory, remove_temporary_files
 from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -328,6 +328,7 @@ async def join_pool(
     """
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
+        remove_temporary_files(state.path)
         async with connect_pool(urls, pool_id) as connection, AsyncExitStack() as stack:
             pool, coordinator, home = connection.pool, connection.coordinator, connection.home
             pin_pool_id(state.path, pool.pool_id)
