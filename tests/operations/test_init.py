@@ -46,7 +46,8 @@ def test_init_records_the_options_and_keeps_private_files_private(tmp_path, mode
     assert (training.learning_rate, training.update_rms) == (0.001, 0.003)
     assert (parameters.evaluation_time_ms, parameters.reference_workers) == (1000, ("b" * 64,))
     assert (parameters.quorum_size, parameters.scoring.gradient_batch_count) == (2, 1)
-    assert parameters.full_reward_worker_count == parameters.replays_per_validator
+    assert parameters.full_reward_worker_count == 8
+    assert parameters.replays_per_validator == 16  # three quarters of it replay 12 workers
     assert len(genesis.stakes) == 2 and "a" * 64 in genesis.stakes
     assert pool.config.coordinators[1].etcd_peer_url == "https://b.example:7402"
     assert pool.config.ca_file == str(pool.path / "tls/ca.pem")

@@ -293,6 +293,7 @@ class _GenesisBuilder:
             parameters = fit_replay_count(
                 parameters, result.spec.batch_sequence_count, result.evaluation_time_ms
             )
+        if "replays_per_validator" not in fixed_names:
             parameters = fit_small_pool_replays(parameters, len(set(validators)))
         if "validator_percent" not in fixed_names:
             worker_count = parameters.full_reward_worker_count
