@@ -16,6 +16,7 @@ from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.formats import Checkpoint
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.operations import backup
+from hearthline.operations.administration import apply_assignments
 from hearthline.operations.connection import connect_operator
 from hearthline.operations.restore import _covers_write_quorums, restore_backup
 from hearthline.operations.settlement import settle_vested_rewards
@@ -269,6 +270,17 @@ async def test_restore_continues_beyond_the_restore_of_an_older_backup(start_ope
         for index in (0, 1):
             await operator.restore_backup(index)
             await operator.run_round(len(WORKERS))
+
+
+async def test_restore_counts_a_change_after_the_restore_of_an_older_backup(start_operator):
+    async with start_operator() as operator:
+        await operator.run_round()
+        await operator.create_backup()
+        await operator.restore_backup(0, is_estimated=False)
+        await operator.run_operation(apply_assignments, ["gradient_batch_count=16"])
+        await operator.run_round(len(WORKERS))
+        await operator.restore_backup(1, is_estimated=False)
+        await operator.run_round(len(WORKERS))
 
 
 async def test_two_histories_cannot_both_be_paid_from_one_budget(start_operator):

@@ -3,6 +3,7 @@
 It outlasts a loss of the ledger, so that a restore can skip everything that may be public.
 """
 
+import itertools
 from pathlib import Path
 
 import msgspec
@@ -41,7 +42,7 @@ def build_usage_limit(round_number: int, parameters: Parameters) -> UsageLimit:
 
 
 def read_usage_limits(pool_path: Path, first_round: int = 0) -> list[UsageLimit]:
-    """Return the limits that were recorded from `first_round` on."""
+    """Return the limits that were recorded since `first_round`. A restore can lower the round."""
     path = pool_path / USAGE_LIMITS_FILE
     try:
         limits = msgspec.json.decode(path.read_bytes(), type=list[UsageLimit])
@@ -49,7 +50,7 @@ def read_usage_limits(pool_path: Path, first_round: int = 0) -> list[UsageLimit]
         return []
     except msgspec.DecodeError as error:
         raise HearthlineError(f"{path} is corrupt: {error}") from error
-    return [limit for limit in limits if limit.round_number >= first_round]
+    return list(itertools.dropwhile(lambda limit: limit.round_number < first_round, limits))
 
 
 def record_usage_limit(pool_path: Path, limit: UsageLimit) -> None:
