@@ -71,3 +71,12 @@ async def test_held_call_is_repeated_only_when_its_coordinator_reports_no_quorum
     await wait_for_coordinator(group, b"near")
     assert near.paths.count("/held") == far.paths.count("/held") == 1
     held_call.cancel()
+
+
+async def test_slow_call_sends_only_new_calls_to_another_coordinator(sites, monkeypatch):
+    group, _, far = sites
+    monkeypatch.setattr(stream, "CALL_REPEAT_TIMEOUT_S", 3600)
+    held_call = asyncio.create_task(group.send_call("/held", None, wait_s=0))
+    await wait_for_coordinator(group, b"far")
+    assert "/held" not in far.paths
+    held_call.cancel()

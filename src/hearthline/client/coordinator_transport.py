@@ -137,9 +137,9 @@ class CoordinatorTransport:
             try:
                 if streams is None or not streams.is_accepted or request.is_bulk:
                     return decode(await self._fetch_body(target, request, timeout_s))
-                target = "stream"
+                target, wait_s = "stream", request.wait_ms / 1000
                 return decode(
-                    await streams.send_call(request.path, request.body, request.signature)
+                    await streams.send_call(request.path, request.body, request.signature, wait_s)
                 )
             except REQUEST_ERRORS as error:
                 if isinstance(error, RefusedError) and not error.code.is_retryable:

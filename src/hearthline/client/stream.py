@@ -1,8 +1,9 @@
 """The multiplexed WebSocket streams of a validator, a storage node or a peer to coordinators.
 
 A client has one stream to every coordinator, so that no failover needs a handshake. Its calls use
-one of the nearest, and the others stay idle. A slow call never closes a stream or starts a second
-attempt: calls move only if keepalives stop while another coordinator answers a ping.
+one of the nearest, and the others stay idle. Calls are repeated at once if keepalives stop while
+another coordinator answers a ping. A slow call may mean general overload, so it never closes a
+stream: it sends new calls elsewhere, and is itself repeated late, once per coordinator.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import itertools
 import math
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 import aiohttp
@@ -19,6 +20,7 @@ import msgspec
 from hearthline.client.failover import REQUEST_ERRORS, describe_error
 from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.timing import (
+    CALL_REPEAT_TIMEOUT_S,
     KEEPALIVE_INTERVAL_S,
     STREAM_IDLE_INTERVAL_S,
     STREAM_STALL_TIMEOUT_S,
@@ -34,7 +36,7 @@ from hearthline.client.wire import (
     ReplyFrame,
 )
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
-from hearthline.timing import NEAR_LATENCY_MS, POLL_INTERVAL_S
+from hearthline.timing import NEAR_LATENCY_MS, NODE_TIMEOUT_S, POLL_INTERVAL_S, SILENCE_TIMEOUT_S
 
 _DELAY_DECAY = 0.5  # per ping
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_receive=STREAM_TIMEOUT_S, ws_close=0)
@@ -49,7 +51,9 @@ class _Stream:
         self.is_open = False
         self.failure: str | None = "not connected"  # None while the coordinator has a quorum
         self.calls: dict[int, Call] = {}  # unanswered, by ID
+        self._due_times_s: dict[int, float] = {}  # of `calls`
         self.received_s = self.refused_s = self.ping_s = -math.inf
+        self.slow_until_s = -math.inf  # until then, other coordinators are preferred
         self.round_trip_s = STREAM_IDLE_INTERVAL_S  # the least observed
         self.latency_s = 0.0  # of the latest ping
         self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
@@ -67,12 +71,22 @@ class _Stream:
         """Return whether the coordinator is responsive and has not just asked for a retry."""
         return self.is_responsive(now_s) and now_s - self.refused_s > STREAM_STALL_TIMEOUT_S
 
-    def send_call(self, call: Call) -> None:
+    def list_overdue_calls(self, timeout_s: float) -> list[Call]:
+        """Return the calls that were `timeout_s` overdue when the latest frame arrived."""
+        due_times_s, end_s = self._due_times_s, self.received_s - timeout_s
+        return [call for call in self.calls.values() if due_times_s[call.id] < end_s]
+
+    def send_call(self, call: Call, wait_s: float) -> None:
         """Send `call` with the others of this event-loop iteration, unless it is under way."""
         if call.id not in self.calls:
-            self.calls[call.id] = call
+            self.calls[call.id], self._due_times_s[call.id] = call, time.monotonic() + wait_s
             self._unsent_calls.append(call)
             self._is_frame_due.set()
+
+    def remove_call(self, call_id: int) -> None:
+        """Forget the call `call_id`, if it is under way."""
+        self.calls.pop(call_id, None)
+        self._due_times_s.pop(call_id, None)
 
     def send_ping(self) -> None:
         """Ask for a frame, unless such a request is unanswered."""
@@ -129,6 +143,7 @@ class StreamGroup:
         self._active = _Stream(())
         self._call_ids = itertools.count()
         self._futures: dict[int, asyncio.Future[Reply]] = {}
+        self._waits_s: dict[int, float] = {}  # of the calls in `_futures`
         self._tasks = [asyncio.create_task(self._monitor_streams())]
 
     @property
@@ -148,17 +163,23 @@ class StreamGroup:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def send_call(self, path: str, body: bytes | None, signature: str = "") -> bytes:
-        """GET `path`, or POST `body` to it. Return the response's body, or raise its refusal."""
+    async def send_call(
+        self, path: str, body: bytes | None, signature: str = "", wait_s: float = math.inf
+    ) -> bytes:
+        """GET `path`, or POST `body` to it. Return the response's body, or raise its refusal.
+
+        A working coordinator holds the call for at most `wait_s`.
+        """
         if (stream := self._active).failure is not None:
             raise RefusedError(ErrorCode.UNAVAILABLE, stream.failure)
         call = Call(next(self._call_ids), path, body, signature)
         self._futures[call.id] = asyncio.get_running_loop().create_future()
-        stream.send_call(call)
+        self._waits_s[call.id] = wait_s
+        stream.send_call(call, wait_s)
         try:
             reply = await self._futures[call.id]
         finally:
-            del self._futures[call.id]
+            del self._futures[call.id], self._waits_s[call.id]
         if reply.refusal is not None:
             raise RefusedError.from_refusal(reply.refusal)
         return reply.body
@@ -174,7 +195,16 @@ class StreamGroup:
         if not (streams := [stream for stream in self._streams.values() if stream.is_open]):
             return
         near_s = min(stream.round_trip_s for stream in streams) + NEAR_LATENCY_MS / 1000
-        streams.sort(key=lambda stream: (stream.round_trip_s > near_s, stream.tiebreaker))
+        for stream in streams:
+            if stream.list_overdue_calls(NODE_TIMEOUT_S):
+                stream.slow_until_s = now_s + SILENCE_TIMEOUT_S
+        streams.sort(
+            key=lambda item: (
+                max(item.slow_until_s, now_s),
+                item.round_trip_s > near_s,
+                item.tiebreaker,
+            )
+        )
         self._active = active = max(
             streams,
             key=lambda stream: (
@@ -189,17 +219,19 @@ class StreamGroup:
             # Silence is no sign of a fault while the active coordinator has been as slow.
             is_behind = stream.failure or now_s - stream.received_s > 1.5 * active.latency_s
             if is_behind and active.is_responsive(now_s) and not stream.is_responsive(now_s):
-                self._repeat_calls(stream)
+                self._repeat_calls(stream.calls.values())
+            elif active.is_responsive(now_s):
+                self._repeat_calls(stream.list_overdue_calls(CALL_REPEAT_TIMEOUT_S))
             is_used = stream in candidates or stream.calls
             is_silent = now_s - stream.received_s > 1.5 * KEEPALIVE_INTERVAL_S
             if (is_used and is_silent) or now_s - stream.ping_s > 2 * STREAM_IDLE_INTERVAL_S:
                 stream.send_ping()
 
-    def _repeat_calls(self, stream: _Stream) -> None:
-        """Send the calls of `stream` on the active one too. The first reply counts."""
-        for call in stream.calls.values():
+    def _repeat_calls(self, calls: Iterable[Call]) -> None:
+        """Send `calls` on the active stream too. The first reply counts."""
+        for call in calls:
             if call.id in self._futures:
-                self._active.send_call(call)
+                self._active.send_call(call, self._waits_s[call.id])
 
     async def _maintain_stream(self, stream: _Stream) -> None:
         failure_count = 0
@@ -244,7 +276,7 @@ class StreamGroup:
         has_changed = frame.failure != stream.failure
         stream.record_frame(frame)
         for reply in frame.replies:
-            stream.calls.pop(reply.id, None)
+            stream.remove_call(reply.id)
             if reply.refusal is not None and reply.refusal.code.is_retryable:
                 stream.refused_s = stream.received_s
             self._resolve_call(reply)
@@ -256,11 +288,12 @@ class StreamGroup:
         stream.record_close(reason)
         self._check_streams()
         if self._active.is_open:
-            self._repeat_calls(stream)
+            self._repeat_calls(stream.calls.values())
         else:
             for call_id in stream.calls:
                 self._resolve_call(Reply(call_id, b"", Refusal(ErrorCode.UNAVAILABLE, reason)))
-        stream.calls.clear()
+        for call_id in list(stream.calls):
+            stream.remove_call(call_id)
 
     def _resolve_call(self, reply: Reply) -> None:
         if (future := self._futures.get(reply.id)) and not future.done():

@@ -14,6 +14,7 @@ PUBLICATION_WAIT_MS = 2000
 KEEPALIVE_INTERVAL_S = 0.25  # between the frames on a stream with unanswered calls
 STREAM_STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay: two lost keepalives
 STREAM_IDLE_INTERVAL_S = 5.0  # bounds a handshake and its backoff; a ping follows two of them
+CALL_REPEAT_TIMEOUT_S = 5.0  # of a call that stays unanswered although keepalives arrive
 STREAM_TIMEOUT_S = 30.0  # of silence, after which either side closes a stream
 
 # Uploads

@@ -1,12 +1,13 @@
 """Event-loop primitives for long polls, shared work and rate limits."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
-from hearthline.coordinator.timing import TIMER_MARGIN_S
+from hearthline.coordinator.timing import DISK_TIMEOUT_S, TIMER_MARGIN_S
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 T = TypeVar("T")
@@ -95,6 +96,28 @@ class TaskCache(Generic[T]):
         if len(self._values) > self._capacity:
             del self._values[next(iter(self._values))]
         return value
+
+
+class StallDetector:
+    """Notices blocking calls that do not return. `description` names one of them."""
+
+    def __init__(self, description: str) -> None:
+        self._description = description
+        self._start_times: list[float] = []
+
+    def run_call(self, call: Callable[[], T]) -> T:
+        """Return `call()`, on any thread."""
+        self._start_times.append(start_time := time.monotonic())
+        try:
+            return call()
+        finally:
+            self._start_times.remove(start_time)
+
+    def describe_stall(self) -> str | None:
+        """Return a message while a call has run for over `DISK_TIMEOUT_S`, else None."""
+        if time.monotonic() - min(self._start_times, default=math.inf) > DISK_TIMEOUT_S:
+            return f"{self._description} has not returned for {DISK_TIMEOUT_S:g} s"
+        return None
 
 
 class RateLimiter:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from hearthline.coordinator.changes import Changes, LedgerChange, read_snapshot, write_changes
-from hearthline.coordinator.concurrency import Waiters
+from hearthline.coordinator.concurrency import StallDetector, Waiters
 from hearthline.coordinator.formats import AddressChange, Checkpoint, Snapshot
 from hearthline.coordinator.replication.log import LogRecord
 from hearthline.coordinator.round_tables import ArchivedRound, ChunkQuery, read_chunk
@@ -23,7 +23,7 @@ from hearthline.coordinator.schema import prepare_schema
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.timing import MAX_RETRY_DELAY_S
+from hearthline.timing import CHECK_INTERVAL_S, MAX_RETRY_DELAY_S
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -40,6 +40,7 @@ class _ConnectionThread:
 
     def __init__(self, path: Path) -> None:
         self.connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        self.stall_detector = StallDetector("a database transaction")
         self._executor = ThreadPoolExecutor(1, "database")
 
     async def run_transaction(
@@ -48,7 +49,9 @@ class _ConnectionThread:
         """Return `function(connection, *arguments)`; a database error is `unavailable`."""
         call = partial(self.call_in_transaction, function, *arguments)
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, call)
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, self.stall_detector.run_call, call
+            )
         except sqlite3.DatabaseError as error:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"database error: {error}") from error
 
@@ -100,9 +103,9 @@ class Database:
             or len(changes.records) >= MAX_BUFFERED_RECORDS
         )
 
-    def describe_write_failure(self) -> str | None:
-        """Return the error of the last write, unless it succeeded."""
-        return self._write_failure
+    def describe_failure(self) -> str | None:
+        """Return the error of the last write, or a stall of a write or small read; else None."""
+        return self._describe_write_failure() or self._reader.stall_detector.describe_stall()
 
     def add_record(self, record: LogRecord, format_version: int) -> None:
         """Buffer an applied log record."""
@@ -171,9 +174,12 @@ class Database:
     async def _wait_for_flush(self) -> None:
         version = self._ledger_version
         while self._durable_ledger_version < version:
-            if self._write_failure is not None:
-                raise RefusedError(ErrorCode.UNAVAILABLE, self._write_failure)
-            await self._waiters.wait_for_topic("flushed")
+            if failure := self._describe_write_failure():
+                raise RefusedError(ErrorCode.UNAVAILABLE, failure)
+            await self._waiters.wait_for_topic("flushed", CHECK_INTERVAL_S)
+
+    def _describe_write_failure(self) -> str | None:
+        return self._write_failure or self._writer.stall_detector.describe_stall()
 
     async def _write_until_durable(self, changes: Changes) -> None:
         while True:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -10,7 +11,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Raw
 
-from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.concurrency import StallDetector, TaskCache
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.pool.files import create_temporary_file, replace_durably
@@ -30,6 +31,7 @@ class HeldOutStore:
 
     def __init__(self, directory: Path, spec: ModelSpec, peers: Peers) -> None:
         self.directory = directory
+        self.stall_detector = StallDetector("a read of a held-out file")
         self._spec = spec
         self._peers = peers
         self._batches = TaskCache[Raw](_CACHED_BATCH_COUNT)
@@ -42,7 +44,8 @@ class HeldOutStore:
 
         async def read_batch() -> Raw:
             try:
-                batch = await asyncio.to_thread(read_held_out_batch, *arguments)
+                call = partial(read_held_out_batch, *arguments)
+                batch = await asyncio.to_thread(self.stall_detector.run_call, call)
             except (OSError, HearthlineError) as error:
                 _logger.error("cannot read a held-out batch: %s", error)
                 self._unreadable_digests.add(digest)

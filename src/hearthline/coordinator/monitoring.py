@@ -14,9 +14,12 @@ from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 
 def describe_failure(coordinator: Coordinator) -> str | None:
-    """Return why `coordinator` cannot use the log or write its database, or None if it can."""
-    database = coordinator.replica.database
-    return coordinator.reader.describe_failure() or database.describe_write_failure()
+    """Return why `coordinator` cannot use the log, its database or its files; else None."""
+    return (
+        coordinator.reader.describe_failure()
+        or coordinator.replica.database.describe_failure()
+        or coordinator.held_out.stall_detector.describe_stall()
+    )
 
 
 def get_health(coordinator: Coordinator) -> dict[str, object]:

@@ -9,5 +9,6 @@ PIPELINED_BATCH_INTERVAL_S = 0.03  # the same while an append is in flight, as b
 
 PROBE_INTERVAL_S = 0.4  # of idle barriers, which detect a lost quorum, and of storage probes
 ETCD_TIMEOUT_S = 5.0  # equals etcd's own for a request, to which etcd adds two election timeouts
+DISK_TIMEOUT_S = 5.0  # of one transaction or read, after which the coordinator is unhealthy
 MAINTENANCE_INTERVAL_S = 3.0  # of flushes, trims, repairs and other work that nothing waits for
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
