@@ -151,8 +151,9 @@ class HomeService:
             self._declarations.clear()
         digests = self._declarations.setdefault(commit.round_number, {})
         if digests.setdefault(message.key, actual[1]) != actual[1]:
-            text = f"this key already sent other declarations in round {commit.round_number}"
-            raise RefusedError(ErrorCode.COMMIT_CONFLICT, text)
+            # Only the log knows of a conflict: this commit may still win at another node.
+            text = f"this node holds other declarations of this key for round {commit.round_number}"
+            raise RefusedError(ErrorCode.UNAVAILABLE, text)
         location = Location(BlobKind.SUM, commit.round_number)
         with store.disk.create_partial_file(len(declarations)) as file:
             file.append(declarations)
