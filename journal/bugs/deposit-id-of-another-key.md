@@ -7,7 +7,8 @@ key had used exited with 0 and said "already recorded", if the key had any stake
 
 **Fix.** From version 4, it stores the key too, and refuses the ID for any other.
 
-**Cost.** One key per deposit in the checkpoint. An ID from an earlier release has no key, so it is still refused
-only for a key without a stake.
+**Cost.** One key per deposit in the checkpoint. An ID from an earlier release has no key, so its repetition is refused
+even for the right key, unless the ID is that key. The first fix accepted it for any key, which a tester found.
 
-**Test.** `test_deposit_id_of_another_staked_key_is_refused` in `tests/operations/test_restore_sequences.py`.
+**Test.** `test_deposit_id_of_another_staked_key_is_refused` in `tests/operations/test_restore_sequences.py`, and
+`test_deposit_id_of_version_3_is_not_acknowledged_for_another_key` in `tests/protocol/test_machine.py`.

@@ -181,6 +181,16 @@ def test_waiting_stake_is_drawn_once_every_serving_validator_has_left():
     assert validators == [{WORKER}] * 3 + [{WORKER, OTHER_WORKER}]
 
 
+def test_deposit_id_of_version_3_is_not_acknowledged_for_another_key(machine):
+    first_key, second_key = machine.get_opening().validators[:2]
+    for deposit_id in ("transfer-1", first_key):
+        machine.pool.process_operator_entry(entries.RegisterValidator(first_key, 1, deposit_id), 3)
+    stakes = dict(machine.pool.stakes)
+    assert apply_entry(machine, entries.RegisterValidator(first_key, 1, first_key)) is None
+    refusal = apply_entry(machine, entries.RegisterValidator(second_key, 1, "transfer-1"))
+    assert "earlier release" in refusal.message and machine.pool.stakes == stakes
+
+
 def test_released_stake_cannot_back_a_new_seat(machine):
     leaving_key, released_key = machine.get_opening().validators[:2]
     apply_entry(machine, entries.SetParameters(replace(machine.pool.parameters, quorum_size=2)))

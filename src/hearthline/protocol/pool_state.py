@@ -328,11 +328,13 @@ class PoolState(msgspec.Struct, kw_only=True):
     def _register_validator(
         self, entry: entries.RegisterValidator, rules: ProtocolRules
     ) -> Refusal | None:
-        if (key := self.deposit_keys.get(entry.deposit_id, entry.key)) != entry.key:
-            message = f"deposit ID {entry.deposit_id!r} is already recorded for another key, {key}"
-            return Refusal(ErrorCode.MALFORMED, message)
         if entry.deposit_id in self.deposit_ids:
-            return None
+            key = self.deposit_keys.get(entry.deposit_id)
+            if entry.key == (key or entry.deposit_id) or not rules.records_deposit_keys:
+                return None
+            owner = f"another key, {key}" if key else "a key that an earlier release did not store"
+            message = f"deposit ID {entry.deposit_id!r} is already recorded for {owner}"
+            return Refusal(ErrorCode.MALFORMED, f"{message}; a new deposit needs a new ID")
         stake = self.stakes.get(entry.key, Stake(0, 0))
         if stake.unconfirmed:
             message = f"the stake of key {entry.key} needs `hearthline pool confirm-stakes` first"
