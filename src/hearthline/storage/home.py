@@ -122,10 +122,10 @@ class HomeService:
         body = await service.read_message(request, CommitRequest, max_size)
         self._context.check_signature(message := Signed(body.body, body.key, body.signature))
         # Repetitions wait for the receipt: their copies would look like a storage outage, and
-        # their stamps would delay the confirmation of the deadline.
+        # their stamps would delay the confirmation of the deadline. They have their own slots.
         lock = self._commit_locks.setdefault(message.key, asyncio.Lock())
         with contextlib.ExitStack() as stack:
-            stack.enter_context(self._message_limit.acquire_slot(request.path))
+            stack.enter_context(self._message_limit.acquire_slot((request.path, lock.locked())))
             arrival_ms: int | UnsetType = UNSET
             if not lock.locked():
                 arrival_ms = stack.enter_context(self._ingress.stamp_request(request))
