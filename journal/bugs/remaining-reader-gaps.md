@@ -11,6 +11,5 @@
   overrides a name that its pattern spells out. Only a block with a key is parsed.
 - **Failed attempts and wrong guesses:** Treating a README without keys as no card at all would have published
   the `test` files beside it.
-- **Cost:** A valid multi-line cell, such as dense code or numbers, is dropped and reported if most of its
-  lines have that many delimiters and the file has unselected columns.
+- **Cost:** See [valid multi-line cells](valid-multiline-csv-cells-dropped.md).
 - **Test:** `tests/corpus/test_readers.py`

@@ -1,4 +1,5 @@
 import bz2
+import csv
 import gzip
 import json
 import lzma
@@ -367,8 +368,9 @@ def test_hub_csv_with_options_in_its_card_is_neither_retyped_nor_shifted(hub_rep
     [
         ({"encoding": "utf-8"}, "\ufeffid,text,email\n"),
         ({"encoding": "latin-1", "quoting": 3}, "id,text,email\n"),
+        ({"encoding": "utf-16-le", "quoting": 2}, "编号,text,email\n"),
         ({"column_names": ["id", "text", "email"]}, ""),
-        ({"column_names": ["id", "text", "email"], "header": 0}, "x,y,z\n"),
+        ({"column_names": ["id", "text", "email"], "header": 0}, "\nx,y,z\n"),
     ],
 )
 def test_short_rows_of_a_hub_csv_publish_no_other_column(hub_repository, options, header):
@@ -440,8 +442,8 @@ def test_paragraphs_with_commas_are_one_cell(tmp_path):
 
 @pytest.mark.parametrize("encode", [json.dumps, repr])
 def test_unrelated_dialogue_with_metadata_is_dropped(tmp_path, encode):
-    messages = [message | {"email": "private"} for message in build_chat("other")]
-    answers = ["a", "b", encode(messages)]
+    messages = [message | {"teléfono": "private"} for message in build_chat("other")]
+    answers = map(encode, [[{"from": "a", "to": "b"}], build_chat("{'a': 1}"), messages])
     write_json_lines(tmp_path / "a.jsonl", [{"prompt": "Q", "completion": a} for a in answers])
     documents, report = load_documents(tmp_path)
     assert len(documents) == 2
@@ -449,7 +451,9 @@ def test_unrelated_dialogue_with_metadata_is_dropped(tmp_path, encode):
 
 
 def test_wildcard_in_a_card_does_not_publish_a_test_file(tmp_path):
-    write_card(tmp_path, configs=[{"config_name": "a", "data_files": "unit_testing/*.jsonl"}])
+    write_card(
+        tmp_path, configs=[{"config_name": "a", "data_files": {"train": "unit_testing/*.jsonl"}}]
+    )
     for name in ("train", "test"):
         write_json_lines(tmp_path / "unit_testing" / f"{name}.jsonl", [{"text": name}])
     assert read_texts(tmp_path) == ["train"]
@@ -482,3 +486,30 @@ def test_hub_text_file_with_records_is_refused(hub_repository, name, text):
     (hub_repository / name).write_bytes(compress(text.encode()))
     with pytest.raises(HearthlineError, match="every field would be published"):
         read_texts(Path("owner/name"), fields=("text",))
+
+
+@pytest.mark.parametrize("delimiter", [",", "\t"])
+def test_cells_that_a_csv_writer_quoted_are_no_merged_rows(tmp_path, delimiter):
+    texts = [f"a=[{index},2,3]\nb=f(a,1,2)".replace(",", delimiter) for index in range(2)]
+    with (tmp_path / "data.csv").open("w") as file:
+        csv.writer(file, delimiter=delimiter).writerows([("id", "text"), *enumerate(texts)])
+    assert read_texts(tmp_path) == texts
+
+
+@pytest.mark.parametrize(
+    "files",
+    ["test.jsonl", ["train.jsonl", "test.jsonl"], {"holdout": "test.jsonl"}, {"train": "test.*"}],
+)
+def test_naming_a_test_file_in_a_card_does_not_publish_it(tmp_path, files):
+    write_card(tmp_path, configs=[{"config_name": "a", "data_files": files}])
+    for name in ("train", "test"):
+        write_json_lines(tmp_path / f"{name}.jsonl", [{"text": name}])
+    assert read_texts(tmp_path) == ["train"]
+
+
+@pytest.mark.parametrize("directory_name", ["data", "software_testing"])
+def test_card_with_only_a_license_applies_to_a_subdirectory(tmp_path, directory_name):
+    write_card(tmp_path, license="mit")
+    for name in ("train", "test"):
+        write_json_lines(tmp_path / directory_name / f"{name}.jsonl", [{"text": name}])
+    assert read_texts(tmp_path / directory_name) == ["train"]

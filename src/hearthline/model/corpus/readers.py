@@ -6,7 +6,7 @@ import itertools
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator
-from operator import or_
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -149,6 +149,17 @@ def _read_csv(
     reader = csv.reader(
         map(record_line, list_lines(path)), delimiter=delimiter, strict=True, **dialect
     )
+
+    @cache
+    def quotes_all_delimiters(column_count: int) -> bool:
+        """Return whether several rows have a delimiter within a cell, and none a surplus cell."""
+        count = 0
+        for row in csv.reader(list_lines(path), delimiter=delimiter, **dialect):
+            if any(row[column_count:]):
+                return False
+            count += any(delimiter in cell for cell in row)
+        return count > 1
+
     rows = (row for row in reader if any(map(str.strip, row)) and row != ["sep=", ""])
     try:
         names = next(rows, [])
@@ -159,7 +170,10 @@ def _read_csv(
             location = f"line {reader.line_num}"
             cell_count, threshold = max(len(row), len(names)), max(1, len(lines) / 2)
             is_complete = [delimiter_count <= line.count(delimiter) < cell_count for line in lines]
-            may_be_merged = sum(map(or_, is_complete, map(has_separators, lines))) > threshold
+            may_be_merged = sum(is_complete) > threshold or (
+                sum(map(has_separators, lines)) > threshold
+                and not quotes_all_delimiters(len(names))
+            )
             if may_be_unquoted and sum(is_complete) > threshold:
                 yield location, InvalidRecordError(AmbiguousRow.REASON)
             elif len(row) < len(names) or any(row[len(names) :]):
@@ -256,12 +270,16 @@ def _read_hub_csv(name: str, config: Any, split: str) -> Rows:
     dialect = {
         key: value for key in _DIALECT_OPTIONS if (value := getattr(config, key)) != defaults[key]
     }
-    skipped_count = (config.skiprows or 0) + (bool(names) and config.header == 0)
+    if config.quoting != csv.QUOTE_NONE:  # the other modes would convert cells to numbers
+        dialect.pop("quoting", None)
 
     def list_lines(path: Path) -> Iterator[str]:
+        lines = itertools.islice(read_lines(path, encoding=config.encoding), config.skiprows, None)
         if names:
             yield config.sep.join(names) + "\n"
-        yield from itertools.islice(read_lines(path, encoding=config.encoding), skipped_count, None)
+            if config.header == 0:
+                next(filter(str.strip, lines), None)
+        yield from lines
 
     for path in _download_hub_files(config, split):
         records = _read_csv(path, config.sep + CSV_DELIMITERS, list_lines, **dialect)

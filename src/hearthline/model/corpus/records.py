@@ -43,8 +43,7 @@ _ENCODED_MESSAGES_PATTERN = re.compile(
     )""",
     re.DOTALL | re.VERBOSE,
 )
-_KEY_PATTERN = re.compile(r"""[{,]\s*["']([^"'\\]*)["']\s*:""")
-_MESSAGE_KEYS = frozenset({"role", "content", "from", "value"})
+_STRING_PATTERN = re.compile(r"""(?:"((?:[^"\\]|\\.)*+)"?|'((?:[^'\\]|\\.)*+)'?)\s*(:?)""")
 _MAX_LISTED_FIELD_COUNT = 20
 
 
@@ -259,7 +258,8 @@ def _decode_answer(field: str, answer: str, prompt: list[Any]) -> Any:
 
     Any other dialogue may be the text that `prompt` asks for, unless it has keys with metadata.
     """
-    has_metadata = not _MESSAGE_KEYS.issuperset(_KEY_PATTERN.findall(answer))
+    keys = {double or single for double, single, colon in _STRING_PATTERN.findall(answer) if colon}
+    has_metadata = keys > {"role", "content"} or keys > {"from", "value"}
     with suppress(InvalidRecordError):
         messages = _build_messages("assistant", items := _decode_json(answer, "the answer"))
         is_log = has_metadata and any(message["content"] in prompt for message in messages)

@@ -1,6 +1,7 @@
 """Lists the files and hub data sets that `--data` names, and determines their formats."""
 
 import bz2
+import codecs
 import glob
 import gzip
 import io
@@ -55,7 +56,9 @@ _EVALUATION_SPLIT_PATTERN = re.compile(
     r"(?<![a-z])(test(ing)?|val(id(ation)?)?|dev|eval(uation)?)(?![a-z])", re.IGNORECASE
 )
 _CARD_PATTERN = re.compile(r"---[ \t]*\n((?!---)[^:\n]*\n)*[^:\n]*:")  # a key before the next ---
-_CARD_KEY_PATTERN = re.compile(r'(^|[{,] ?")(configs|dataset_info|(task|size)_categories)"?:', re.M)
+_CARD_KEY_PATTERN = re.compile(
+    r'(^|[{,] ?")(configs|dataset_info|license|pretty_name|(task|size)_categories)"?:', re.MULTILINE
+)
 _JSON_START_PATTERN = re.compile(r'\s*(\[\s*)?\{\s*"[^"\n]*"\s*:')
 _HUB_NAME_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*(:[\w.-]*){0,2}")
 _HEAD_LENGTH = 4096
@@ -105,7 +108,7 @@ def estimate_text_length(source: Source) -> int:
 def open_text(path: Path, errors: str = "strict", encoding: str | None = None) -> TextIO:
     """Open `path` as decompressed text in UTF-8, UTF-16, UTF-32 or another declared `encoding`."""
     open_binary = _DECOMPRESSORS.get(path.suffix.lower(), partial(open, mode="rb"))
-    if encoding is None or encoding.lower().startswith("utf"):
+    if codecs.lookup(encoding or "utf-8").name == "utf-8":
         with open_binary(path) as file:
             encoding = json.detect_encoding(file.read(4))
     return io.TextIOWrapper(open_binary(path), encoding, errors)
@@ -212,7 +215,7 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
         path = source.path
         is_unknown = source.format == "text" and get_suffix(path) not in _PROSE_SUFFIXES
         has_split_name = any(
-            _count_split_names(absolute_path.relative_to(root))
+            _count_split_names(absolute_path.relative_to(max(root, top)))  # the deeper one
             for root in roots.intersection(absolute_path.parents)
         )
         if (has_records or absolute_path.parent in roots) and _METADATA_PATTERN.fullmatch(
@@ -236,7 +239,9 @@ def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
     One above the selected directory `top` counts too, unless `top` is a test split of it.
     """
     is_inside = directory.is_relative_to(top)
-    if not is_inside and _count_split_names(top.relative_to(directory)):
+    if not is_inside and any(
+        map(_EVALUATION_SPLIT_PATTERN.fullmatch, top.relative_to(directory).parts)
+    ):
         return False
     if not (is_inside and has_records):  # documentation has YAML metadata too
         return _CARD_KEY_PATTERN.search(_read_card(directory)) is not None
@@ -259,7 +264,7 @@ def _read_card(directory: Path) -> str:
 def _list_splits(directory: Path) -> Iterator[tuple[Path, bool]]:
     """Yield each file of the card in `directory`, and whether its split is for evaluation.
 
-    A wildcard that matches a name such as "test" does not assign the file to training.
+    Only an explicit "train" split overrides a directory name such as "test", if it spells it out.
     """
     if not _CARD_PATTERN.match(text := _read_card(directory)):  # such as a horizontal rule
         return
@@ -268,10 +273,12 @@ def _list_splits(directory: Path) -> Iterator[tuple[Path, bool]]:
             from datasets.data_files import sanitize_patterns  # takes 2 s
 
             root = Path(config.get("data_dir") or "")
-            for split, patterns in sanitize_patterns(config.get("data_files") or "**").items():
+            files = config.get("data_files") or "**"
+            has_splits = isinstance(files, dict) or isinstance(files[0], dict)
+            for split, patterns in sanitize_patterns(files).items() if has_splits else ():
                 is_evaluation = bool(_EVALUATION_SPLIT_PATTERN.search(split))
                 for pattern in map(root.joinpath, patterns):
-                    max_count = _count_split_names(pattern)
+                    max_count = _count_split_names(pattern.parent) if split == "train" else -1
                     for name in glob.glob(str(pattern), root_dir=directory, recursive=True):
                         if is_evaluation or _count_split_names(Path(name)) <= max_count:
                             yield directory / name, is_evaluation
