@@ -6,14 +6,22 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
+from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.local.pool import LocalPool
+from hearthline.operations.administration import fetch_storage_reports
 from hearthline.pool.config import build_local_config, read_config, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import check_stored_file
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.liveness import wait_until
-from tests.support.operations import invoke_command, invoke_json, run_round, wait_for_storage
+from tests.support.operations import (
+    call_pool,
+    invoke_command,
+    invoke_json,
+    run_round,
+    wait_for_storage,
+)
 from tests.support.pools import build_test_parameters, create_tiny_pool
 from tests.support.synthetic_pool import create_synthetic_pool
 
@@ -70,9 +78,15 @@ def test_removal_does_not_rely_on_a_replica_count_that_no_round_has_had(tmp_path
             invoke_json("pool", "remove-storage", pool.path, "storage-1")
 
 
-def test_running_node_with_a_revoked_token_can_be_removed(tmp_path):
+def test_node_with_a_revoked_token_can_be_removed_once_it_is_stopped(tmp_path):
     pool = create_tiny_pool(tmp_path / "pool", validator_count=1)
     write_config(pool.config_path, build_local_config(1, 3, pool.config.parameters))
+
+    async def is_disconnected(connection):
+        reports = await fetch_storage_reports(
+            connection.storage, ["storage-2"], HEALTH_DETAILS_PATH
+        )
+        return any(not report.is_connected for report in reports.values())
 
     def is_removed():
         with suppress(RefusedError):
@@ -84,4 +98,8 @@ def test_running_node_with_a_revoked_token_can_be_removed(tmp_path):
         wait_for_storage(pool, "storage-2")
         invoke_json("pool", "rotate-token", pool.path, "storage-2")
         wait_until(lambda: "down: storage-2" in invoke_command("status", nodes.urls[0]).output)
+        wait_until(lambda: call_pool(pool, is_disconnected))
+        with pytest.raises(HearthlineError, match="storage-2 is not connected"):
+            invoke_json("pool", "remove-storage", pool.path, "storage-2")
+        nodes.kill_node("storage-2")
         wait_until(is_removed)

@@ -278,10 +278,15 @@ async def _check_removal(
             "acknowledged copies; add the new nodes first, then remove one node at a time. "
             "A raised replica_count applies once a round has opened"
         )
+    for name in sorted(removed_names & reports.keys()):
+        if not reports[name].is_connected:
+            raise RefusedError(
+                ErrorCode.UNAVAILABLE,
+                f"{name} is not connected to a coordinator, so it cannot tell whether it holds the "
+                "only copy of a blob; restart it with a valid token, or stop it and remove it",
+            )
     for name in sorted(storage.urls):
         report = reports.get(name)
-        if report and name in removed_names and not report.is_connected:
-            continue  # like a stopped node, a revoked one can repair nothing
         if report.pending_repair_count if report else name not in removed_names:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
