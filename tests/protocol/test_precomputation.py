@@ -77,17 +77,23 @@ def test_grace_shrinks_only_for_gradients_that_the_slowest_member_has(monkeypatc
     assert 2 * precomputed_ms < unfinished_ms == run_slowest_members(300_000)
 
 
-def test_four_colluders_cannot_confirm_false_rows_while_honest_members_compute_whole_rows():
-    scoring, workers = ScoringConfig(evaluation_budget=8), world.build_keys("worker", 350)
-    durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
-    pool = create_pool(13, seats_per_validator=1, scoring=scoring, **durations_ms)
-    use_protocol_version(pool, 3)  # whose first reveals get more rows than the rules state
+def start_accusing_round(pool, workers):
+    """Return four members of one committee that need no time. Only 30 `workers` reveal."""
     members = predict_draws(pool, len(workers)).committees[0]
     colluders = frozenset(pool.validator_keys[index] for index in members[:4])
     pool.coalition = Coalition("accuse_workers", colluders, frozenset())
     pool.start_round(workers, unrevealed=set(workers[30:]))
     for key in colluders:
         pool.validators[key].thread._ms_per_unit = 0
+    return colluders
+
+
+def test_four_colluders_cannot_confirm_false_rows_while_honest_members_compute_whole_rows():
+    scoring, workers = ScoringConfig(evaluation_budget=8), world.build_keys("worker", 350)
+    durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
+    pool = create_pool(13, seats_per_validator=1, scoring=scoring, **durations_ms)
+    use_protocol_version(pool, 3)  # whose first reveals get more rows than the rules state
+    colluders = start_accusing_round(pool, workers)
     committees = pool.machine.committees
     leaves = committees.attempt.waves.leaves
     run_until(pool, lambda: leaves and leaves[0].confirmations)
@@ -98,3 +104,16 @@ def test_four_colluders_cannot_confirm_false_rows_while_honest_members_compute_w
     record = pool.run_until_final(committees.registry.costs.estimate_compute_ms(token_count))
     pool.offline = set()
     assert not any(update.has_false_row for update in (record or finish_round(pool)).body.updates)
+
+
+def test_four_fast_colluders_cannot_confirm_false_rows_in_a_full_pool():
+    scoring, workers = ScoringConfig(evaluation_budget=16), world.build_keys("worker", 350)
+    durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
+    parameters = build_parameters(seats_per_validator=1, scoring=scoring, **durations_ms)
+    pool = SimulatedPool(13, parameters, timing=Timing(speed_range=(1, 1)))  # the slowest supported
+    start_accusing_round(pool, workers)
+    leaves = pool.machine.committees.attempt.waves.leaves
+    run_until(pool, lambda: leaves and leaves[0].confirmations)
+    body = finish_round(pool).body
+    assert len(body.updates) == len(workers) and body.challenge.rules.row_check_percent == 100
+    assert not any(update.has_false_row for update in body.updates)

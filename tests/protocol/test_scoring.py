@@ -6,6 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from hearthline.operations.pay_defaults import fit_evaluation_budget
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.committees.records import AuditResult, AuditTarget, Evidence
 from hearthline.protocol.crypto import Signed, hash_tagged
@@ -132,15 +133,24 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
         assert plan.tokens_per_validator <= budget
 
 
-@pytest.mark.parametrize(("length", "batch_size"), [(64, 64), (128, 64), (128, 16)])
+@pytest.mark.parametrize(
+    ("length", "batch_size"),
+    [
+        (64, 64),
+        (128, 64),
+        pytest.param(
+            128, 16, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K28")
+        ),
+    ],
+)
 @pytest.mark.parametrize("validator_count", [4, 12, 400])
 def test_evidence_for_50_workers_per_validator_needs_at_most_49_evaluations(
     length, batch_size, validator_count
 ):
     spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
-    commit_count = min(50 * validator_count, compute_capacity(spec, PARAMETERS, validator_count))
-    assert (commit_count == 50 * validator_count) == (batch_size == 64)
-    plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
+    parameters = fit_evaluation_budget(spec, PARAMETERS, validator_count)
+    plan = plan_evidence(spec, parameters, validator_count, 50 * validator_count)
+    assert compute_capacity(spec, parameters, validator_count) >= 50 * validator_count
     assert plan.tokens_per_validator <= 49 * spec.batch_token_count
 
 

@@ -1,4 +1,4 @@
-"""Real validators in a round that is nearly full of commitments."""
+"""Real validators in a round whose commitments leave only the floor of evidence."""
 
 import asyncio
 
@@ -10,7 +10,7 @@ from tests.support.live_pool import start_live_pool
 from tests.support.operations import invoke_command
 from tests.support.scripted_round import ScriptedRound
 
-COMMIT_COUNT = 16
+COMMIT_COUNT = 58  # all slots but those of the reference workers
 REVEAL_COUNT = 8
 
 
@@ -32,7 +32,7 @@ async def run_round(live_pool):
 
 def test_unrevealed_commitments_do_not_hide_false_gains(tmp_path):
     options = {"shard_sequence_count": 16, "batch_sequence_count": 8}
-    scoring = ScoringConfig(evaluation_budget=15, gradient_batch_count=1)
+    scoring = ScoringConfig(gradient_batch_count=2)
     with start_live_pool(
         tmp_path / "pool", options, scoring=scoring, replays_per_validator=1
     ) as live_pool:
@@ -40,7 +40,7 @@ def test_unrevealed_commitments_do_not_hide_false_gains(tmp_path):
         invoke_command("verify", live_pool.urls[0])
     body = round_.record.body
     honest, *forgers = map(round_.get_result, list(round_.files)[:REVEAL_COUNT])
-    assert len(body.updates) == COMMIT_COUNT
+    assert len(body.updates) == COMMIT_COUNT and body.challenge.rules.row_check_percent == 100
     assert honest.reward and all(result.has_false_row for result in forgers)
     for leaf in body.evidence.leaves:
         shape = (len(leaf.update_indexes), Leaf.column_count)
