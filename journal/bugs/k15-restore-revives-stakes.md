@@ -9,7 +9,8 @@ restore, it was drawn again, and a second `leave` showed the whole stake as free
 it. That includes a retired key in the backup's open round, which can still have been slashed.
 `pool confirm-stakes` reinstates the keys that the operator names. A program that returns `amount` at
 `release_round` therefore returns nothing by default. Exempt are a planned move, and keys whose private key is in
-the backup: those stakes are the operator's own.
+the backup: those stakes are the operator's own. An unconfirmed stake still counts in the quorum check of a new key;
+at first it did not, which a tester noticed.
 
 | Rejected option | Why |
 |---|---|

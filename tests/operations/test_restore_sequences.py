@@ -16,7 +16,7 @@ from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.formats import Checkpoint
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.operations import backup
-from hearthline.operations.administration import apply_assignments
+from hearthline.operations.administration import apply_assignments, register_validator
 from hearthline.operations.connection import connect_operator
 from hearthline.operations.restore import _covers_write_quorums, restore_backup
 from hearthline.operations.settlement import settle_vested_rewards
@@ -177,6 +177,16 @@ class Operator:
         (node,) = (await self.client.get_pool()).storage_nodes
         return [node.token_version, (await self.client.get_storage_keys()).peer_token]
 
+    def sum_exported_amounts(self):
+        """Return what an export of the rounds up to `paid_through_round` has paid each key."""
+        amounts = Counter()
+        for record in self.records:
+            if record.header.round_number <= self.paid_through_round:
+                amounts.update({result.key: result.reward for result in record.body.validators})
+                for transfer in record.body.transfers:
+                    amounts[transfer.key] += transfer.vested
+        return amounts
+
     async def settle_rewards(self):
         pool = self.cluster.pool
         await set_addresses(self.cluster, [*self.cluster.validator_keys, *WORKERS[:HONEST_COUNT]])
@@ -187,7 +197,7 @@ class Operator:
         except HearthlineError as error:
             assert "more than total_budget" in str(error)
             self.refusal_count += 1
-        paid_amounts = Counter()
+        paid_amounts = self.sum_exported_amounts()
         for settlement in read_settlement_files(pool, 1):
             if not settlement.is_paid:  # which only bounds what exports of ranges have paid
                 paid_amounts.update({item.key: item.amount for item in settlement.payments})
@@ -350,6 +360,17 @@ async def test_leave_before_the_confirmation_takes_effect(start_operator):
         assert stake.release_round and stake.amount == operator.stakes[key].amount
 
 
+async def test_unconfirmed_stakes_count_toward_the_quorum_of_a_newcomer(start_operator):
+    async with start_operator() as operator:
+        await operator.restore_backup(confirms_stakes=False)
+        await operator.cluster.change_parameters(quorum_size=2)
+        with pytest.raises(HearthlineError, match="majority of 5 validators"):
+            await operator.run_operation(
+                lambda connection, _: register_validator(connection, 64 * "d")
+            )
+        await operator.client.append_entries([entries.ConfirmStakes(tuple(operator.stakes))])
+
+
 async def test_deposit_id_of_another_staked_key_is_refused(start_operator):
     async with start_operator() as operator:
         first_key, second_key, *_ = await operator.client.get_stakes()
@@ -418,7 +439,8 @@ async def test_second_restore_keeps_the_exports_of_lost_rounds(start_operator):
         await operator.settle_rewards()
         await operator.restore_backup(0)
         assert (await operator.client.get_status()).spent_amount >= backup_amount + ROUND_REWARD
-    assert operator.paid_amount == 0  # the export may have refunded the backup's claims
+    exported_amounts = operator.sum_exported_amounts()
+    assert operator.paid_amount == sum(exported_amounts[get_public_key(key)] for key in WORKERS)
 
 
 @pytest.mark.parametrize(("host_count", "is_covered"), [(1, False), (2, True)])

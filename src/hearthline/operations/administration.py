@@ -92,7 +92,9 @@ async def register_validator(
     coordinator = connection.coordinator
     parameters, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
     amount, previous = amount or parameters.minimum_stake, stakes.get(key)
-    validator_count = sum(stake.release_round is None for stake in stakes.values())
+    validator_count = sum(
+        (stake.unconfirmed or stake).release_round is None for stake in stakes.values()
+    )
     if previous is None:
         check_quorum_for_newcomer(parameters, validator_count)
         validator_count += 1
