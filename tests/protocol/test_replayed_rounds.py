@@ -7,9 +7,16 @@ from devtools.simulation import world
 from hearthline.bench.coalition.view import Coalition
 from hearthline.operations.pay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.support.committees import finish_round, list_events, run_round, run_until
+from tests.support.committees import (
+    finish_round,
+    get_finality_ms,
+    list_events,
+    run_round,
+    run_until,
+)
 from tests.support.simulation import create_pool
 
 LONG_SHARDS = TrainingConfig(shard_sequence_count=8192)  # a replay outlasts both windows
@@ -95,3 +102,18 @@ def test_round_replays_at_most_two_budgets_of_its_updates(worker_count, max_coun
     pool.start_round(world.build_keys("worker", worker_count))
     run_until(pool, lambda: pool.machine.committees.is_scored)
     assert len({task.shard for _, task in list_events(pool, tasks.AuditTask)}) <= max_count
+
+
+def test_auditors_are_replaced_after_absent_ones_have_used_up_the_first_budget():
+    pool = create_pool(8)
+    pool.offline = set(pool.validator_keys[:3])
+    works = dict.fromkeys(WORKERS[:8], HONEST_WORK) | {WORKERS[8]: FALSE_WORK}
+    record = PayStudy(pool).run_round(works)
+    assert list_weighted_keys(record) == list_replayed_keys(record) == set(WORKERS[:8])
+
+
+def test_round_waits_only_as_long_as_its_replays_take():
+    pool = create_pool(4, committee_size=3, training=LONG_SHARDS)
+    token_count = count_replay_tokens(world.SPEC, LONG_SHARDS.shard_sequence_count)
+    replay_ms = CostModel(world.SPEC, pool.machine.parameters).estimate_compute_ms(token_count)
+    assert max(get_finality_ms(run_round(pool, 2)) for _ in range(6)) < 2 * replay_ms + 1000

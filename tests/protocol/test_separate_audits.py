@@ -42,7 +42,7 @@ def test_no_award_vests_without_its_replay(validator_count, offline_count, false
 
 def test_pool_beyond_its_budget_samples_and_still_pays_every_honest_award():
     study = run_rounds([HONEST_WORK] * 14)
-    assert study.pool.machine.pool.vesting.count_shared_accounts()
+    assert study.pool.machine.pool.vesting.accounts.keys() & KEYS
     study.run_remaining_audits()
     assert study.vested_amounts.total() == sum(item.header.worker_reward for item in study.records)
     assert list_problems(study) == []
@@ -79,3 +79,15 @@ def test_two_accounts_never_audit_one_update_at_once():
         ledger.start_audits([account_id])
         (transfer,) = ledger.settle_round(number, SEED, [], [AuditResult(target, True)], [])
         assert transfer.vested == expected_amount
+
+
+def test_refunds_do_not_end_separate_audits():
+    study, works = create_study(8), dict.fromkeys(KEYS[:14], HONEST_WORK)
+    study.run_round(works | dict.fromkeys(KEYS[14:], FALSE_WORK))
+    for _ in range(7):
+        study.run_round(works)
+    study.run_remaining_audits()
+    assert any(record.header.refunded_amount for record in study.records[:4])
+    audits = [item for record in study.records for item in record.body.audits]
+    assert len({audit.target for audit in audits if audit.is_passed}) == 8 * len(works)
+    assert list_problems(study) == []

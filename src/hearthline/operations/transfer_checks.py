@@ -155,7 +155,7 @@ class PendingAmounts:
         number = body.opening.round_number
         vested_keys = {t.key for t in body.transfers if t.vested and t.audited_round == number}
         awards = [(update.commit.key, update.reward) for update in body.updates if update.reward]
-        are_separate = can_replay_every_award(body.opening, len(awards), *self._count_accounts())
+        are_separate = can_replay_every_award(body.opening, self._count_accounts() + len(awards))
         for key, amount in awards:
             self.amounts[key] += amount
             if key in vested_keys:
@@ -165,11 +165,11 @@ class PendingAmounts:
             else:
                 self._tranches[key].awards.append(RecordedAward(number, amount))
 
-    def _count_accounts(self) -> tuple[int, int]:
-        """Return the number of all pending accounts, and of the shared ones."""
+    def _count_accounts(self) -> int:
+        """Return the number of pending accounts."""
         separate = {key: item.separate_amounts for key, item in self._tranches.items()}
         shared_count = sum(self.amounts[key] > sum(item.values()) for key, item in separate.items())
-        return shared_count + sum(map(len, separate.values())), shared_count
+        return shared_count + sum(map(len, separate.values()))
 
     def _apply_transfers(self, body: RoundBody, transfers: list[Transfer]) -> Iterator[str]:
         number, parameters = body.opening.round_number, body.opening.parameters

@@ -126,7 +126,7 @@ class _Budget:
         return AuditDraw(registry.opening.round_number, offset), list_order(offset)
 
     def iterate_auditors(self, validators: Iterator[int]) -> Iterator[int]:
-        while self.used_count < self.total_count and (item := next(validators, None)) is not None:
+        for item in validators:
             self.used_count += 1
             self._draw_counts[item] += 1
             yield item
@@ -199,6 +199,11 @@ class Audit(Vote):
                 if validator not in self.assigned_ms:
                     self.assign_validator(validator)
         return super().advance_vote()
+
+    def extend_draws(self, draw_count: int) -> None:
+        """Draw within the budget, which can grow later in the round."""
+        remaining_count = self._budget.total_count - self._budget.used_count
+        super().extend_draws(min(draw_count, self.draw_count + remaining_count))
 
     def get_max_draw_count(self) -> int:
         """Allow for the margin of a failure, however small `jury_size` is."""

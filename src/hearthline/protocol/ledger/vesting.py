@@ -105,10 +105,6 @@ class VestingLedger(msgspec.Struct):
             amounts[_get_key(account_id)] += account.amount
         return dict(amounts)
 
-    def count_shared_accounts(self) -> int:
-        """Return the number of accounts whose audits are samples."""
-        return sum(account_id == _get_key(account_id) for account_id in self.accounts)
-
     def list_audit_queue(
         self, round_number: int, rules: ProtocolRules, vested_keys: Set[PublicKey] = frozenset()
     ) -> list[AccountId]:
@@ -402,18 +398,10 @@ def count_first_audits(opening: RoundOpening) -> int:
     return compute_audits_per_round(parameters, validator_count, parameters.first_audit_size)
 
 
-def can_replay_every_award(
-    opening: RoundOpening, award_count: int, account_count: int, shared_count: int
-) -> bool:
-    """Return whether the budget has room for a separate audit of each of a round's awards.
-
-    `shared_count` of the `account_count` pending accounts are shared. A pool with such accounts
-    and more awards than audits keeps sampling, since held pay makes those audits cheaper.
-    """
-    audit_count = count_first_audits(opening)
-    has_room = account_count + award_count <= MAX_AUDIT_BACKLOG_ROUNDS * audit_count
-    is_overloaded = shared_count > 0 and award_count > audit_count
-    return opening.protocol_rules.audits_awards_separately and has_room and not is_overloaded
+def can_replay_every_award(opening: RoundOpening, audit_count: int) -> bool:
+    """Return whether the budget has room for `audit_count` pending accounts and new awards."""
+    has_room = audit_count <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
+    return has_room and opening.protocol_rules.audits_awards_separately
 
 
 def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:

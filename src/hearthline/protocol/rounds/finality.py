@@ -206,7 +206,6 @@ def _settle_awards(
         ]
         awards = []
     rules, waived_round = opening.protocol_rules, opening.parameters.last_waived_round
-    counts = (len(awards), len(vesting.accounts), vesting.count_shared_accounts())
     transfers += vesting.settle_round(
         number,
         sample_seed,
@@ -214,7 +213,7 @@ def _settle_awards(
         results.audits,
         results.unfinished_audits,
         rules,
-        replays_every_award=can_replay_every_award(opening, *counts),
+        replays_every_award=can_replay_every_award(opening, len(vesting.accounts) + len(awards)),
     )
     if round_.abandon_reason is None or not rules.waives_by_round:
         transfers += vesting.waive_audits(waived_round, rules)
