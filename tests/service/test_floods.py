@@ -6,6 +6,7 @@ from collections import Counter
 from aiohttp import web
 
 from hearthline.service import create_application, serve_application
+from hearthline.service.requests import SMALL_BODY_SIZE
 
 CONNECTION_COUNT = 200
 
@@ -37,3 +38,28 @@ async def test_flood_is_spread_over_iterations_and_delays_no_other_route():
         counter.cancel()
     assert max(Counter(handled).values()) <= 8
     assert [path for path, _ in handled].index("/other") < CONNECTION_COUNT / 2
+
+
+async def test_bodies_of_queued_requests_stay_in_their_sockets():
+    buffered_sizes, has_started, body = [], asyncio.Event(), bytes(4 * SMALL_BODY_SIZE)
+
+    async def read_body(request):
+        buffered_sizes.append(request.content.total_bytes)
+        has_started.set()
+        return web.Response(status=200 if await request.read() == body else 400)
+
+    application = create_application("test")
+    application.router.add_put("/", read_body)
+    async with serve_application(application, "127.0.0.1:0") as port:
+        connections = [
+            await asyncio.open_connection("127.0.0.1", port) for _ in range(CONNECTION_COUNT)
+        ]
+        for _, writer in connections:
+            writer.write(b"PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n" % len(body))
+        await has_started.wait()
+        for _, writer in connections:
+            writer.write(body)
+        for reader, writer in connections:
+            assert b" 200 " in await reader.readline()
+            writer.close()
+    assert sum(buffered_sizes) < CONNECTION_COUNT * SMALL_BODY_SIZE

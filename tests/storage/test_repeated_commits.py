@@ -1,10 +1,12 @@
-"""One key's repetitions cannot take the slots of other keys' commits."""
+"""Repeated, equal or empty commits cannot delay the others."""
 
 import asyncio
 
 import msgspec
+from nacl.signing import SigningKey
 
 from hearthline.storage.home import MAX_FORWARDED_MESSAGES
+from hearthline.worker.submission import sign_submission
 from tests.support.homes import open_round, reserve_submission
 from tests.support.storage_cluster import read_raw_response
 
@@ -35,3 +37,40 @@ async def test_commit_is_accepted_while_repetitions_fill_their_limit(single_node
     for writer in writers:
         writer.close()
     assert "signature" in answer
+
+
+async def test_concurrent_commits_with_equal_declarations_share_their_copies(cluster):
+    home, data, bodies = await cluster.create_home(NODE), cluster.build_update(), []
+    opening = await open_round(cluster, home)
+    for key in [SigningKey.generate() for _ in range(60)]:
+        await reserve_submission(cluster, home, key)
+        arguments = (cluster.pool.pool_id, opening, data, opening.procedure.shard_sequence_count)
+        messages = sign_submission(key, *arguments, salt="0" * 64)
+        bodies.append(msgspec.json.encode(messages.commit_request))
+    await asyncio.gather(
+        *(
+            cluster.client.send_request(NODE, "POST", "/v1/commits", dict, data=body)
+            for body in bodies
+        )
+    )
+    metric = 'hearthline_request_duration_seconds_count{route="/internal/v1/replicas'
+    assert 1 <= await cluster.read_metric("storage-1", metric) < len(bodies) / 2
+
+
+async def test_flood_of_metrics_does_not_hold_back_the_queue_of_commits(single_node_cluster):
+    cluster, finished_paths = single_node_cluster, []
+    connections = [await cluster.connect_to_node(NODE) for _ in range(900)]
+    lines = [b"GET /metrics"] * 300 + [b"POST /v1/commits"] * 600
+
+    async def read_response(line, reader):
+        await reader.readline()
+        finished_paths.append(line)
+
+    cluster.processes.pause_node(NODE)
+    for line, (_, writer) in zip(lines, connections, strict=True):
+        writer.write(line + b" HTTP/1.1\r\nHost: test\r\n\r\n")
+    cluster.processes.resume_node(NODE)
+    await asyncio.gather(*map(read_response, lines, (reader for reader, _ in connections)))
+    for _, writer in connections:
+        writer.close()
+    assert set(finished_paths[-50:]) == {b"GET /metrics"}

@@ -3,7 +3,10 @@
 import asyncio
 from collections import deque
 
+from aiohttp import web
+
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.service.requests import SMALL_BODY_SIZE
 
 
 class AdmissionQueue:
@@ -18,6 +21,22 @@ class AdmissionQueue:
         self._max_length = max_length
         self._admitted_count = 0
         self._queue: deque[asyncio.Future[None]] = deque()
+
+    async def admit_request(self, request: web.Request) -> None:
+        """Like `wait_for_admission`, but no large body waits in memory."""
+        transport, body = request.transport, request.content
+        if body.total_bytes > SMALL_BODY_SIZE:
+            return
+        must_wait = self._admitted_count >= self._requests_per_iteration
+        if not (must_wait and transport and transport.is_reading()) or body.is_eof():
+            await self.wait_for_admission()
+            return
+        transport.pause_reading()
+        try:
+            await self.wait_for_admission()
+        finally:
+            if not transport.is_closing():
+                transport.resume_reading()
 
     async def wait_for_admission(self) -> None:
         """Return when the request may proceed, or refuse with `overloaded`."""

@@ -36,7 +36,7 @@ from hearthline.service.requests import SMALL_BODY_SIZE, encode_response
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
 
-ADMISSION_QUEUES = web.AppKey[Mapping[str, AdmissionQueue]]("admission_queues")  # by route
+ADMISSION_QUEUES = web.AppKey[dict[str, AdmissionQueue]]("admission_queues")  # by route
 METRICS_REGISTRY = web.AppKey("metrics_registry", CollectorRegistry)
 SERVER_TIMING = web.RequestKey[dict[str, int]]("server_timing")  # ms by stage, for that header
 
@@ -92,6 +92,7 @@ def create_application(
     application = web.Application(middlewares=[_create_middleware(registry, get_priority)])
     application.on_response_prepare.append(add_headers)
     application[ADMISSION_QUEUES] = defaultdict(partial(AdmissionQueue, _REQUESTS_PER_ITERATION))
+    application[ADMISSION_QUEUES]["/metrics"] = AdmissionQueue(1)  # it costs as much as 20 others
     application[METRICS_REGISTRY] = registry
     application[_ACCEPTED_CONNECTIONS] = Counter(
         "hearthline_accepted_connections", "Accepted TCP connections.", ["port"], registry=registry
@@ -127,7 +128,7 @@ def _create_middleware(
                 first_requests.labels(route).inc()
         try:
             if priority < Priority.OPERATOR:
-                await request.app[ADMISSION_QUEUES][route].wait_for_admission()
+                await request.app[ADMISSION_QUEUES][route].admit_request(request)
             response = await handler(request)
         except RefusedError as error:
             response = encode_response(error.refusal, error.code.http_status)

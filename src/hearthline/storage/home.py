@@ -50,6 +50,7 @@ class HomeService:
         self._declarations: dict[int, dict[PublicKey, Digest]] = {}  # of the latest round
         self._nodes: dict[int, tuple[StorageNode, ...]] = {}  # of the latest storage version
         self._commit_locks: WeakValueDictionary[PublicKey, asyncio.Lock] = WeakValueDictionary()
+        self._writes: dict[tuple[int, Digest], asyncio.Task[BlobRef]] = {}  # of declarations
         self._nodes_lock = asyncio.Lock()
 
     def add_routes(self, application: web.Application) -> None:
@@ -142,7 +143,7 @@ class HomeService:
         self, message: Signed[Commit], declarations: bytes, arrival_ms: int | UnsetType
     ) -> Signed[Receipt]:
         """Make `declarations` durable, and only then log `message`, whose key has a slot."""
-        commit, store = message.body, self._context.store
+        commit = message.body
         actual = (len(declarations), compute_digest(declarations))
         if actual != (expected := (4 * commit.sequence_count, commit.declarations_digest)):
             text = f"the size and digest of declarations are {actual}, expected {expected}"
@@ -154,12 +155,20 @@ class HomeService:
             # Only the log knows of a conflict: this commit may still win at another node.
             text = f"this node holds other declarations of this key for round {commit.round_number}"
             raise RefusedError(ErrorCode.UNAVAILABLE, text)
-        location = Location(BlobKind.SUM, commit.round_number)
-        with store.disk.create_partial_file(len(declarations)) as file:
-            file.append(declarations)
-            blob = await store.add_file(file, location)
-        blob = await self._replicator.store_copies(blob, location, is_urgent=True)
+        # Equal declarations share one write: in sequence, many would look like a storage outage.
+        if (write := self._writes.get(key := (commit.round_number, actual[1]))) is None:
+            write = self._context.start_task(self._store_declarations(key[0], declarations))
+            write.add_done_callback(lambda _: self._writes.pop(key))
+            self._writes[key] = write
+        blob = await asyncio.shield(write)
         request = self._coordinator.submit_commit(message, blob.holders, arrival_ms)
         receipt = await wait_for_coordinator(request)
         self._context.unrevealed_commits[message.key] = commit
         return receipt
+
+    async def _store_declarations(self, round_number: int, declarations: bytes) -> BlobRef:
+        store, location = self._context.store, Location(BlobKind.SUM, round_number)
+        with store.disk.create_partial_file(len(declarations)) as file:
+            file.append(declarations)
+            blob = await store.add_file(file, location)
+        return await self._replicator.store_copies(blob, location, is_urgent=True)

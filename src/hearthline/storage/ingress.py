@@ -24,6 +24,8 @@ _PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many trans
 _SLOWDOWN_BY_COPIES = 4  # a reveal shares the link with the concurrent copies of two peers
 _SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their senders
 _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler
+# More than all other routes admit together, so that their floods cannot hold back a deadline.
+_STAMPS_PER_ITERATION = 256
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
 
 
@@ -43,7 +45,9 @@ class Ingress:
 
     def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
         self.reveal_size = 0  # bytes read since the start
-        self.admission_queues: list[AdmissionQueue] = []  # of the routes that stamp an arrival
+        self.admission_queues = {
+            route: AdmissionQueue(_STAMPS_PER_ITERATION) for route in ("/v1/commits", "/v1/reveals")
+        }
         self._context = context
         self._heartbeats = heartbeats
         heartbeats.read_until_ms = 0
@@ -150,7 +154,7 @@ class Ingress:
                 time_s = time.monotonic()
                 await wait_for_accept_queues()
                 await _wait_for_handlers()
-                for queue in self.admission_queues:  # each admits in the order of arrival
+                for queue in self.admission_queues.values():  # each admits in the order of arrival
                     await queue.wait_for_admission()
                 await self._wait_until_read(time_s)
                 if (remaining_ms := heartbeats.deadline_ms - time_ms) >= 0:

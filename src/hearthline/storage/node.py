@@ -154,9 +154,7 @@ class StorageServer:
         )
         home = HomeService(self._context, self._replicator, self._ingress)
         home.add_routes(application)
-        self._ingress.admission_queues = [
-            application[ADMISSION_QUEUES][route] for route in ("/v1/commits", "/v1/reveals")
-        ]
+        application[ADMISSION_QUEUES].update(self._ingress.admission_queues)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
             ("blobs", "Stored blobs.", lambda: store.blob_count),

@@ -1,0 +1,13 @@
+# A flood of the admission queues held back commits and reveals
+
+- **Found by:** a tester who did not write [the fix that added the queues](flood-reopens-reveal-window.md).
+- **How it showed:** 3,000 connections with empty commits, beside 32 for `/metrics`, kept the commit window open. With empty
+  reveals, 0 of 4 uploads that began before send-by counted.
+- **Cause:** Every route had eight requests per iteration, whatever they cost. `/metrics` made an iteration take 40 ms,
+  so a cheap route got a few hundred requests a second, and its backlog was older than the margin.
+- **Fix:** Commits and reveals get 256 per iteration, and `/metrics` one. A request with a large buffered body does not
+  wait, and a waiting one is not read further.
+- **Cost:** The wait still grows with the number of flooding connections. One read of each is also in memory at once:
+  on loopback, 2,000 unsigned uploads added 550 MiB, against 982 MiB in 0.3.0.
+- **Test:** `tests/storage/test_repeated_commits.py::test_flood_of_metrics_does_not_hold_back_the_queue_of_commits`,
+  `tests/service/test_floods.py::test_bodies_of_queued_requests_stay_in_their_sockets`
