@@ -10,11 +10,11 @@
   Expected to fail:
   `tests/bench/test_open_scoring_bugs.py::test_noise_with_false_gains_earns_nothing_in_a_full_pool`
 
-## Why the rest cannot be fixed
+## Why the rest is infeasible at full scale
 
-The claim: with fixed validators, no protocol has all of these for every number of workers.
+The claim: 400 validators that admit 20,000 workers cannot keep all of these, if only validators' checks are trusted.
 
-1. A validator's work per round is bounded.
+1. A validator's work fits its round.
 2. Every honest update that lowers the held-out loss is weighted by that gain, in its own round.
 3. No backdoor or mild poison is merged.
 
@@ -29,10 +29,15 @@ b is 66, and that probability 99.7%. A published model never changes, so a later
 | Way around it | Why it fails |
 |---|---|
 | Merge only a replayed sample | It keeps 1 and 3, and gives up 2: the pool pays 20,000 workers and learns from 66. See below. |
+| Admit only b workers | Keeps all three, in a pool of 66. An operator can do so with `max_workers`. |
+| Let workers replay each other | It scales with n, at several times the training, which the round must await. Free keys can collude, so it gives a probability. Not built. |
 | Test the merged model, and bisect on failure | No test of a model sees an unknown trigger. The step search already refuses a higher loss. |
 | Medians, trimming or clipping | They limit outliers of a minority. A false update can lie within the honest spread, and keys are free. |
 | Weight only keys that have passed an audit | One honest shard buys the standing. Honest newcomers have no weight for 20 rounds or more. |
 | Subtract an update after its failed audit | Only 1-2% are ever replayed, and later rounds have trained on the result. |
+
+A tester who did not write this argument tried to refute it, by reading. It found no such protocol, but showed that the premises on
+admission and on trust were missing. In a pool of a few dozen workers, b is a matter of the chosen shard length and leads.
 
 **Merging only a sample, measured.** Eight validators with default shards can replay two updates in their round. On the tiny
 model, with one seed, 24 merged honest updates reached a loss of 1.598 in 9 rounds, and two needed 40. Every round would also wait for replays:

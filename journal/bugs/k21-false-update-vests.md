@@ -15,7 +15,7 @@
 The real state machine with scripted validators, one seed. Cells give the share of honest keys' pay that vested without its own
 replay, and its mean wait in rounds. 20 validators have 26 first audits per round, and three have 16.
 
-| Validators, workers, rounds | Before | Now | Separate audits whenever ten rounds have room |
+| Validators, workers, rounds | Before | First attempt | Now |
 |---|---|---|---|
 | 20, 24, 20 | 0, 1.0 | 0, 1.0 | 0, 1.0 |
 | 20, 32, 20 | 7%, 1.2 | 0, 2.6 | 0, 2.6 |
@@ -25,14 +25,16 @@ replay, and its mean wait in rounds. 20 validators have 26 first audits per roun
 | 20, 50, 100 | 32%, 2.0 | 31%, 2.3 | 29%, 6.3 |
 | 20, 100, 100 | 61%, 3.2 | 59%, 3.3 | 65%, 6.9 |
 
-The last column keeps a standing queue and gains little, because a separate audit has no held pay as collateral, and so needs
-six replays instead of two. A pool that has begun to sample therefore continues while its awards exceed its audits.
+An overloaded pool now keeps a standing queue, and waits up to five rounds longer for little gain: a separate audit has no held pay as
+collateral, and so needs six replays instead of two. My first attempt avoided that by continuing to sample while awards exceeded
+audits, which [one refund could trigger](refund-starts-sampling.md). Separate accounts also first got the priority of a key's first audit, so
+the last key of a launch waited 12 rounds where `plan` gave 5. The table was measured before that was corrected.
 
-## Why the rest cannot be fixed
+## Why the rest is infeasible at full scale
 
-The claim: with fixed validators, no protocol has all of these for every number of workers.
+The claim: 400 validators that admit 20,000 workers cannot keep all of these, if only validators' checks are trusted.
 
-1. A validator's work per round is bounded.
+1. A validator's work fits its round.
 2. Every honest update is paid, after a wait that does not grow with the pool's age.
 3. No key ever vests more than its honest updates earned.
 
@@ -47,13 +49,19 @@ With 20,000 workers and 400 validators, b is 133 to 400.
 | Way around it | Why it fails |
 |---|---|
 | Vest only replayed awards | Breaks 2: each round of training adds 150 rounds of audits, and 18 MB of state. |
-| Pay a replayed sample n/b times its award, and the others nothing | A key whose honest update is drawn still gets more than it earned. Most honest updates get nothing. |
+| Pay a replayed sample n/b times its award, and the others nothing | No false update would vest, and expected pay is unchanged. It gives up 2: over 99% of honest updates get nothing. Rejecting that variance is a choice. |
+| Admit only b workers | Keeps all three, in a pool of 1-2% of the size. An operator can do so with `max_workers`. |
+| Let workers replay each other | It scales with n, at several times the training. Keys are free and can collude, so it lowers the probability, never to zero. Not built. |
 | Hold back more, or draw more samples | Lowers the probability, never to zero. What is held must vest after an honest key leaves. |
 | Replay one step of every update | Still work per update, and a false update needs only one false step. |
 | Replay a sum of updates | Training is not linear in its rows, so the sum costs all the replays. |
 | Succinct proofs, or attested hardware | They escape the assumption. Neither exists here, and anonymous spare machines could not supply them in a round. |
 
 What does hold: such a key *expects* less than its honest updates earn.
+
+A tester who did not write this argument tried to refute it, by reading. It found no protocol with that guarantee at this scale, but showed
+that my first claim, "no protocol", needed the premises on admission and on trust, and that the lottery is a choice. The argument also
+does not cover a pool of a few dozen workers with two replays per validator: there, b follows from the chosen shard length and leads.
 
 **Open training** has no procedure, so no update is false, and there is nothing to replay. Delaying its pay would add no
 evidence. It is off by default.

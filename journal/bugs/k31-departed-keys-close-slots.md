@@ -19,6 +19,10 @@ with scripted validators ran 200 rounds, with one seed.
 | 8 | 0 of 2,400 | 3,464, 4.4 MB | 12 | 33 |
 | 2 | 0 of 2,400 | 4,067, 4.8 MB | 30 | 65 |
 
+On a running pool with that workload, the tiny model and two replays per validator, 0.3.0 refused 244 reservations in ten rounds, from the fourth on.
+Two runs of the fix refused none. After `replays_per_validator` was raised, all 171 honest keys vested their whole awards, the 80 false
+keys nothing, and `verify` passed.
+
 ## What remains
 
 A key's pay needs at least one audit, or a key that always cheats could vest. If more keys leave than are audited, for ever,
