@@ -98,7 +98,7 @@ class Archiver:
             if not self._repairer.is_pool_idle():
                 return False
             if not await is_in_bucket(blob, number):
-                if not await store.verify_blob(blob.digest):
+                if not (store.get_path(blob.digest) and await store.verify_blob(blob.digest)):
                     return False
                 await self._bucket.upload_blob(
                     store.get_whole_file(blob.digest), blob.digest, number
@@ -114,7 +114,7 @@ class Archiver:
 
         blobs = [
             blob
-            for blob in store.list_blobs(location)
+            for blob in store.list_blobs(location, include_damaged=location != PERMANENT)
             if blob.digest not in self._permanent_digests
         ]
         random.shuffle(blobs)
