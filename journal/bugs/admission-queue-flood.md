@@ -7,7 +7,8 @@
   so a cheap route got a few hundred requests a second, and its backlog was older than the margin.
 - **Fix:** Commits and reveals get 256 per iteration, and `/metrics` one. A request with a large buffered body does not
   wait, and a waiting one is not read further.
-- **Cost:** The wait still grows with the number of flooding connections. One read of each is also in memory at once:
-  on loopback, 2,000 unsigned uploads added 550 MiB, against 982 MiB in 0.3.0.
+- **Open:** The wait still grows with the number of connections. 8,000 on each of two nodes, on four shared cores, delayed the
+  close of the commits, and so the reveal window, by 5.2 s. One read of each connection is also in memory at once: on loopback,
+  2,000 unsigned uploads added 412-550 MiB, against 982 MiB in 0.3.0 (`tests/storage/test_open_storage_bugs.py`, expected to fail).
 - **Test:** `tests/storage/test_repeated_commits.py::test_flood_of_metrics_does_not_hold_back_the_queue_of_commits`,
   `tests/service/test_floods.py::test_bodies_of_queued_requests_stay_in_their_sockets`
