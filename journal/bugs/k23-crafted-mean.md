@@ -6,7 +6,7 @@
   sensitive. Of ten next rounds after six such means, three zeroed no honest update, and the others 1 to 15 of 24.
 - **Cause:** A false mean gets the whole step, and loss votes do not bound sensitivity.
 - **Fix:** In version 4, a pool of any size replays its accepted updates before the merge if the in-round budget covers them. With
-  a lone false update, 15% colluding and 5% or more absent validators, none of 460 simulated rounds took a step. An owner of more
+  a lone false update, 12-15% colluding and 5% or more absent validators, none of 460 simulated rounds took a step. An owner of more
   accepted keys than that budget covers can still supply the mean: three keys suffice for eight validators with two replays each.
   That rest is `k20-false-updates-get-weight.md`.
 - **Failed attempts and wrong guesses:** A step that shrinks with the number of updates was not built: keys are free, so it stops only the

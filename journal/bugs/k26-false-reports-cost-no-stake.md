@@ -29,4 +29,4 @@ scores, against none today. If 10% or 30% of the validators round differently, t
 |---|---|
 | Withhold an overruled validator's whole pay | The same workers could then take every round's pay of such honest validators. The delay stays. |
 | Pinned kernels as the arbiter | A colluder claims another device. Refusing those excludes GPUs and ARM. |
-| Eject a validator that was overruled on an update that later passes its replay | The most promising: on seven steep models, two simulated devices differed by under 0.01 tolerances for an honest update. But that proves no bound, the ledger would have to keep dissenters for many rounds, and colluders could still lie about their own keys' false updates. |
+| Eject a validator that was overruled on an update that later passes its replay | The most promising: on six steep models, two simulated devices differed by under 0.01 tolerances for an honest update. But that proves no bound, the ledger would have to keep dissenters for many rounds, and colluders could still lie about their own keys' false updates. |
