@@ -32,8 +32,12 @@ def score_beside(opening, references, measurement):
 
 @pytest.mark.parametrize(
     ("opening", "references"),
-    [(AFTER_ADDITION, [TYPICAL] * 3), (OPENING, [TYPICAL, TYPICAL, NEW_SCRIPT])],
-    ids=["added-data", "reference-without-excess"],
+    [
+        (AFTER_ADDITION, [TYPICAL] * 3),
+        (OPENING, [TYPICAL, TYPICAL, NEW_SCRIPT]),
+        (OPENING, [TYPICAL, *[TYPICAL._replace(excess=3 * TYPICAL.excess)] * 2]),
+    ],
+    ids=["added-data", "reference-without-excess", "references-differ"],
 )
 def test_gain_on_its_own_rows_pays_an_update_but_not_its_copy(opening, references):
     assert score_beside(opening, references, NEW_SCRIPT) == (None, MIN_WEIGHT)

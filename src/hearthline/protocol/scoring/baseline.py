@@ -5,6 +5,7 @@ within one. Only a comparison on the same slice shows poison of the size of an h
 """
 
 from collections.abc import Iterable, Sequence
+from statistics import median_low
 
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundBody, RoundOpening
@@ -64,8 +65,9 @@ def _choose_row_gain_limit(
     """
     reference = opening.reference
     has_new_data = len(opening.data[1:]) != (reference.added_segment_count or 0)
-    excess = min(reference.excess, *(row.excess for row, _ in samples))
-    if not has_new_data and 100 * excess >= _RELIABLE_EXCESS_PERCENT * min_excess:
+    excesses = [row.excess for row, _ in samples]
+    has_margin = 100 * min(reference.excess, *excesses) >= _RELIABLE_EXCESS_PERCENT * min_excess
+    if has_margin and 2 * min(excesses) >= median_low(excesses) and not has_new_data:
         return None
     row_gain = max(1, min(row.gain + row.excess for row, _ in samples))
     earlier_gain = reference.gain * 3 // 4  # on the earlier text; the average lags a falling gain
