@@ -86,7 +86,7 @@ def test_node_with_a_revoked_token_can_be_removed_once_it_is_stopped(tmp_path):
         reports = await fetch_storage_reports(
             connection.storage, ["storage-2"], HEALTH_DETAILS_PATH
         )
-        return any(not report.is_connected for report in reports.values())
+        return any(item.pending_repair_count and not item.is_connected for item in reports.values())
 
     def is_removed():
         with suppress(RefusedError):

@@ -1,5 +1,6 @@
 """A pool whose latest model has lost every copy."""
 
+from tests.support.liveness import wait_until
 from tests.support.operations import invoke_command, run_round, run_training_round, wait_for_storage
 
 
@@ -19,4 +20,5 @@ def test_status_names_the_remedy_for_a_lost_model(nodes):
     run_round(pool)
     assert "rebuild" in invoke_command("status", nodes.urls[0]).output
     assert invoke_command("pool", "rebuild", pool.path).exit_code == 0
-    assert "rebuild" not in invoke_command("status", nodes.urls[0]).output
+    # Alerts are cached for a second.
+    wait_until(lambda: "rebuild" not in invoke_command("status", nodes.urls[0]).output)

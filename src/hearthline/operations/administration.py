@@ -280,21 +280,23 @@ async def _check_removal(
             "acknowledged copies; add the new nodes first, then remove one node at a time. "
             "A raised replica_count applies once a round has opened"
         )
-    for name in sorted(removed_names & reports.keys()):
-        if not reports[name].is_connected:
-            raise RefusedError(
-                ErrorCode.UNAVAILABLE,
-                f"{name} is not connected to a coordinator, so it cannot tell whether it holds the "
-                "only copy of a blob; restart it with a valid token, or stop it and remove it",
+    problems = [
+        f"{name} is not healthy" for name in storage.urls.keys() - removed_names - reports.keys()
+    ]
+    for name, report in reports.items():
+        if report.pending_repair_count:
+            problems.append(
+                f"{name} has pending repairs"
+                if report.is_connected
+                else f"{name} is not connected, so its repairs may not end (if its token is "
+                "revoked, install the new one, or stop the node and remove it)"
             )
-    for name in sorted(storage.urls):
-        report = reports.get(name)
-        if report.pending_repair_count if report else name not in removed_names:
-            raise RefusedError(
-                ErrorCode.UNAVAILABLE,
-                f"{name} {'has pending repairs' if report else 'is not healthy'}; a running node "
-                "can be removed only when the other nodes have their copies",
-            )
+    if problems:
+        raise RefusedError(
+            ErrorCode.UNAVAILABLE,
+            f"{', '.join(sorted(problems))}; a running node can be removed only when the other "
+            "nodes have their copies",
+        )
 
 
 async def fetch_storage_reports(
