@@ -1,6 +1,7 @@
 """The log of a pool with one coordinator, in an SQLite file."""
 
 import asyncio
+import logging
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +22,8 @@ from hearthline.protocol.errors import HearthlineError
 
 ResultT = TypeVar("ResultT")
 
+_logger = logging.getLogger(__name__)
+
 FORMAT_VERSION = 1
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
@@ -40,6 +43,7 @@ class SqliteLog:
         self._connection = _open_database(path)
         self._executor = ThreadPoolExecutor(1, "sqlite-log")
         self._appended = asyncio.Event()
+        self._last_error = ""
 
     def close(self) -> None:
         """Finish the queued statements and close the file."""
@@ -81,7 +85,10 @@ class SqliteLog:
 
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, run_and_commit)
-        except sqlite3.OperationalError as error:
+        except sqlite3.DatabaseError as error:  # SQLite reports EIO on a read as corruption
+            if str(error) != self._last_error:
+                self._last_error = str(error)
+                _logger.error("the log file is not usable: %s", error)
             raise LogUnavailableError(f"the log file is not usable: {error}") from error
 
     def _select_head(self) -> LogPosition:
