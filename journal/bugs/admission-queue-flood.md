@@ -5,8 +5,9 @@
   reveals, 0 of 4 uploads that began before send-by counted.
 - **Cause:** Every route had eight requests per iteration, whatever they cost. `/metrics` made an iteration take 40 ms,
   so a cheap route got a few hundred requests a second, and its backlog was older than the margin.
-- **Fix:** Commits and reveals get 256 per iteration, and `/metrics` one. A request with a large buffered body does not
-  wait, and a waiting one is not read further.
+- **Fix:** Commits and reveals get 256 per iteration, and `/metrics` one. A waiting request is not read further. Beyond
+  2 MiB of bodies per admission, a large one gets `overloaded` and loses its connection.
+- **Failed attempt:** Large bodies first skipped the queue. A tester's flood of 16,385-byte bodies then reopened the reveal window.
 - **Open:** The wait still grows with the number of connections. 8,000 on each of two nodes, on four shared cores, delayed the
   close of the commits, and so the reveal window, by 5.2 s. One read of each connection is also in memory at once: on loopback,
   2,000 unsigned uploads added 412-550 MiB, against 982 MiB in 0.3.0 (`tests/storage/test_open_storage_bugs.py`, expected to fail).

@@ -3,15 +3,17 @@
 import asyncio
 from collections import Counter
 
+import pytest
 from aiohttp import web
 
-from hearthline.service import create_application, serve_application
+from hearthline.service import admission, create_application, serve_application
 from hearthline.service.requests import SMALL_BODY_SIZE
 
 CONNECTION_COUNT = 200
 
 
-async def test_flood_is_spread_over_iterations_and_delays_no_other_route():
+@pytest.mark.parametrize("size", [0, SMALL_BODY_SIZE + 1])
+async def test_flood_is_spread_over_iterations_and_delays_no_other_route(size):
     iteration_index, handled = 0, []
 
     async def count_iterations():
@@ -25,13 +27,14 @@ async def test_flood_is_spread_over_iterations_and_delays_no_other_route():
         return web.Response()
 
     application = create_application("test")
-    application.add_routes([web.get("/flooded", handle_request), web.get("/other", handle_request)])
+    application.add_routes([web.put("/flooded", handle_request), web.put("/other", handle_request)])
     paths = ["/flooded"] * CONNECTION_COUNT + ["/other"]
     async with serve_application(application, "127.0.0.1:0") as port:
         connections = [await asyncio.open_connection("127.0.0.1", port) for _ in paths]
         counter = asyncio.create_task(count_iterations())
         for path, (_, writer) in zip(paths, connections, strict=True):
-            writer.write(f"GET {path} HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+            head = f"PUT {path} HTTP/1.1\r\nHost: test\r\nContent-Length: {size}\r\n\r\n"
+            writer.write(head.encode() + bytes(size))
         for reader, writer in connections:
             assert b" 200 " in await reader.readline()
             writer.close()
@@ -63,3 +66,18 @@ async def test_bodies_of_queued_requests_stay_in_their_sockets():
             assert b" 200 " in await reader.readline()
             writer.close()
     assert sum(buffered_sizes) < CONNECTION_COUNT * SMALL_BODY_SIZE
+
+
+async def test_large_bodies_beyond_the_queue_limit_are_refused_and_disconnected(monkeypatch):
+    monkeypatch.setattr(admission, "_QUEUED_SIZE_PER_ADMISSION", SMALL_BODY_SIZE)
+    size = SMALL_BODY_SIZE + 1
+    request = b"PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n" % size + bytes(size)
+    async with serve_application(create_application("test"), "127.0.0.1:0") as port:
+        connections = [await asyncio.open_connection("127.0.0.1", port) for _ in range(100)]
+        for _, writer in connections:
+            writer.write(request)
+        heads = [await reader.readuntil(b"\r\n\r\n") for reader, _ in connections]
+        for _, writer in connections:
+            writer.close()
+    outcomes = {(head.split()[1], b"Connection: close" in head) for head in heads}
+    assert outcomes == {(b"404", False), (b"429", True)}

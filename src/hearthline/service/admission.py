@@ -8,6 +8,8 @@ from aiohttp import web
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service.requests import SMALL_BODY_SIZE
 
+_QUEUED_SIZE_PER_ADMISSION = 2**21  # one read of a socket for each of eight iterations
+
 
 class AdmissionQueue:
     """Admits `requests_per_iteration` requests per event-loop iteration, in arrival order.
@@ -19,23 +21,28 @@ class AdmissionQueue:
     def __init__(self, requests_per_iteration: int, max_length: int = 40_000) -> None:
         self._requests_per_iteration = requests_per_iteration
         self._max_length = max_length
-        self._admitted_count = 0
+        self._admitted_count = self._queued_size = 0
         self._queue: deque[asyncio.Future[None]] = deque()
 
     async def admit_request(self, request: web.Request) -> None:
-        """Like `wait_for_admission`, but no large body waits in memory."""
-        transport, body = request.transport, request.content
-        if body.total_bytes > SMALL_BODY_SIZE:
-            return
-        must_wait = self._admitted_count >= self._requests_per_iteration
-        if not (must_wait and transport and transport.is_reading()) or body.is_eof():
+        """Like `wait_for_admission`, but with a bound on the bodies that wait in memory."""
+        if self._admitted_count < self._requests_per_iteration:
             await self.wait_for_admission()
             return
-        transport.pause_reading()
+        transport, size = request.transport, request.content.total_bytes
+        max_size = _QUEUED_SIZE_PER_ADMISSION * self._requests_per_iteration
+        if size > SMALL_BODY_SIZE and self._queued_size + size > max_size:
+            raise RefusedError(ErrorCode.OVERLOADED, f"queued bodies exceed {max_size} bytes")
+        is_paused = False
+        if transport and transport.is_reading() and not request.content.is_eof():
+            transport.pause_reading()
+            is_paused = True
+        self._queued_size += size
         try:
             await self.wait_for_admission()
         finally:
-            if not transport.is_closing():
+            self._queued_size -= size
+            if is_paused and transport and not transport.is_closing():
                 transport.resume_reading()
 
     async def wait_for_admission(self) -> None:

@@ -126,12 +126,16 @@ def _create_middleware(
             connection.set_priority(priority)
             if connection.is_new and resource:
                 first_requests.labels(route).inc()
+        is_admitted = False
         try:
             if priority < Priority.OPERATOR:
                 await request.app[ADMISSION_QUEUES][route].admit_request(request)
+            is_admitted = True
             response = await handler(request)
         except RefusedError as error:
             response = encode_response(error.refusal, error.code.http_status)
+            if not is_admitted:  # its repetition must wait in the accept queue
+                response.force_close()
         except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
             message = f"no endpoint matches {request.method} {request.path[:100]!a}"
             response = encode_response(Refusal(ErrorCode.NOT_FOUND, message), 404)
