@@ -137,6 +137,7 @@ class HomeService:
                     message, body.declarations, arrival_ms
                 )
         self._relay.add_key(message.body.round_number, message.key)
+        self._ingress.enlarge_receive_buffer(request)  # for the key's reveal
         return service.encode_response(receipt)
 
     async def _log_commit(

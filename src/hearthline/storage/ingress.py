@@ -26,6 +26,7 @@ _SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their s
 _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler
 # More than all other routes admit together, so that their floods cannot hold back a deadline.
 _STAMPS_PER_ITERATION = 256
+_RECEIVE_BUFFER_FACTOR = 2  # over the size of an update, for TLS and the overhead of packets
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
 
 
@@ -107,6 +108,19 @@ class Ingress:
         if 1000 * context.compute_transfer_s(uncopied_count * self._update_size) > max_backlog_ms:
             message = f"{uncopied_count} other reveals are waiting for their copies"
             raise RefusedError(ErrorCode.OVERLOADED, message)
+
+    def enlarge_receive_buffer(self, request: web.Request) -> None:
+        """Let the kernel take a whole update on the connection of `request` before any is read.
+
+        Otherwise a busy node holds the bytes back at their sender, and then stamps them as late.
+        Linux grows the buffer to fit `SO_RCVLOWAT`, up to half the maximum of `tcp_rmem`.
+        `SO_RCVBUF` would end its automatic tuning, and is limited by the much lower `rmem_max`.
+        """
+        connection = request.transport and request.transport.get_extra_info("socket")
+        if sys.platform == "linux" and connection:
+            with contextlib.suppress(OSError):  # the connection is closed
+                for size in (_RECEIVE_BUFFER_FACTOR * self._update_size, 1):
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(size, 2**30))
 
     def record_bytes(self, size: int) -> None:
         """Add `size` bytes of any body to the observed rate."""

@@ -1,0 +1,34 @@
+"""Reveals that are sent while their node reads nothing."""
+
+import msgspec
+import pytest
+
+from hearthline.client.wire import CommitRequest
+from tests.support.storage_cluster import read_raw_response, run_cluster
+
+NODE = "storage-0"
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_reveal_is_timely_although_its_node_reads_it_after_the_deadline(tmp_path, uses_tls):
+    async with run_cluster(tmp_path, value_count=1_100_000, uses_tls=uses_tls) as cluster:
+        (item,) = await cluster.open_reveal_window(
+            reveal_window_ms=8000, storage_timeout_ms=600_000, drain_timeout_ms=600_000
+        )
+        reader, writer = await cluster.connect_to_node(NODE)
+        commit, declarations = item.commit, item.data[-4 * item.commit.body.sequence_count :]
+        body = msgspec.json.encode(
+            CommitRequest(commit.body, commit.key, commit.signature, declarations)
+        )
+        head = b"POST /v1/commits HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n" % len(body)
+        writer.write(head + body)
+        assert "signature" in await read_raw_response(reader)
+
+        cluster.processes.pause_node(NODE)
+        writer.write(cluster.encode_upload_head("/v1/reveals", item.reveal, len(item.data)))
+        writer.write(item.data)
+        await cluster.wait_for_deadline(200)
+        cluster.processes.resume_node(NODE)
+        response = await read_raw_response(reader)
+        writer.close()
+        assert "signature" in response
