@@ -1,9 +1,13 @@
 """Reveals that are sent while their node reads nothing."""
 
+import socket
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
 from hearthline.client.wire import CommitRequest
+from hearthline.storage.ingress import has_received_body
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"
@@ -32,3 +36,13 @@ async def test_reveal_is_timely_although_its_node_reads_it_after_the_deadline(tm
         response = await read_raw_response(reader)
         writer.close()
         assert "signature" in response
+
+
+def test_unread_bytes_count_as_received():
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        request = Mock(content_length=1000, content=Mock(total_bytes=100))
+        request.transport.get_extra_info.return_value = receiver
+        assert not has_received_body(request)
+        sender.sendall(bytes(900))
+        assert has_received_body(request)

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import fcntl
 import math
 import socket
 import sys
+import termios
 import time
 from collections.abc import AsyncGenerator, Iterator
 from dataclasses import dataclass, field
@@ -27,6 +29,7 @@ _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to thei
 # More than all other routes admit together, so that their floods cannot hold back a deadline.
 _STAMPS_PER_ITERATION = 256
 _RECEIVE_BUFFER_FACTOR = 2  # over the size of an update, for TLS and the overhead of packets
+_MIN_RECEIVED_SHARE = 0.9  # of a body; the buffer of TLS hides a part
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
 
 
@@ -211,6 +214,17 @@ class Ingress:
 async def _wait_for_handlers() -> None:
     for _ in range(_ITERATIONS_TO_READ):
         await asyncio.sleep(0)
+
+
+def has_received_body(request: web.Request) -> bool:
+    """Return whether this machine has nearly all of the body, so that no other gets it sooner."""
+    size = request.content.total_bytes
+    connection = request.transport and request.transport.get_extra_info("socket")
+    if connection:
+        with contextlib.suppress(OSError, ValueError):  # the connection is closed
+            unread_size = fcntl.ioctl(connection.fileno(), termios.FIONREAD, bytes(4))
+            size += int.from_bytes(unread_size, sys.byteorder)
+    return size >= _MIN_RECEIVED_SHARE * (request.content_length or 0)
 
 
 def _get_data_age_s(request: web.Request) -> float:

@@ -25,7 +25,7 @@ from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.ingress import Ingress
+from hearthline.storage.ingress import Ingress, has_received_body
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
@@ -100,7 +100,7 @@ class RevealReceiver:
         self._heartbeats.read_clock_ms()
         with self._request_limit.acquire_slot(key):
             if key not in self._complete:
-                if may_redirect:
+                if may_redirect and not has_received_body(request):
                     self._ingress.check_capacity(message.body.size - offset)
                 if max_backlog_ms is not None:
                     self._ingress.check_backlog(self._uncopied_count, max_backlog_ms)
