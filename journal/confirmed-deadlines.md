@@ -31,7 +31,7 @@ A node that is silent instead of killed costs one round `drain_timeout_ms`. Noth
 
 One run with 200 workers, 20 validators and two of five coordinators crashing lost 17% of the honest updates. Its command
 and logs were not kept. Two runs of f08ab40 with those counts and the tiny model lost none: two rounds with a reveal window
-of 20 s, and one with 5 s. The cause is still unknown. Consecutive log gaps, the review's guess, now extend the commit
+of 20 s, and one with 5 s. [Later runs](bugs/k7-busy-node-delays-reveals.md) with larger updates did lose some. Consecutive log gaps, the review's guess, now extend the commit
 window, but `--crash-coordinators` strikes at the reveal deadline.
 
 ## Random faults
