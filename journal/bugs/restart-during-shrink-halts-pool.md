@@ -7,3 +7,4 @@
 - **Other option:** A refused coordinator could remove its own voter, but that [lowers the quorum](rejoins-shrink-quorum-of-five.md) while others still list five.
 - **Cost:** One more request in such a rejoin. If both removed coordinators stay down, the next restart still stops a majority of five, as the manual says.
 - **Test:** `tests/replication/test_recovery.py::test_shrink_continues_after_both_removed_coordinators_restart`, and the next test, which interrupts their rejoins.
+- **Follow-up:** A second tester restarted a removed and a remaining coordinator together. The latter cannot ask an unlisted supervisor, and removed its learner after 0.4 s, even if it had been promoted. It now waits 4 s and reads the members again (`test_membership.py`). A slower join is still removed.

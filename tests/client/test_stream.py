@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -80,3 +82,16 @@ async def test_slow_call_sends_only_new_calls_to_another_coordinator(sites, monk
     await wait_for_coordinator(group, b"far")
     assert "/held" not in far.paths
     held_call.cancel()
+
+
+@pytest.mark.xfail(strict=True, reason="calls move after 1.5 s, which already counts as an outage")
+async def test_calls_leave_a_slow_coordinator_before_their_node_counts_as_down(sites, monkeypatch):
+    group, now_s = sites[0], time.monotonic()
+    monkeypatch.setattr(stream, "time", SimpleNamespace(monotonic=lambda: now_s))
+    held_call = asyncio.create_task(group.send_call("/held", None, wait_s=0))
+    await group.send_call("/", None)
+    now_s += 1.25
+    await group.send_call("/", None)
+    group._check_streams()
+    held_call.cancel()
+    assert await group.send_call("/", None) == b"far"

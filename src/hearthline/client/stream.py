@@ -198,6 +198,7 @@ class StreamGroup:
         for stream in streams:
             if stream.list_overdue_calls(NODE_TIMEOUT_S):
                 stream.slow_until_s = now_s + SILENCE_TIMEOUT_S
+                stream.tiebreaker = stream.slow_until_s  # it stays last among equally near ones
         streams.sort(
             key=lambda item: (
                 max(item.slow_until_s, now_s),

@@ -13,6 +13,7 @@ from hearthline.timing import POLL_INTERVAL_S
 
 _logger = logging.getLogger(__name__)
 _LEARNER_CHECK_COUNT = 4
+_UNLISTED_LEARNER_CHECK_COUNT = 40  # its supervisor cannot be asked, so it gets time for a join
 
 # A voter that never runs. It keeps the quorum size while a coordinator has no voter of its own.
 INACTIVE_VOTER_URL = "https://127.0.0.1:0"
@@ -57,6 +58,8 @@ async def register_learner(peers: PeerGroup, serving_name: str, is_leaving: bool
         attempt_id, _, voter_id = (URL(learner.urls[0]).user or "").partition("-")
         if (name := peers.get_member_name(learner)) != peers.own.name:
             await _check_attempt_ended(peers, name, attempt_id)
+            if not await _is_learner(client, learner.id):
+                raise LogUnavailableError(f"the learner of {name} was just promoted or removed")
         await _remove_voter(peers, client, members, voter_id)  # which it might still do otherwise
         await client.remove_member(learner.id)
     # An empty member takes its ID from the first peer that answers, by matching peer URLs. With a
@@ -97,7 +100,8 @@ async def _remove_voter(
 
 
 async def _check_attempt_ended(peers: PeerGroup, name: str, attempt_id: str) -> None:
-    for _ in range(_LEARNER_CHECK_COUNT):
+    is_listed = name in peers.coordinators
+    for _ in range(_LEARNER_CHECK_COUNT if is_listed else _UNLISTED_LEARNER_CHECK_COUNT):
         state = (await peers.fetch_states()).get(name)
         # An unreachable learner may be promoted first; a recovery cannot spare that voter.
         if state.attempt_id == attempt_id if state else peers.state.required_voter_count:
@@ -112,8 +116,12 @@ async def promote_learner(peers: PeerGroup, member_id: int) -> None:
     """
     if name := choose_contact(peers, await peers.fetch_states()):
         client = peers.get_client(name)
-        if any(item.id == member_id and item.is_learner for item in await client.list_members()):
+        if await _is_learner(client, member_id):
             await client.promote_learner(member_id)
+
+
+async def _is_learner(client: EtcdClient, member_id: int) -> bool:
+    return any(item.id == member_id and item.is_learner for item in await client.list_members())
 
 
 async def is_rejoin_useful(peers: PeerGroup, states: dict[str, PeerState]) -> bool:

@@ -102,7 +102,7 @@ class MemberSupervisor:
             self._peers, await self._peers.get_client(serving_name).list_members()
         )
         accepted_urls = (own.etcd_peer_url, None) if is_leaving else (own.etcd_peer_url,)
-        for name, peer in states.items():
+        for name, peer in sorted(states.items()):
             if peer.peer_urls.get(own.name) not in accepted_urls:
                 raise LogUnavailableError(
                     f"the pool.toml of {name} does not list {own.name} at {own.etcd_peer_url}; "
