@@ -8,7 +8,8 @@
   (`k20-small-pool-merges-false-update.md`). None beyond that.
 - **Test:** Expected to fail: `tests/protocol/test_open_pay_bugs.py::test_large_pool_merges_no_false_update`.
   Expected to fail:
-  `tests/bench/test_open_scoring_bugs.py::test_noise_with_false_gains_earns_nothing_in_a_full_pool`
+  `tests/bench/test_mixed_scripts.py::test_copies_get_no_reward_while_the_model_learns_a_script`.
+  Noise with false gains is fixed; see `k20-noise-and-clones.md`.
 
 ## Why the rest is infeasible at full scale
 
