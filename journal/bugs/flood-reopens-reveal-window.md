@@ -5,13 +5,14 @@
   `no_write_quorum` extension of 10.5-11.8 s.
 - **Causes:** Each iteration of the event loop served one request of every connection: here 600 times `/metrics`. A
   heartbeat needs several iterations. And any silence or slow probe counted as an outage, even if it began after the deadline.
-- **Fix:** Every server starts at most eight requests without a token per route and iteration. A node reports itself
+- **Fix:** Every server starts [a bounded number](admission-queue-flood.md) of requests without a token per route and iteration. A node reports itself
   drained only after the queued commits and reveals. It reports a stall only if that began by the deadline, and the
   process had under a tenth of a core meanwhile. The log waits `failover_ms` for a node that missed no heartbeat before the deadline.
 - **Other attempts:** Not built: a heartbeat field that reports a cut. An older heartbeat without it can arrive first when
   the link returns, and would confirm. The log now adds its own gaps to the silence instead, so a log outage is no longer
   also recorded as `no_write_quorum`.
 - **Cost:** A request waits behind those of its route. A flood that really silences a majority, such as one that fills
-  its links, remains an outage: timely uploads fail in it too. [Measurements](../confirmed-deadlines.md).
+  its links, remains an outage: timely uploads fail in it too. Late reveals then count; the stall of 8 s in
+  `tests/protocol/test_flooded_deadline.py` is expected to fail. The queues' latency was not measured.
 - **Test:** `tests/storage/test_short_outages.py::test_flood_at_the_deadline_does_not_reopen_the_window`,
   `tests/service/test_floods.py`, `tests/storage/test_fault_reports.py`, `tests/protocol/test_flooded_deadline.py`
