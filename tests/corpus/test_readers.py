@@ -371,6 +371,7 @@ def test_hub_csv_with_options_in_its_card_is_neither_retyped_nor_shifted(hub_rep
         ({"encoding": "utf-16-le", "quoting": 2}, "编号,text,email\n"),
         ({"column_names": ["id", "text", "email"]}, ""),
         ({"column_names": ["id", "text", "email"], "header": 0}, "\nx,y,z\n"),
+        ({"column_names": ["id", "text", "email"], "header": 0}, "x,y,z\n"),
     ],
 )
 def test_short_rows_of_a_hub_csv_publish_no_other_column(hub_repository, options, header):
@@ -441,8 +442,9 @@ def test_paragraphs_with_commas_are_one_cell(tmp_path):
 
 
 @pytest.mark.parametrize("encode", [json.dumps, repr])
-def test_unrelated_dialogue_with_metadata_is_dropped(tmp_path, encode):
-    messages = [message | {"teléfono": "private"} for message in build_chat("other")]
+@pytest.mark.parametrize("key", ["email", "teléfono"])
+def test_unrelated_dialogue_with_metadata_is_dropped(tmp_path, encode, key):
+    messages = [message | {key: "private"} for message in build_chat("other")]
     answers = map(encode, [[{"from": "a", "to": "b"}], build_chat("{'a': 1}"), messages])
     write_json_lines(tmp_path / "a.jsonl", [{"prompt": "Q", "completion": a} for a in answers])
     documents, report = load_documents(tmp_path)
@@ -450,10 +452,9 @@ def test_unrelated_dialogue_with_metadata_is_dropped(tmp_path, encode):
     assert "other keys" in report.omissions[0].reason
 
 
-def test_wildcard_in_a_card_does_not_publish_a_test_file(tmp_path):
-    write_card(
-        tmp_path, configs=[{"config_name": "a", "data_files": {"train": "unit_testing/*.jsonl"}}]
-    )
+@pytest.mark.parametrize("files", ["unit_testing/*.jsonl", {"train": "unit_testing/*"}])
+def test_wildcard_in_a_card_does_not_publish_a_test_file(tmp_path, files):
+    write_card(tmp_path, configs=[{"config_name": "a", "data_files": files}])
     for name in ("train", "test"):
         write_json_lines(tmp_path / "unit_testing" / f"{name}.jsonl", [{"text": name}])
     assert read_texts(tmp_path) == ["train"]

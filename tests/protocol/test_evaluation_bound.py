@@ -5,7 +5,7 @@ import pytest
 from devtools.simulation import world
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringConfig
-from hearthline.protocol.scoring.rules import plan_evidence
+from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
 from tests.support.committees import run_round
 from tests.support.simulation import create_pool
 
@@ -25,7 +25,9 @@ def test_four_times_the_admitted_workers_cost_at_most_a_quarter_more_evaluations
 
 def test_workers_beyond_the_capacity_add_no_evaluations():
     loss_vote_count = 4
-    _, evaluation_count = count_commits_and_evaluations(2000)
+    commit_count, evaluation_count = count_commits_and_evaluations(2000)
+    assert 1000 < commit_count == compute_capacity(world.SPEC, Parameters(), 14)
+    assert evaluation_count <= 1.25 * count_commits_and_evaluations(500)[1]
     assert evaluation_count <= ScoringConfig().evaluation_budget + loss_vote_count + 1
 
 

@@ -148,6 +148,8 @@ def test_evidence_for_50_workers_per_validator_needs_at_most_49_evaluations(
     length, batch_size, validator_count
 ):
     spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
+    has_room = compute_capacity(spec, PARAMETERS, validator_count) >= 50 * validator_count
+    assert has_room == (batch_size == 64)
     parameters = fit_evaluation_budget(spec, PARAMETERS, validator_count)
     plan = plan_evidence(spec, parameters, validator_count, 50 * validator_count)
     assert compute_capacity(spec, parameters, validator_count) >= 50 * validator_count

@@ -7,12 +7,13 @@ import pytest
 from aiohttp import web
 
 from hearthline.service import admission, create_application, serve_application
+from hearthline.service.application import ADMISSION_QUEUES
 from hearthline.service.requests import SMALL_BODY_SIZE
 
 CONNECTION_COUNT = 200
 
 
-@pytest.mark.parametrize("size", [0, SMALL_BODY_SIZE + 1])
+@pytest.mark.parametrize("size", [0, SMALL_BODY_SIZE + 1, "chunked"])
 async def test_flood_is_spread_over_iterations_and_delays_no_other_route(size):
     iteration_index, handled = 0, []
 
@@ -28,13 +29,18 @@ async def test_flood_is_spread_over_iterations_and_delays_no_other_route(size):
 
     application = create_application("test")
     application.add_routes([web.put("/flooded", handle_request), web.put("/other", handle_request)])
+    if size == "chunked":  # a route's higher rate must not apply
+        application[ADMISSION_QUEUES]["/flooded"] = admission.AdmissionQueue(256)
     paths = ["/flooded"] * CONNECTION_COUNT + ["/other"]
     async with serve_application(application, "127.0.0.1:0") as port:
         connections = [await asyncio.open_connection("127.0.0.1", port) for _ in paths]
         counter = asyncio.create_task(count_iterations())
         for path, (_, writer) in zip(paths, connections, strict=True):
-            head = f"PUT {path} HTTP/1.1\r\nHost: test\r\nContent-Length: {size}\r\n\r\n"
-            writer.write(head.encode() + bytes(size))
+            if size != "chunked":
+                rest = b"Content-Length: %d\r\n\r\n" % size + bytes(size)
+            else:
+                rest = b"Transfer-Encoding: chunked\r\n\r\n0\r\n" * (path == "/flooded") + b"\r\n"
+            writer.write(f"PUT {path} HTTP/1.1\r\nHost: test\r\n".encode() + rest)
         for reader, writer in connections:
             assert b" 200 " in await reader.readline()
             writer.close()

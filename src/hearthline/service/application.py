@@ -129,7 +129,9 @@ def _create_middleware(
         is_admitted = False
         try:
             if priority < Priority.OPERATOR:
-                await request.app[ADMISSION_QUEUES][route].admit_request(request)
+                # Tiny chunks take milliseconds to parse, so such requests share one queue.
+                queue_name = "chunked" if "Transfer-Encoding" in request.headers else route
+                await request.app[ADMISSION_QUEUES][queue_name].admit_request(request)
             is_admitted = True
             response = await handler(request)
         except RefusedError as error:

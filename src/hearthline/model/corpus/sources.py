@@ -264,7 +264,8 @@ def _read_card(directory: Path) -> str:
 def _list_splits(directory: Path) -> Iterator[tuple[Path, bool]]:
     """Yield each file of the card in `directory`, and whether its split is for evaluation.
 
-    Only an explicit "train" split overrides a directory name such as "test", if it spells it out.
+    A directory name such as "test" is overridden only by a split or file named "train", whose
+    pattern spells it out.
     """
     if not _CARD_PATTERN.match(text := _read_card(directory)):  # such as a horizontal rule
         return
@@ -275,12 +276,15 @@ def _list_splits(directory: Path) -> Iterator[tuple[Path, bool]]:
             root = Path(config.get("data_dir") or "")
             files = config.get("data_files") or "**"
             has_splits = isinstance(files, dict) or isinstance(files[0], dict)
-            for split, patterns in sanitize_patterns(files).items() if has_splits else ():
+            for split, patterns in sanitize_patterns(files).items():
                 is_evaluation = bool(_EVALUATION_SPLIT_PATTERN.search(split))
                 for pattern in map(root.joinpath, patterns):
                     max_count = _count_split_names(pattern.parent) if split == "train" else -1
                     for name in glob.glob(str(pattern), root_dir=directory, recursive=True):
-                        if is_evaluation or _count_split_names(Path(name)) <= max_count:
+                        is_explicit = has_splits or Path(name).name.startswith("train")
+                        if is_evaluation or (
+                            is_explicit and _count_split_names(Path(name)) <= max_count
+                        ):
                             yield directory / name, is_evaluation
 
 
