@@ -38,3 +38,8 @@ window, but `--crash-coordinators` strikes at the reveal deadline.
 
 Seeds 41000-41006 ran with the short windows. Six passed. Seed 41003 is void: the checkout changed during the run.
 Seeds 42000-42009 ran at 3a49037 on two cores each, and all passed; their rounds accepted 13 to 35 updates.
+
+Forty runs had the further kinds of fault, at 5eda646: nine seeds each from 101000, 101100 and 101200 and six from 101400 on two cores,
+and seven from 101300 on three. Thirty-eight passed. Seed 101000 found [a crash](bugs/read-error-ends-single-coordinator.md), and passed
+after its fix. Seed 101002 found [an open bug](bugs/removed-node-cannot-resume-handover.md). All 796 reveals that were sent by
+send-by were acknowledged, and 57 of 3,625 later ones were late.
