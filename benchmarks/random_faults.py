@@ -14,9 +14,11 @@ from functools import partial
 from pathlib import Path
 
 from devtools.faults.scenarios import (
+    check_early_commits,
     check_early_reveals,
     check_round_progress,
     draw_scenario,
+    is_commit_early,
     is_sent_by_send_by,
 )
 from hearthline.bench.events import CommitAttempt, FaultInjected, RevealAttempt
@@ -24,9 +26,8 @@ from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
 
 
-def describe_reveal(history, reveal) -> str:
-    is_early = is_sent_by_send_by(history, reveal)
-    return f"{'by' if is_early else 'after'} send-by: {reveal.outcome}"
+def describe_attempt(attempt, is_early: bool) -> str:
+    return f"{'by' if is_early else 'after'} send-by: {attempt.outcome}"
 
 
 def run_seed(output_directory: Path, seed: int) -> dict:
@@ -41,16 +42,17 @@ def run_seed(output_directory: Path, seed: int) -> dict:
     else:
         headers = [final.header for final in history.final_rounds.values()]
         result["violations"] += check_round_progress(history) + check_early_reveals(history)
+        result["violations"] += check_early_commits(history)
         result["accepted_counts"] = [header.accepted_count for header in headers]
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
         result["commits"] = Counter(
-            commit.outcome
+            describe_attempt(commit, is_commit_early(history, commit))
             for commit in history.select_events(CommitAttempt)
             if commit.worker_index < history.plan.honest_worker_count
         )
         result["reveals"] = Counter(
-            describe_reveal(history, reveal)
+            describe_attempt(reveal, is_sent_by_send_by(history, reveal))
             for reveal in history.select_events(RevealAttempt)
             if reveal.worker_index < history.plan.honest_worker_count
         )

@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple, get_args
 
-from hearthline.bench.events import ACKNOWLEDGED, RevealAttempt
+from hearthline.bench.events import ACKNOWLEDGED, CommitAttempt, RevealAttempt
 from hearthline.bench.history import History
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.scenario import (
@@ -148,11 +148,32 @@ def is_sent_by_send_by(history: History, reveal: RevealAttempt) -> bool:
     return reveal.scheduled_pool_ms + reveal.lag_ms <= send_by_ms
 
 
+def is_commit_early(history: History, commit: CommitAttempt) -> bool:
+    """Return whether `commit` was sent by the final send-by time of its window."""
+    final = history.final_rounds.get(commit.round_number)
+    return (
+        final is not None
+        and commit.retry_end_pool_ms is not None
+        and commit.retry_end_pool_ms <= final.header.deadlines.commit_deadline_ms
+    )
+
+
+def check_early_commits(history: History) -> list[str]:
+    """Return a violation for each honest commit that was sent by send-by and was refused."""
+    return [
+        f"progress/early_commit_refused: round {commit.round_number}: "
+        f"worker {commit.worker_index} got {commit.outcome}"
+        for commit in history.select_events(CommitAttempt)
+        if commit.worker_index < history.plan.honest_worker_count
+        and commit.outcome != ACKNOWLEDGED
+        and is_commit_early(history, commit)
+    ]
+
+
 def check_early_reveals(history: History) -> list[str]:
     """Return a violation for each honest reveal that started by send-by and was refused.
 
-    A round is exempt if, before its seal, faults hit a majority of the coordinators or more
-    storage nodes than a write quorum can spare.
+    No round is exempt: a fault of a majority must extend the window.
     """
     return [
         f"progress/early_reveal_refused: round {reveal.round_number}: "
@@ -161,37 +182,7 @@ def check_early_reveals(history: History) -> list[str]:
         if reveal.worker_index < history.plan.honest_worker_count
         and reveal.outcome != ACKNOWLEDGED
         and is_sent_by_send_by(history, reveal)
-        and has_only_minority_faults(history.plan.scenario, reveal.round_number)
     ]
-
-
-def has_only_minority_faults(scenario: Scenario, round_number: int) -> bool:
-    """Return whether the log and storage keep their quorums until the seal of `round_number`."""
-    faults = [
-        fault
-        for fault in scenario.faults
-        if (fault.action == "destroy" and fault.round_number < round_number)
-        or (fault.round_number == round_number - 1 and _reaches_next_reveal_window(fault))
-        or (
-            fault.round_number == round_number
-            and fault.anchor in ("opened", "commit_deadline", "reveal_deadline")
-            and fault.action != "clock_step"
-        )
-    ]
-    targets = {fault.target for fault in faults}
-    coordinator_count = sum(target.startswith(LEADER) for target in targets)
-    coordinator_count += any(map(_restarts_other_coordinators, faults))  # one at a time
-    storage_count = sum(target.startswith("storage-") for target in targets)
-    return coordinator_count <= scenario.coordinators // 2 and storage_count <= 1
-
-
-def _restarts_other_coordinators(fault: Fault) -> bool:
-    return fault.action == "replace_host" and fault.target.startswith(LEADER)
-
-
-def _reaches_next_reveal_window(fault: Fault) -> bool:
-    is_long = (fault.duration_s or 0) > _DURATION_RANGE_S[1]
-    return _restarts_other_coordinators(fault) or (is_long and fault.anchor != "opened")
 
 
 def draw_scenario(seed: int) -> Scenario:

@@ -1,20 +1,30 @@
-"""The fault schedules that seeds draw."""
+"""The fault schedules that seeds draw, and the checks of their runs."""
 
 import hashlib
 from typing import get_args
 
 import msgspec
+import pytest
+from msgspec.structs import replace
 
-from devtools.faults.scenarios import FIRST_EXTENDED_SEED, draw_scenario, has_only_minority_faults
-from hearthline.bench.scenario import Action
+from devtools.faults.scenarios import (
+    FIRST_EXTENDED_SEED,
+    check_early_commits,
+    check_early_reveals,
+    draw_scenario,
+)
+from hearthline.bench.events import CommitAttempt, RevealAttempt
+from hearthline.bench.history import History
+from hearthline.bench.scenario import Action, Fault
+from tests.support.histories import build_valid_history
 
 
-def test_earlier_seeds_keep_their_faults_and_checked_rounds():
+def test_earlier_seeds_keep_their_faults():
     schedules = [
-        (item.coordinators, item.faults, [has_only_minority_faults(item, n) for n in range(1, 5)])
+        (item.coordinators, item.faults)
         for item in map(draw_scenario, range(0, FIRST_EXTENDED_SEED, 97))
     ]
-    expected = "090055d2444f86191661cff997f03b0443399130dcc9947672b8003e4adbd95b"
+    expected = "d01c70f18e9d1040d00041faec2cedb04bac0ab78ff44cc6710894b4a4c8fc32"
     assert hashlib.sha256(msgspec.json.encode(schedules)).hexdigest() == expected
 
 
@@ -22,3 +32,16 @@ def test_hundred_extended_seeds_draw_every_action():
     scenarios = map(draw_scenario, range(FIRST_EXTENDED_SEED, FIRST_EXTENDED_SEED + 100))
     expected = set(get_args(Action))
     assert {fault.action for scenario in scenarios for fault in scenario.faults} == expected
+
+
+@pytest.mark.parametrize(("delay_ms", "expected_count"), [(0, 1), (1, 0)])
+def test_refusal_by_send_by_is_a_violation_even_after_an_outage(delay_ms, expected_count):
+    history = build_valid_history()
+    deadlines = history.final_rounds[1].header.deadlines
+    faults = (Fault(action="kill", target="leader", round_number=1),)
+    plan = replace(history.plan, scenario=replace(history.plan.scenario, faults=faults))
+    end_ms = deadlines.commit_deadline_ms + delay_ms
+    commit = CommitAttempt(1, 0, "honest", "honest", "commit_late", retry_end_pool_ms=end_ms)
+    reveal = RevealAttempt(1, 0, "reveal_late", "", True, False, deadlines.send_by_ms, delay_ms, 0)
+    history = History(plan, [*history.events, commit, reveal])
+    assert len(check_early_commits(history)) == len(check_early_reveals(history)) == expected_count

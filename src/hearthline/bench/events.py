@@ -33,6 +33,7 @@ class CommitAttempt(_Event, frozen=True):
     sent_pool_ms: int = 0
     latency_ms: int = 0
     update_index: int | None = None
+    retry_end_pool_ms: int | None = None  # its start, plus the time from send-by to the deadline
 
 
 class RevealAttempt(_Event, frozen=True):

@@ -33,6 +33,7 @@ from hearthline.protocol.crypto import PublicKey, Seed, Signed, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement, compute_header_digest
+from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.timing import LOG_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 
@@ -92,6 +93,9 @@ class HostedWorker:
         if submission_plan.is_commit_late:
             await self._watcher.wait_for_phase(round_number, Phase.REVEAL)
         status, start_s = self._watcher.status, time.monotonic()
+        parameters = submission_plan.opening.parameters
+        margin_ms = compute_retry_margin_ms(parameters, parameters.commit_window_ms)
+        retry_end_pool_ms = self.home.get_pool_time_ms() + margin_ms
         outcome, receipt = await self._send_request(round_number, self.home.submit_commit(commit))
         self._recorder.record_event(
             CommitAttempt(
@@ -105,6 +109,7 @@ class HostedWorker:
                 sent_pool_ms=status.now_ms,
                 latency_ms=_measure_elapsed_ms(start_s),
                 update_index=receipt.update_index if receipt else None,
+                retry_end_pool_ms=retry_end_pool_ms,
             )
         )
         return receipt
