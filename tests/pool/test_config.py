@@ -91,7 +91,10 @@ def test_edits_keep_comments_and_other_settings(path):
     assert (parameters.jury_size, parameters.step_candidates) == (9, (1, 2))
     assert (node.url, node.listen) == ("https://storage.example:7500", "*:7500")
     assert read_config(path) == msgspec.structs.replace(
-        original, storage=(original.storage[1], node), parameters=parameters
+        original,
+        storage=(original.storage[1], node),
+        parameters=parameters,
+        removed_storage=original.storage[:1],
     )
     assert "# agreed in March" in path.read_text()
 
@@ -144,3 +147,18 @@ def test_addresses_follow_from_a_url_with_or_without_a_port(
 ):
     node = config_editing.build_coordinator_config("name", url, is_replicated=True)
     assert (node.url, node.listen, node.etcd_peer_url) == (url, expected_listen, expected_peer_url)
+
+
+def test_removed_storage_node_keeps_its_addresses_until_its_name_is_added_again(tmp_path):
+    write_config(path := tmp_path / "pool.toml", initial_config := build_local_config())
+    for port, process_count in ((7500, 2), (7600, 1)):
+        node = config_editing.build_storage_config("extra", f"http://127.0.0.1:{port}")
+        node = msgspec.structs.replace(node, process_count=process_count, token_version=port)
+        config_editing.add_node(path, node)
+        assert "removed_storage" not in path.read_text()
+        config_editing.remove_node(path, "storage", "extra")
+        config = read_config(path)
+        assert config.storage_nodes == initial_config.storage_nodes
+        assert config.get_storage_config("extra") == node
+        for process in node.list_processes()[1:]:
+            assert config.get_storage_config(process.name) == process

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+import aiohttp
 import pytest
 from msgspec.structs import replace
 
@@ -143,3 +144,27 @@ async def test_adding_and_removing_a_second_host_keeps_all_copies(cluster):
     (submission,) = await cluster.open_reveal_window()
     await cluster.upload_reveals([submission])
     assert len(cluster.list_holders(submission.blob)) >= 2  # the write quorum of three hosts
+
+
+async def test_removed_node_resumes_its_handover_after_a_restart(cluster):
+    url = cluster.pool.config.get_storage_config("storage-0").url
+    (submission,) = await cluster.reveal_before_seal(1)
+    await cluster.finish_round()
+    await wait_until(lambda: len(cluster.list_holders(submission.blob)) == 3)
+    for name in cluster.names:
+        cluster.processes.kill_node(name)
+    for name in cluster.names[1:]:
+        cluster.find_files(name, submission.blob)[0].unlink()
+    await set_nodes(cluster, cluster.pool.config.storage_nodes[1:])
+    remove_node(cluster.pool.config_path, "storage", "storage-0")
+    for name in cluster.names:
+        cluster.processes.restart_node(name)
+
+    async def is_handed_over():
+        cluster.processes.check_exit_codes()
+        with contextlib.suppress(aiohttp.ClientError):
+            async with aiohttp.request("GET", f"{url}/healthz") as response:
+                return (await response.json()).get("pending_repair_count") == 0
+
+    await wait_until(is_handed_over)
+    await wait_until(lambda: len(cluster.list_holders(submission.blob)) == 3)

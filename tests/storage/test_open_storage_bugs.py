@@ -1,18 +1,13 @@
 """Known issues of storage nodes."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 
-import aiohttp
 import msgspec
 import pytest
 
-from hearthline.pool.config_editing import remove_node
-from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase
 from hearthline.storage.replication import Replicator
-from tests.storage.test_node_changes import set_nodes
 from tests.support.disk_faults import run_faulty_storage
 from tests.support.homes import open_round, reserve_submission
 from tests.support.storage_cluster import run_cluster, wait_until
@@ -85,20 +80,3 @@ async def test_slow_copies_of_commits_move_no_deadline(tmp_path):
         await cluster.client.send_request("storage-0", "POST", "/v1/commits", dict, data=body)
         status = await cluster.wait_for_status(lambda item: item.phase is not Phase.COMMIT)
         assert status.extension_ms == 0
-
-
-@pytest.mark.xfail(strict=True, raises=HearthlineError, reason="pool.toml no longer lists the node")
-async def test_removed_node_resumes_its_handover_after_a_restart(cluster):
-    url = cluster.pool.config.get_storage_config("storage-0").url
-    cluster.processes.kill_node("storage-0")
-    await set_nodes(cluster, cluster.pool.config.storage_nodes[1:])
-    remove_node(cluster.pool.config_path, "storage", "storage-0")
-    cluster.processes.restart_node("storage-0")
-
-    async def is_handed_over():
-        cluster.processes.check_exit_codes()
-        with contextlib.suppress(aiohttp.ClientError):
-            async with aiohttp.request("GET", f"{url}/healthz") as response:
-                return (await response.json()).get("pending_repair_count") == 0
-
-    await wait_until(is_handed_over)

@@ -72,7 +72,7 @@ def add_storage_node(
 def remove_storage_node(
     pool_path: PoolArgument, name: NameArgument, as_json: JsonOption = False
 ) -> None:
-    """Remove a storage node from the pool and pool.toml."""
+    """Remove a storage node, which then hands over its blobs."""
     from hearthline.operations.administration import apply_storage_nodes
     from hearthline.pool.config import get_configured_name
     from hearthline.pool.config_editing import remove_node

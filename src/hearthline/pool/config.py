@@ -179,6 +179,7 @@ class PoolConfig(_Section, frozen=True):
     ] = False
     format_version: Literal[2] = 2
     object_store: ObjectStoreConfig | None = None
+    removed_storage: tuple[StorageConfig, ...] | None = None  # they start only to hand over blobs
 
     def __post_init__(self) -> None:
         nodes: list[CoordinatorConfig | StorageConfig] = [*self.coordinators, *self.storage]
@@ -242,10 +243,11 @@ class PoolConfig(_Section, frozen=True):
         )
 
     def get_storage_config(self, name: str) -> StorageConfig:
-        """Return the storage node `name`, or one of its further processes."""
-        for node in (*self.storage, *self.storage_processes):
-            if node.name == name:
-                return node
+        """Return the storage node `name`, even a removed one, or one of its further processes."""
+        for table in (*self.storage, *(self.removed_storage or ())):
+            for node in (table, *table.list_processes()):
+                if node.name == name:
+                    return node
         names = ", ".join(node.name for node in self.storage)
         raise HearthlineError(f"pool.toml has no storage node {name!r}; it has {names}")
 

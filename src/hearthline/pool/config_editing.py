@@ -180,14 +180,31 @@ def add_node(path: Path, node: CoordinatorConfig | StorageConfig) -> None:
     """Add `node` to pool.toml at `path`, unless it is already there with the same addresses."""
     with _edit_document(path) as document:
         _append_node(path, document, node)
+        _delete_removed_storage(document, node.name)
+
+
+def _delete_removed_storage(document: Any, name: str) -> None:
+    tables = document.get("removed_storage", [])
+    for index in reversed(range(len(tables))):
+        if tables[index]["name"] == name:
+            del tables[index]
+    if not tables:
+        document.pop("removed_storage", None)
 
 
 def remove_node(path: Path, table_name: str, name: str) -> None:
-    """Remove the node `name` from the array `table_name` of pool.toml at `path`."""
+    """Remove the node `name` from the array `table_name` of pool.toml at `path`.
+
+    A storage node moves to `removed_storage`, so that it can restart during its handover.
+    """
     with _edit_document(path) as document:
         names = [table["name"] for table in document[table_name]]
         if name not in names:
             raise HearthlineError(
                 f"[[{table_name}]] of {path} has no node {name!r}; it has {', '.join(names)}"
             )
+        if table_name == "storage":
+            table = build_table(_convert_document(path, document).get_storage_config(name))
+            _delete_removed_storage(document, name)
+            document.setdefault("removed_storage", tomlkit.aot()).append(table.add(tomlkit.nl()))
         del document[table_name][names.index(name)]

@@ -17,7 +17,7 @@ def merge_former_stores(
     config: PoolConfig, name: str, directory: Path, processes_directory: Path
 ) -> None:
     """Move the blobs of each `processes_directory/name@N` that `config` lacks to `directory`."""
-    names = {node.name for node in config.storage_processes}
+    names = {node.name for node in config.get_storage_config(name).list_processes()}
     for source in sorted(processes_directory.glob(f"{name}@*/{BLOBS_DIRECTORY}")):
         if source.parent.name not in names and source.parent.name.rpartition("@")[2].isdecimal():
             _merge_store(source, directory / BLOBS_DIRECTORY)
