@@ -10,17 +10,22 @@ import pytest
 from aiohttp import web
 
 from hearthline.client import stream
+from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.client.wire import STREAM_PATH, CallFrame, Reply, ReplyFrame
+from hearthline.protocol.entries import HeartbeatEntry, StorageStopped
 from hearthline.service import create_application, serve_application
 from tests.support.storage_cluster import wait_until
 
+ENTRIES_PATH = "/internal/v1/entries"
+
 
 class ScriptedCoordinator:
-    """Answers each frame after `delay_s`, and each call but those of "/held" with `name`."""
+    """Answers each frame after `delay_s`, and each call but those of `held_paths` with `name`."""
 
     def __init__(self, name, delay_s):
         self.name, self.delay_s, self.failure, self.paths = name, delay_s, None, []
+        self.held_paths = {"/held"}
 
     async def serve_stream(self, request):
         socket = web.WebSocketResponse()
@@ -28,7 +33,8 @@ class ScriptedCoordinator:
         async for message in socket:
             frame = msgspec.msgpack.decode(message.data, type=CallFrame)
             self.paths += [call.path for call in frame.calls]
-            replies = [Reply(call.id, self.name) for call in frame.calls if call.path != "/held"]
+            calls = [call for call in frame.calls if call.path not in self.held_paths]
+            replies = [Reply(call.id, self.name) for call in calls]
             await asyncio.sleep(self.delay_s)
             with contextlib.suppress(ConnectionError):
                 answer = ReplyFrame(replies, frame.is_ping, self.failure)
@@ -84,14 +90,18 @@ async def test_slow_call_sends_only_new_calls_to_another_coordinator(sites, monk
     held_call.cancel()
 
 
-@pytest.mark.xfail(strict=True, reason="calls move after 1.5 s, which already counts as an outage")
-async def test_calls_leave_a_slow_coordinator_before_their_node_counts_as_down(sites, monkeypatch):
-    group, now_s = sites[0], time.monotonic()
+async def test_only_urgent_calls_leave_a_slow_coordinator_within_half_a_second(sites, monkeypatch):
+    (group, near, far), now_s = sites, time.monotonic()
     monkeypatch.setattr(stream, "time", SimpleNamespace(monotonic=lambda: now_s))
-    held_call = asyncio.create_task(group.send_call("/held", None, wait_s=0))
-    await group.send_call("/", None)
-    now_s += 1.25
-    await group.send_call("/", None)
-    group._check_streams()
+    client = CoordinatorClient(["http://127.0.0.1:1"])
+    client._transport.streams = group
+    near.held_paths.add(ENTRIES_PATH)
+    held_call, heartbeat = (
+        asyncio.create_task(client.append_entries([entry]))
+        for entry in (StorageStopped("storage-0"), HeartbeatEntry("storage-0", 0))
+    )
+    await wait_until(lambda: near.paths.count(ENTRIES_PATH) == 2)
+    far.name, now_s = b'[{"time_ms": 7}]', now_s + 0.5
+    assert [outcome.time_ms for outcome in await asyncio.wait_for(heartbeat, 60)] == [7]
+    assert far.paths.count(ENTRIES_PATH) == 1
     held_call.cancel()
-    assert await group.send_call("/", None) == b"far"

@@ -93,8 +93,9 @@ async def test_calls_move_to_an_idle_stream_and_the_clock_stays_bounded(replicat
         await client.append_entries([HeartbeatEntry(NODE, 0)])
         others = cluster.urls.keys() - {name := get_active_name(cluster, client)}
         getattr(cluster.processes, fault)(name)
-        results = await asyncio.gather(
-            *(client.append_entries([HeartbeatEntry(NODE, 0)]) for _ in range(100))
+        _, *results = await asyncio.gather(
+            client.get_status(),  # unlike a heartbeat, it waits for the failover
+            *(client.append_entries([HeartbeatEntry(NODE, 0)]) for _ in range(100)),
         )
         assert client.get_max_pool_time_ms() >= max(outcome.time_ms for (outcome,) in results)
         assert get_active_name(cluster, client) in others

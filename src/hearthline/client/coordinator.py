@@ -26,7 +26,7 @@ from hearthline.protocol.committees.messages import FeedRequest, Report, SumClai
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
 from hearthline.protocol.committees.tasks import Feed, MeanInputs
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, sign_message
-from hearthline.protocol.entries import CommitEntry, OperatorEntry, StorageEntry
+from hearthline.protocol.entries import CommitEntry, HeartbeatEntry, OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
@@ -261,7 +261,10 @@ class CoordinatorClient(StatusClient):
             if any(isinstance(entry, OperatorEntry) for entry in page):
                 # A delayed duplicate of this request must not undo a later one.
                 path += f"?idempotency_key={secrets.token_hex(16)}"
-            outcomes += await self.send_request(path, list[Outcome], page)
+            is_urgent = isinstance(page[-1], HeartbeatEntry)
+            request = Request(path, msgspec.json.encode(page), is_urgent=is_urgent)
+            decoder = create_decoder(list[Outcome])
+            outcomes += await self._transport.send_request(request, decoder.decode)
             if (time_ms := outcomes[-1].time_ms) is not None:
                 self._clock.observe_timestamp(time_ms, send_ms)
         return outcomes

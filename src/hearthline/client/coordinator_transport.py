@@ -51,6 +51,7 @@ class Request(NamedTuple):
     signature: str = ""  # of a `FeedRequest`
     wait_ms: int = 0  # the duration of a long poll
     is_bulk: bool = False  # the response is too large to share a stream
+    is_urgent: bool = False  # one slow coordinator must not delay it
 
 
 class CoordinatorTransport:
@@ -137,10 +138,9 @@ class CoordinatorTransport:
             try:
                 if streams is None or not streams.is_accepted or request.is_bulk:
                     return decode(await self._fetch_body(target, request, timeout_s))
-                target, wait_s = "stream", request.wait_ms / 1000
-                return decode(
-                    await streams.send_call(request.path, request.body, request.signature, wait_s)
-                )
+                target, call = "stream", (request.path, request.body, request.signature)
+                wait_s = request.wait_ms / 1000
+                return decode(await streams.send_call(*call, wait_s, request.is_urgent))
             except REQUEST_ERRORS as error:
                 if isinstance(error, RefusedError) and not error.code.is_retryable:
                     raise

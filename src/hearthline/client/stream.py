@@ -3,7 +3,8 @@
 A client has one stream to every coordinator, so that no failover needs a handshake. Its calls use
 one of the nearest, and the others stay idle. Calls are repeated at once if keepalives stop while
 another coordinator answers a ping. A slow call may mean general overload, so it never closes a
-stream: it sends new calls elsewhere, and is itself repeated late, once per coordinator.
+stream: it sends new calls elsewhere, and is itself repeated late, once per coordinator. Only an
+urgent call, which adds little load, goes early to a majority of the coordinators.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ from hearthline.client.timing import (
     STREAM_IDLE_INTERVAL_S,
     STREAM_STALL_TIMEOUT_S,
     STREAM_TIMEOUT_S,
+    URGENT_CALL_TIMEOUT_S,
 )
 from hearthline.client.wire import (
     FRAME_SIZE,
@@ -144,6 +146,7 @@ class StreamGroup:
         self._call_ids = itertools.count()
         self._futures: dict[int, asyncio.Future[Reply]] = {}
         self._waits_s: dict[int, float] = {}  # of the calls in `_futures`
+        self._hedge_times_s: dict[Call, float] = {}  # of the urgent ones among them
         self._tasks = [asyncio.create_task(self._monitor_streams())]
 
     @property
@@ -164,7 +167,12 @@ class StreamGroup:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def send_call(
-        self, path: str, body: bytes | None, signature: str = "", wait_s: float = math.inf
+        self,
+        path: str,
+        body: bytes | None,
+        signature: str = "",
+        wait_s: float = math.inf,
+        is_urgent: bool = False,
     ) -> bytes:
         """GET `path`, or POST `body` to it. Return the response's body, or raise its refusal.
 
@@ -175,11 +183,14 @@ class StreamGroup:
         call = Call(next(self._call_ids), path, body, signature)
         self._futures[call.id] = asyncio.get_running_loop().create_future()
         self._waits_s[call.id] = wait_s
+        if is_urgent:
+            self._hedge_times_s[call] = time.monotonic() + URGENT_CALL_TIMEOUT_S
         stream.send_call(call, wait_s)
         try:
             reply = await self._futures[call.id]
         finally:
             del self._futures[call.id], self._waits_s[call.id]
+            self._hedge_times_s.pop(call, None)
         if reply.refusal is not None:
             raise RefusedError.from_refusal(reply.refusal)
         return reply.body
@@ -227,6 +238,17 @@ class StreamGroup:
             is_silent = now_s - stream.received_s > 1.5 * KEEPALIVE_INTERVAL_S
             if (is_used and is_silent) or now_s - stream.ping_s > 2 * STREAM_IDLE_INTERVAL_S:
                 stream.send_ping()
+        for call, hedge_s in self._hedge_times_s.items():
+            if now_s > hedge_s:
+                self._hedge_call(call, streams)
+
+    def _hedge_call(self, call: Call, streams: list[_Stream]) -> None:
+        """Send `call` on further `streams`, until a majority of the coordinators has it."""
+        missing_count = len(self._streams) // 2 + 1 - sum(call.id in item.calls for item in streams)
+        others = [item for item in streams if item.failure is None and call.id not in item.calls]
+        if not self._futures[call.id].done():
+            for stream in others[: max(0, missing_count)]:
+                stream.send_call(call, self._waits_s[call.id])
 
     def _repeat_calls(self, calls: Iterable[Call]) -> None:
         """Send `calls` on the active stream too. The first reply counts."""

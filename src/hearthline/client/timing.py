@@ -15,6 +15,8 @@ KEEPALIVE_INTERVAL_S = 0.25  # between the frames on a stream with unanswered ca
 STREAM_STALL_TIMEOUT_S = 0.6  # of silence, plus the recent delay: two lost keepalives
 STREAM_IDLE_INTERVAL_S = 5.0  # bounds a handshake and its backoff; a ping follows two of them
 CALL_REPEAT_TIMEOUT_S = 5.0  # of a call that stays unanswered although keepalives arrive
+# A heartbeat's interval, this and a log cycle fit into the 1.5 s of silence that move a deadline.
+URGENT_CALL_TIMEOUT_S = 0.4
 STREAM_TIMEOUT_S = 30.0  # of silence, after which either side closes a stream
 
 # Uploads
