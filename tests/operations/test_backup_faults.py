@@ -1,6 +1,9 @@
 """Backup and restore when a coordinator crashes or restarts empty, or a model is lost."""
 
+import os
 import shutil
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -50,6 +53,36 @@ def test_backup_survives_a_lost_model_and_fails_only_for_the_latest(nodes, tmp_p
     with pytest.raises(HearthlineError, match="latest model"):
         invoke_json("pool", "backup", nodes.pool.path, tmp_path / "second")
     assert "coordinator.db" in backup.read_manifest(tmp_path / "second").files
+
+
+def test_killed_backup_can_be_repeated_and_nothing_else_is_replaced(nodes, tmp_path):
+    pool, path = nodes.pool, tmp_path / "backup"
+    command = ("pool", "backup", pool.path, path)
+
+    def check_refusal():
+        with pytest.raises(HearthlineError, match="not an empty directory"):
+            invoke_json(*command)
+        assert (path / "secret").exists()
+
+    os.mkfifo(blocking_path := pool.held_out_directory / ("0" * 64))  # opening it blocks
+    process = subprocess.Popen([sys.executable, "-m", "hearthline", *command])
+    try:
+        wait_until((path / "secret").exists)
+        check_refusal()
+    finally:
+        process.kill()
+        process.wait()
+    blocking_path.unlink()
+    for name in ("notes.txt", "genesis.json"):
+        (path / name).touch()
+        check_refusal()
+        (path / name).unlink()
+    with pytest.raises(HearthlineError), backup._fill_backup_directory(path, "0" * 64):
+        pass
+    invoke_json(*command)
+    check_refusal()
+    assert "coordinator.db" in backup.read_manifest(path).files
+    assert not list(path.glob(".*"))
 
 
 async def has_storage_seen_round(connection):

@@ -3,9 +3,12 @@
 import asyncio
 import shutil
 import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Literal
 
+import filelock
 import msgspec
 
 from hearthline.client.sessions import create_session
@@ -37,6 +40,7 @@ STORE_PATTERNS = [
 _FILE_PATTERNS = [layout.SECRET_FILE, layout.CONFIG_FILE, *STORE_PATTERNS]
 _FILE_PATTERNS += [f"{SETTLEMENTS_DIRECTORY}/[!.]*"]
 _FILE_PATTERNS += [f"{layout.CORPUS_DIRECTORY}/[!.]*", f"{layout.NODES_DIRECTORY}/*/key"]
+_LOCK_FILE = ".backup.lock"
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,7 +60,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
     """Write to the new directory `path` everything that the log acknowledged before this call."""
     coordinator = connection.coordinator
-    with files.fill_empty_directory(path):
+    with _fill_backup_directory(path, pool.pool_id):
         path.chmod(0o700)
         async with files.lock_file(pool.path / layout.DATA_LOCK_FILE):
             unix_time_ms = time.time_ns() // 10**6
@@ -86,6 +90,37 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
         )
         write_manifest(path, manifest)
     return manifest
+
+
+@contextmanager
+def _fill_backup_directory(path: Path, pool_id: Digest) -> Iterator[None]:
+    """Like `fill_empty_directory`, but replace what a killed backup of `pool_id` has left.
+
+    A running backup has its marker only while it holds the lock.
+    """
+    marker_path = path / f".backup-{pool_id}"
+    with suppress(filelock.Timeout):
+        if _is_unfinished_backup(marker_path):
+            with files.acquire_lock(path / _LOCK_FILE, is_blocking=False):
+                if _is_unfinished_backup(marker_path):
+                    for child in sorted(path.iterdir(), key=lambda item: item.name.startswith(".")):
+                        shutil.rmtree(child) if child.is_dir() else child.unlink()
+    with files.fill_empty_directory(path), ExitStack() as stack:
+        stack.callback((path / _LOCK_FILE).unlink, missing_ok=True)
+        with suppress(OSError, NotImplementedError):  # the file system may have no locks
+            stack.enter_context(files.acquire_lock(path / _LOCK_FILE, is_blocking=False))
+            marker_path.touch()
+            stack.callback(marker_path.unlink)
+        yield
+
+
+def _is_unfinished_backup(marker_path: Path) -> bool:
+    """Return whether `marker_path` exists, with neither a manifest nor a foreign file beside it."""
+    patterns = [GENESIS_COPY, f"{DATABASE_FILE_NAME}*", marker_path.name, _LOCK_FILE]
+    patterns += [".incomplete", ".*.partial", *(item.partition("/")[0] for item in _FILE_PATTERNS)]
+    return marker_path.exists() and all(
+        any(map(child.match, patterns)) for child in marker_path.parent.iterdir()
+    )
 
 
 async def _list_required_models(
