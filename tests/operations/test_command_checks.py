@@ -53,6 +53,14 @@ def test_unusable_address_pattern_is_refused(nodes, pattern):
         invoke_json("pool", "set", nodes.pool.path, f"payout_address_pattern={pattern}")
 
 
+@pytest.mark.filterwarnings("ignore:Possible nested set")
+def test_init_refuses_an_unusable_address_pattern(tmp_path):
+    options = ("--model", "tiny", "--set", "payout_address_pattern=[[:alphanum:]]+")
+    with pytest.raises(HearthlineError, match="payout_address_pattern is invalid"):
+        invoke_json("init", tmp_path / "pool", *options)
+    assert not (tmp_path / "pool").exists()
+
+
 def test_storage_files_do_not_drop_the_object_store(tmp_path):
     pool, path = create_synthetic_pool(tmp_path / "pool"), tmp_path / "machine" / "pool.toml"
     command = ("pool", "storage-files", pool.path, "storage-0", path.parent)

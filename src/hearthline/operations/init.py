@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from hearthline.client.assets import link_base_files
+from hearthline.coordinator.addresses import compile_address_pattern
 from hearthline.model.calibration import calibrate_model
 from hearthline.model.corpus.builder import BuiltSegment, SegmentBuilder, SegmentPlan
 from hearthline.model.corpus.options import CorpusOptions, DataReport
@@ -80,6 +81,7 @@ def create_pool(
     if not data:
         report.notes.append(f"The built-in corpus {PUBLIC_CORPUS_NOTE}")
     parameters = config.parameters
+    compile_address_pattern(parameters.payout_address_pattern)
     fixed_names = {*fixed_parameters, *_list_changed_names(parameters)}
     scoring = replace(parameters.scoring, revision=parameters.scoring.revision or SCORING_REVISION)
     parameters = replace(parameters, scoring=scoring)
