@@ -41,6 +41,12 @@ async def test_call_that_hangs_in_a_read_is_answered_by_another_coordinator(
         await wait_until(lambda: transport.streams.is_connected)
         call = asyncio.create_task(client.get_batch(number, "score"))
         assert "held-out file" in (await cluster.wait_for_health(name, 503))["message"]
+
+        async def is_reported_by_peer():
+            alerts = await cluster.create_client("coordinator-1").send_request("/v1/alerts", list)
+            return any(name in text and "held-out file" in text for text in map(str, alerts))
+
+        await wait_until(is_reported_by_peer)
         transport.open_streams(info, {})
         assert await asyncio.wait_for(call, 120) == expected
     cluster.processes.kill_node(name)

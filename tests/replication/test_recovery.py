@@ -1,6 +1,8 @@
 """Recoveries in which a member or a disk is no longer part of the pool."""
 
 import asyncio
+import itertools
+import os
 import re
 import tempfile
 import time
@@ -229,6 +231,25 @@ def test_coordinator_whose_disk_fails_registers_no_learner(cluster):
     moved.rename(directory)
     cluster.restart_node(name)
     cluster.wait_for_appends([name])
+
+
+def test_repeated_write_error_is_logged_once(cluster):
+    name, log_path = cluster.member_names[0], cluster.get_log_path(cluster.member_names[0])
+    directory, (member,) = cluster.directory / name, list_etcd_processes(cluster, [name])
+    cluster.pause_node(name)
+    directory.rename(cluster.directory / "moved")
+    directory.mkdir()
+    descriptor = os.open(directory, os.O_RDONLY)
+    directory.rmdir()  # no file can be created in a deleted directory
+    directory.symlink_to(f"/proc/{os.getpid()}/fd/{descriptor}")
+    member.kill()
+    cluster.resume_node(name)
+    cluster.wait_for_message(name, ".partial")
+    cluster.wait_for_appends(cluster.member_names[1:], count=60)
+    cluster.kill_node(name)
+    os.close(descriptor)
+    lines = [line for line in log_path.read_text().splitlines() if "member is stopped" in line]
+    assert not any(all(".partial" in line for line in pair) for pair in itertools.pairwise(lines))
 
 
 @pytest.mark.parametrize("config", [3], indirect=True)

@@ -43,16 +43,12 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     """List what is broken, with remedies. A coordinator answers this without a quorum too."""
 
     async def encode_alerts() -> msgspec.Raw:
-        peers, machine = coordinator.peers, coordinator.replica.machine
-        peer_indexes, connected_keys, is_model_lost = await asyncio.gather(
-            peers.fetch_durable_indexes(),
+        machine = coordinator.replica.machine
+        errors, connected_keys, is_model_lost = await asyncio.gather(
+            _list_peer_failures(coordinator),
             fetch_connected_validators(coordinator),
             is_blob_lost(coordinator, machine.get_status().model),
         )
-        errors = [
-            f"Coordinator {name} does not answer {coordinator.name}. Restart it, or fix its link."
-            for name in sorted(peers.urls.keys() - peer_indexes)
-        ]
         if failure := describe_failure(coordinator):
             errors.append(f"Coordinator {coordinator.name} is unavailable: {failure}.")
         if is_model_lost:
@@ -70,6 +66,24 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     return await coordinator.response_cache.get_value(
         ("alerts", int(time.monotonic())), encode_alerts
     )
+
+
+async def _list_peer_failures(coordinator: Coordinator) -> list[str]:
+    """Describe each other coordinator that does not answer, or whose health check fails."""
+    peers = coordinator.peers
+    peer_indexes = await peers.fetch_durable_indexes()
+
+    async def describe_peer(name: str) -> str | None:
+        if name not in peer_indexes:
+            return f"{name} does not answer {coordinator.name}. Restart it, or fix its link"
+        try:
+            await peers.send_request(name, "/healthz", LOG_TIMEOUT_S)
+        except RefusedError as error:
+            return f"{name} is unavailable: {error.refusal.message}"
+        return None
+
+    failures = await asyncio.gather(*map(describe_peer, sorted(peers.urls)))
+    return [f"Coordinator {failure}." for failure in failures if failure]
 
 
 @ENDPOINTS.add_endpoint("GET", _CONNECTED_PATH, list[PublicKey])

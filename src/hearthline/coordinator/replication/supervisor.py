@@ -69,9 +69,11 @@ class MemberSupervisor:
             try:
                 await self._start_member()
             except (LogUnavailableError, OSError) as error:
-                if str(error) != self._last_message:
+                # The message of an OSError can name another temporary file in each attempt.
+                message = getattr(error, "strerror", None) or str(error)
+                if message != self._last_message:
                     _logger.warning("the etcd member is stopped: %s", error)
-                self._last_message = str(error)
+                self._last_message = message
             delay_s = POLL_INTERVAL_S
             if self._peers.state.stage is not Stage.STOPPED:
                 self._peers.reset_state()
