@@ -27,7 +27,9 @@ shared sequence was rejected unbuilt: a forger gives each unwanted validator to 
 
 **Limit.** The operator can still try every offset and round. With 100 validators and 15% colluders, the bound of the
 vote gives at most 0.3% per round for a first audit, by calculation. Two adjacent colluders, who suffice for a key with
-held pay, nearly always exist.
+held pay, nearly always exist. `verify` cannot recompute the offset, which depends on the timing of audits that are still
+secret. An offset derived from the shard would give up the balance above, and still leave the choice of the round.
+`test_audit_cannot_start_at_a_chosen_offset` is expected to fail.
 
 **Cost.** Up to 11% fewer audits per round in the table. An unfinished audit keeps its round's validator keys in the
 checkpoint. One that is unfinished at the upgrade starts again, and its earlier replays are not paid.

@@ -150,6 +150,22 @@ def test_audit_needs_its_drawn_auditors(is_passed, is_carried):
         assert f"the audit of {shard.worker}" in forge_record(study, record, change)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset depends on secret audits")
+def test_audit_cannot_start_at_a_chosen_offset():
+    study = create_study(40, scoring=REVISED, replays_per_validator=4)
+    study.run_round(WORKS)
+    body = (record := study.run_round({})).body
+    audit = body.evidence.audits[0]
+    offset = (audit.draw.offset + 20) % 40
+    colluder_keys = list_auditor_order(body.seed, body.opening.validators, offset)
+    reports = tuple(
+        world.sign_body(study.pool.machine.pool_id, key, report.body)
+        for key, report in zip(colluder_keys, audit.reports, strict=False)
+    )
+    forged = replace(audit, draw=replace(audit.draw, offset=offset), reports=reports)
+    assert forge_record(study, record, ("body.evidence.audits.0", lambda _: forged))
+
+
 @pytest.mark.parametrize("validator_count", [10, 30])
 def test_unfinished_audits_verify_while_validators_change(validator_count):
     study = create_study(validator_count, scoring=REVISED, replays_per_validator=2, quorum_size=2)
