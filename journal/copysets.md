@@ -41,4 +41,3 @@ and the seed, so it downloads the update and computes the preview itself.
 
 - The only member of a copyset in its site serves half of that copyset's reads: 1.5 times the average.
 - Three lost hosts destroy data far less often than before, but then a whole copyset's.
-- A removed node hands its updates over by rendezvous hashing, so they can have six copies until they expire.

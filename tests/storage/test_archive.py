@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.config import build_local_config
+from hearthline.pool.files import compute_blob_ref
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.bucket import Bucket
@@ -89,3 +90,19 @@ def test_missing_credentials_are_named(monkeypatch):
     monkeypatch.delenv("AWS_SECRET_ACCESS_KEY", raising=False)
     with pytest.raises(HearthlineError, match="needs AWS_SECRET_ACCESS_KEY"):
         Bucket(ObjectStoreConfig("pool"), "0" * 64)
+
+
+async def test_items_of_a_file_that_only_the_bucket_holds_are_served(tmp_path, object_store):
+    (path := tmp_path / "rows").write_bytes(data := bytes(range(256)) * 4096)
+    async with run_cluster(tmp_path, config=build_config(object_store)) as cluster:
+        bucket, blob = Bucket(object_store, cluster.pool.pool_id), compute_blob_ref(path)
+        with pytest.raises(RefusedError, match="not_found"):
+            await cluster.client.fetch_items(blob, 0, 10, [3, 1])
+        (corrupt_path := tmp_path / "corrupt").write_bytes(data[::-1])
+        await bucket.upload_blob(corrupt_path, blob.digest, 0)
+        with pytest.raises(RefusedError, match="is corrupt"):
+            await cluster.client.fetch_items(blob, 0, 10, [3, 1])
+        await bucket.upload_blob(path, blob.digest, 0)
+        reads = [cluster.client.fetch_items(blob, 0, 10, [3, 1]) for _ in range(8)]
+        assert set(await asyncio.gather(*reads)) == {data[30:40] + data[10:20]}
+        await wait_until(lambda: len(cluster.list_holders(blob, "permanent-0")) == 3)

@@ -100,3 +100,25 @@ async def test_reader_finds_its_site_and_then_needs_no_new_connection(tmp_path):
         assert updates == [item.data for item in submissions]
         assert await cluster.read_metric("storage-1", CONNECTION_METRIC) == connection_count > 0
         assert reader.health.sort_nodes(cluster.names) == cluster.names  # none has stalled
+
+
+@pytest.mark.parametrize("node_index", [0, -1])
+async def test_restore_of_an_intact_update_adds_no_lasting_copy(tmp_path, node_index):
+    async with run_cluster(tmp_path, storage_count=6) as cluster:
+        submissions = await cluster.reveal_before_seal(8)
+        await cluster.finish_round()
+        for item in submissions:
+            path = f"/v1/blobs/{item.blob.digest}?round_number={cluster.round_number}"
+            path += f"&worker={item.reveal.key}"
+            await cluster.put_message(
+                cluster.rank_nodes(item.blob)[node_index], path, None, item.data
+            )
+
+        async def are_repairs_finished():
+            reads = (
+                cluster.read_metric(name, "hearthline_storage_repairs") for name in cluster.names
+            )
+            return not any(await asyncio.gather(*reads))
+
+        await wait_until(are_repairs_finished)
+        assert {len(cluster.list_holders(item.blob)) for item in submissions} == {3}

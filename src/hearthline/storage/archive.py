@@ -13,6 +13,8 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
+from hearthline.storage.limits import ConcurrencyLimit
+from hearthline.storage.reads import MAX_BUCKET_SEARCHES
 from hearthline.storage.repair import Repairer
 from hearthline.storage.store import PERMANENT, BlobKind, Location
 from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
@@ -32,6 +34,8 @@ class Archiver:
         self._repairer = repairer
         self._permanent_digests: set[Digest] = set()  # that the bucket is known to hold
         self._expiry_round_number = 0  # the final round when retention was last applied
+        self._search_limit = ConcurrencyLimit(MAX_BUCKET_SEARCHES, "searches of the object store")
+        self._downloads: dict[Digest, asyncio.Task[None]] = {}
         repairer.is_archived = self._is_archived
 
     async def archive_blobs(self) -> None:
@@ -52,6 +56,39 @@ class Archiver:
                     self._repairer.pending_locations.update(
                         filter(self._is_final_update, self._context.store.list_locations())
                     )
+
+    async def restore_permanent_blob(self, digest: Digest) -> None:
+        """Download the permanent blob `digest` from the bucket, if this holder lacks it."""
+        context = self._context
+        if context.store.get_path(digest):
+            return
+        await context.store.verify_blob_once(digest)  # finds a new file of the public directory
+        down_names = context.peers.health.down_names
+        holders = self._repairer.list_holders(BlobRef(digest, 0), PERMANENT, down_names)
+        if context.store.get_path(digest) or context.name not in holders:
+            return
+        if digest not in self._downloads:
+            self._downloads[digest] = task = context.start_task(self._download_blob(digest))
+            task.add_done_callback(lambda _: self._downloads.pop(digest))
+        await asyncio.shield(self._downloads[digest])
+
+    async def _download_blob(self, digest: Digest) -> None:
+        store = self._context.store
+        with self._search_limit.acquire_slot():
+            if (found := await self._bucket.find_permanent_object(digest)) is None:
+                return
+        key, size = found
+        with store.disk.create_partial_file(size) as file:
+            async with contextlib.aclosing(self._bucket.read_object(key, 0, size)) as chunks:
+                async for chunk in chunks:
+                    file.append(chunk)
+                    await file.drain()
+            if file.get_blob().digest != digest:
+                message = f"the object store's copy of {digest} is corrupt"
+                raise RefusedError(ErrorCode.UNAVAILABLE, message)
+            await store.add_file(file, PERMANENT)
+        await store.sync_blob(digest)
+        self._repairer.pending_locations.add(PERMANENT)
 
     def _is_final_update(self, location: Location) -> bool:
         is_final = location.round_number <= self._context.status.final_round_number

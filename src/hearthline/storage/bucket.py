@@ -94,6 +94,11 @@ class Bucket:
         """Return the key and size of the latest object that holds `digest`, if there is one."""
         return next(iter((await self._list_objects(digest)).items()), None)
 
+    async def find_permanent_object(self, digest: Digest) -> tuple[str, int] | None:
+        """Like `find_object`, but ignore the objects of updates."""
+        sizes, key = await self._list_objects(digest), _build_key(digest, 0)
+        return (key, sizes[key]) if sizes.get(key) else None
+
     async def read_object(self, key: str, offset: int, end: int) -> AsyncGenerator[bytes, None]:
         """Yield the bytes from `offset` to `end` of the object `key`."""
         with _convert_errors():

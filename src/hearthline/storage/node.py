@@ -52,7 +52,7 @@ from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import Replicator
-from hearthline.storage.restore import RestoreLimit, find_recorded_blob
+from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
 from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Copyset, Location
@@ -123,6 +123,7 @@ class StorageServer:
         self._scrubber = Scrubber(context.store, self._repairer)
         self._archiver = Archiver(context, bucket, self._repairer) if bucket else None
         self._restore_limit = RestoreLimit(context.store.disk)
+        self._locator = UpdateLocator(context)
         self._search_limit = ConcurrencyLimit(MAX_RECORD_SEARCHES, "searches for a restored blob")
 
     def create_application(self) -> web.Application:
@@ -147,6 +148,7 @@ class StorageServer:
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
+                web.get("/internal/v1/copysets/{digest}", self._get_copyset),
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.put(PEER_WARMUP_PATH, self._put_warmup),
                 web.post("/internal/v1/losses", self._receive_loss_notice),
@@ -286,6 +288,8 @@ class StorageServer:
     async def _get_items(self, request: web.Request) -> web.StreamResponse:
         digest = service.read_parameters(request, _BlobQuery).digest
         items = await service.read_message(request, ItemsRequest, 20 * MAX_ITEM_COUNT)
+        if self._archiver is not None:
+            await self._archiver.restore_permanent_blob(digest)
         return await self._sender.send_items(request, digest, items)
 
     async def _restore_blob(self, request: web.Request) -> web.Response:
@@ -299,6 +303,8 @@ class StorageServer:
                 self._context, query.digest, query.round_number, query.worker
             )
             blob = await wait_for_coordinator(search)
+            if query.worker:
+                location = await self._locator.find_location(blob.digest, query.round_number)
         async with self._restore_limit.acquire_slot(request, blob.size):
             await self._replicator.receive_blob(request, blob, location)
         return await self._replicate_blob(blob, location)
@@ -335,6 +341,11 @@ class StorageServer:
         return service.encode_response(
             await self._replicator.retain_blob(query.digest, query.location)
         )
+
+    async def _get_copyset(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        query = service.read_parameters(request, _BlobQuery)
+        return service.encode_response(self._locator.get_copyset(query.digest, query.round_number))
 
     async def _put_warmup(self, request: web.Request) -> web.StreamResponse:
         self._require_peer(request)

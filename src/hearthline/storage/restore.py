@@ -3,23 +3,28 @@
 That is how anyone restores a lost blob, and how a removed node, whose token is revoked, hands over.
 """
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
 
-from aiohttp import web
+from aiohttp import ClientTimeout, web
 
 from hearthline.client.concurrency import run_concurrently
+from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.service.eviction import EvictingLimit
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import Disk
-from hearthline.storage.store import PERMANENT, Location
+from hearthline.storage.store import PERMANENT, BlobKind, Copyset, Location
+from hearthline.timing import NODE_TIMEOUT_S
 
 MAX_RESTORES = 32
 
 _CONCURRENT_UPLOADS = 8
+_CONCURRENT_LOOKUPS = 64  # of all restores together
+_LOOKUP_TIMEOUT = ClientTimeout(total=NODE_TIMEOUT_S)
 _FREE_SPACE_SHARE = 0.25  # for concurrent restores; several processes may share the disk
 
 
@@ -38,6 +43,42 @@ class RestoreLimit:
         weight = max(1, share * MAX_RESTORES)
         async with self._limit.acquire_slot(lambda: request.content.total_bytes, weight):
             yield
+
+
+class UpdateLocator:
+    """Finds the copyset of an update, which no record names, so that a restore joins its copies."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._lookup_slots = asyncio.Semaphore(_CONCURRENT_LOOKUPS)
+
+    def get_copyset(self, digest: Digest, round_number: int) -> Copyset:
+        """Return the copyset of this node's copy of an update; empty if there is none."""
+        location = self._context.store.get_location(digest)
+        return location.copyset if location and location.round_number == round_number else ""
+
+    async def find_location(self, digest: Digest, round_number: int) -> Location:
+        """Return where a live node keeps an update, or else its rendezvous location."""
+        context, peers = self._context, self._context.peers
+        path = f"/internal/v1/copysets/{digest}?round_number={round_number}"
+
+        async def fetch_copyset(name: str) -> str:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                async with self._lookup_slots:
+                    return copyset or await peers.send_request(
+                        name, "GET", path, str, timeout=_LOOKUP_TIMEOUT
+                    )
+            return ""
+
+        copyset = self.get_copyset(digest, round_number)
+        names = () if copyset else peers.urls.keys() - peers.health.down_names - {context.name}
+        # Cancelling the remaining lookups would close their connections.
+        for lookup in asyncio.as_completed(
+            [context.start_task(fetch_copyset(name)) for name in names]
+        ):
+            if copyset := await lookup:
+                break
+        return Location(BlobKind.UPDATE, round_number, copyset)
 
 
 async def find_recorded_blob(
