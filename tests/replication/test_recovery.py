@@ -248,6 +248,8 @@ def test_repeated_write_error_is_logged_once(cluster):
     cluster.wait_for_appends(cluster.member_names[1:], count=60)
     cluster.kill_node(name)
     os.close(descriptor)
+    directory.unlink()
+    directory.mkdir()
     lines = [line for line in log_path.read_text().splitlines() if "member is stopped" in line]
     assert not any(all(".partial" in line for line in pair) for pair in itertools.pairwise(lines))
 
