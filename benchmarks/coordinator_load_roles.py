@@ -82,7 +82,7 @@ async def run_storage(pool, context):
     application = service.create_application("storage")
     application.router.add_post("/reveals", log_reveal)
     replicator, ingress = SimpleNamespace(store_copies=store_copies), Ingress(context, heartbeats)
-    HomeService(context, replicator, ingress).add_routes(application)
+    HomeService(context, replicator, heartbeats, ingress).add_routes(application)
     listen = pool.config.get_storage_config(context.name).listen
     async with (
         service.serve_application(application, listen, pool.config.tls),

@@ -179,3 +179,33 @@ async def test_stalled_body_is_requested_again_without_the_wait_of_its_long_poll
     nodes = [StorageNode(str(index), f"http://127.0.0.1:{port}") for index in range(8)]
     request = (await create_home(stack, nodes)).send_request("/v1/means/1", bytes, wait_ms=600_000)
     assert await asyncio.wait_for(request, 30) == b"mean"
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+async def test_hedged_request_is_repeated_only_until_a_node_accepts_its_connection(
+    stack, monkeypatch, scheme
+):
+    """The first node never answers, which with https also blocks the handshake."""
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(home_transport, "RESEND_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(home_transport, "ABANDON_TIMEOUT_S", 600, raising=False)
+    writers, refusal_counts = [], iter(range(30, -1, -1))
+
+    async def refuse_first_requests(request):
+        return web.Response(body=b"receipt", status=503 if next(refusal_counts) else 200)
+
+    def accept_connection(reader, writer):
+        writers.append(stack.enter_context(contextlib.closing(writer)))
+
+    server = await asyncio.start_server(accept_connection, "127.0.0.1")
+    stack.callback(server.close)
+    application = service.create_application("test")
+    application.router.add_post("/v1/commits", refuse_first_requests)
+    port = await stack.enter_async_context(service.serve_application(application, "127.0.0.1:0"))
+    nodes = [
+        StorageNode("silent", f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"),
+        StorageNode("refusing", f"http://127.0.0.1:{port}"),
+    ]
+    (home := await create_home(stack, nodes)).set_home("silent")
+    assert await home.send_hedged_request("/v1/commits", bytes, {}, 600, 0, 0) == b"receipt"
+    assert len(writers) == 2 if scheme == "http" else len(writers) > 2

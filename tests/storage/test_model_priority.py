@@ -41,7 +41,7 @@ async def test_node_awaits_its_own_build_of_a_candidate_but_no_later_one(monkeyp
     store.retain_blob.side_effect = lambda digest, location: digest in paths
     context = Mock(build_lock=asyncio.Lock(), store=store)
     request = asyncio.create_task(
-        Replicator(context, Mock(), Mock()).retain_blob("digest", Location(BlobKind.CANDIDATE, 1))
+        Replicator(context, Mock()).retain_blob("digest", Location(BlobKind.CANDIDATE, 1))
     )
     assert await is_pending(request)  # the node's status does not have the mean yet
     async with context.build_lock:

@@ -21,7 +21,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
-from hearthline.timing import NODE_TIMEOUT_S, REPORT_INTERVAL_S, RESEND_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, NODE_TIMEOUT_S, REPORT_INTERVAL_S, RESEND_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
 
@@ -164,12 +164,14 @@ class HomeTransport:
         """Like `send_request`, for a `message` that is late `margin_s` after `send_by_s`.
 
         Within that margin, more nodes get a copy than a minority has. Further copies follow
-        slowly, so that one arrives soon after an outage.
+        slowly, so that one arrives soon after an outage. A node that has accepted a connection
+        gets none for `ABANDON_TIMEOUT_S`: their TLS handshakes would keep a busy node overloaded.
         """
 
         async def send_copy(node: StorageNode) -> ResultT:
             body = msgspec.json.encode(message)
-            result = decode(await self._fetch_body(node, path, body, 0, RESEND_TIMEOUT_S))
+            data = await self._fetch_body(node, path, body, 0, ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S)
+            result = decode(data)
             self.set_home(node.name)
             return result
 
@@ -180,6 +182,7 @@ class HomeTransport:
             self.send_request(path, decode, message, queue_delay_s=queue_delay_s)
         )
         tasks, indexes = {request}, itertools.count(1)
+        copies: dict[StorageNode, asyncio.Task[ResultT]] = {}
         try:
             while True:
                 done, _ = await asyncio.wait(
@@ -190,8 +193,10 @@ class HomeTransport:
                         return task.result()
                     tasks.remove(task)
                 if not done:
-                    index = next(indexes)
-                    tasks.add(asyncio.create_task(send_copy(nodes[index % len(nodes)])))
+                    node = nodes[(index := next(indexes)) % len(nodes)]
+                    if copies.get(node) not in tasks:
+                        copies[node] = asyncio.create_task(send_copy(node))
+                        tasks.add(copies[node])
                     delay_s = interval_s if index < fast_count else NODE_TIMEOUT_S
                     hedge_s = time.monotonic() + delay_s
         finally:
@@ -222,7 +227,13 @@ class HomeTransport:
                 cancel_task(task)
 
     async def _fetch_body(
-        self, node: StorageNode, path: str, body: bytes | None, wait_s: float, timeout_s: float
+        self,
+        node: StorageNode,
+        path: str,
+        body: bytes | None,
+        wait_s: float,
+        timeout_s: float,
+        connect_timeout_s: float | None = None,
     ) -> bytes:
         if wait_s:
             path += f"{'&' if '?' in path else '?'}wait_ms={round(1000 * wait_s)}"
@@ -230,7 +241,7 @@ class HomeTransport:
             "GET" if body is None else "POST",
             node.url.rstrip("/") + path,
             data=body,
-            timeout=aiohttp.ClientTimeout(),
+            timeout=aiohttp.ClientTimeout(connect=connect_timeout_s),
             read_bufsize=CHUNK_SIZE,
         )
         async with asyncio.timeout(wait_s + timeout_s) as scope, request as response:

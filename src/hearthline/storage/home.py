@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec import UNSET, UnsetType
 
 from hearthline import service
+from hearthline.client.coordinator import Outcome
 from hearthline.client.home import MAX_FORWARDED_ITEMS_SIZE
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest
 from hearthline.client.wire import CommitRequest
@@ -20,6 +21,7 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import count_ticket_bits
 from hearthline.service.relay import PublicationQuery, PublicationRelay
 from hearthline.storage.context import NodeContext
+from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
@@ -29,6 +31,8 @@ MAX_FORWARDED_MESSAGES = 1024  # of each kind at once, so reservations cannot st
 MAX_WEAK_TICKETS = 32  # forwarded at once; only a coordinator knows whose ticket it ignores
 MAX_RESERVATIONS_PER_KEY = 16  # at once
 MAX_ROW_REQUESTS = 512
+# Further commits wait in order. Otherwise all copies slow down together, time out and are repeated.
+MAX_DECLARATION_WRITES = 64
 
 _MIN_COMMIT_SIZE_LIMIT = 2**16  # a repeated commit may be of a round with longer shards
 _BASE64_SIZE_PER_GAIN = 6  # 4 bytes in base64, rounded up
@@ -37,16 +41,24 @@ _BASE64_SIZE_PER_GAIN = 6  # 4 bytes in base64, rounded up
 class HomeService:
     """Only the log decides whether a message is timely, and the pool signs each answer."""
 
-    def __init__(self, context: NodeContext, replicator: Replicator, ingress: Ingress) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        replicator: Replicator,
+        heartbeats: HeartbeatLogger,
+        ingress: Ingress,
+    ) -> None:
         self._context = context
         self._coordinator = context.coordinator
         self._replicator = replicator
+        self._heartbeats = heartbeats
         self._ingress = ingress
         self._relay = PublicationRelay(context.coordinator)
         self._message_limit = ConcurrencyLimit(MAX_FORWARDED_MESSAGES, "forwarded messages")
         self._key_limit = ConcurrencyLimit(MAX_RESERVATIONS_PER_KEY, "reservations per key")
         self._row_limit = ConcurrencyLimit(MAX_ROW_REQUESTS, "requests for rows")
         self._weak_ticket_slots = asyncio.Semaphore(MAX_WEAK_TICKETS)
+        self._write_slots = asyncio.Semaphore(MAX_DECLARATION_WRITES)
         self._declarations: dict[int, dict[PublicKey, Digest]] = {}  # of the latest round
         self._nodes: dict[int, tuple[StorageNode, ...]] = {}  # of the latest storage version
         self._commit_locks: WeakValueDictionary[PublicKey, asyncio.Lock] = WeakValueDictionary()
@@ -125,20 +137,23 @@ class HomeService:
         # Repetitions wait for the receipt: their copies would look like a storage outage, and
         # their stamps would delay the confirmation of the deadline. They have their own slots.
         lock = self._commit_locks.setdefault(message.key, asyncio.Lock())
-        with contextlib.ExitStack() as stack:
-            stack.enter_context(self._message_limit.acquire_slot((request.path, lock.locked())))
+        with contextlib.ExitStack() as stack, contextlib.ExitStack() as slot:
+            slot.enter_context(self._message_limit.acquire_slot((request.path, lock.locked())))
             arrival_ms: int | UnsetType = UNSET
             if not lock.locked():
                 arrival_ms = stack.enter_context(self._ingress.stamp_request(request))
             async with lock:
-                check = self._coordinator.check_commit(message, arrival_ms)
-                (outcome := await wait_for_coordinator(check)).raise_refusal()
+                (outcome := await self._check_commit(message, arrival_ms)).raise_refusal()
+                slot.close()  # the round's reservations bound the commits that pass the check
                 receipt = outcome.receipt or await self._log_commit(
                     message, body.declarations, arrival_ms
                 )
         self._relay.add_key(message.body.round_number, message.key)
         self._ingress.enlarge_receive_buffer(request)  # for the key's reveal
         return service.encode_response(receipt)
+
+    async def _check_commit(self, message: Signed[Commit], arrival_ms: int | UnsetType) -> Outcome:
+        return await wait_for_coordinator(self._coordinator.check_commit(message, arrival_ms))
 
     async def _log_commit(
         self, message: Signed[Commit], declarations: bytes, arrival_ms: int | UnsetType
@@ -156,16 +171,37 @@ class HomeService:
             # Only the log knows of a conflict: this commit may still win at another node.
             text = f"this node holds other declarations of this key for round {commit.round_number}"
             raise RefusedError(ErrorCode.UNAVAILABLE, text)
-        # Equal declarations share one write: in sequence, many would look like a storage outage.
-        if (write := self._writes.get(key := (commit.round_number, actual[1]))) is None:
-            write = self._context.start_task(self._store_declarations(key[0], declarations))
-            write.add_done_callback(lambda _: self._writes.pop(key))
-            self._writes[key] = write
-        blob = await asyncio.shield(write)
-        request = self._coordinator.submit_commit(message, blob.holders, arrival_ms)
+        result = await self._write_declarations(message, declarations, arrival_ms)
+        if isinstance(result, Outcome):
+            result.raise_refusal()
+            assert result.receipt is not None
+            return result.receipt
+        request = self._coordinator.submit_commit(message, result.holders, arrival_ms)
         receipt = await wait_for_coordinator(request)
         self._context.unrevealed_commits[message.key] = commit
         return receipt
+
+    async def _write_declarations(
+        self, message: Signed[Commit], declarations: bytes, arrival_ms: int | UnsetType
+    ) -> BlobRef | Outcome:
+        """Return the durable `declarations`, or the outcome that `message` got while it was queued.
+
+        A long queue counts as an outage: the node may be too busy to accept timely connections.
+        """
+        key = (message.body.round_number, compute_digest(declarations))
+        is_queued = self._write_slots.locked()
+        with self._heartbeats.track_operation():
+            async with self._write_slots:
+                if is_queued:  # its sender may have repeated it on another node
+                    outcome = await self._check_commit(message, arrival_ms)
+                    if outcome.receipt or outcome.refusal:
+                        return outcome
+                # Equal declarations share one write, since writes of one digest run in sequence.
+                if (write := self._writes.get(key)) is None:
+                    write = self._context.start_task(self._store_declarations(key[0], declarations))
+                    write.add_done_callback(lambda _: self._writes.pop(key))
+                    self._writes[key] = write
+                return await asyncio.shield(write)
 
     async def _store_declarations(self, round_number: int, declarations: bytes) -> BlobRef:
         store, location = self._context.store, Location(BlobKind.SUM, round_number)

@@ -111,7 +111,7 @@ class StorageServer:
         self._heartbeats = HeartbeatLogger(context)
         self._ingress = ingress = Ingress(context, self._heartbeats)
         transfers = TransferQueue(context, ingress)
-        self._replicator = replicator = Replicator(context, transfers, self._heartbeats)
+        self._replicator = replicator = Replicator(context, transfers)
         self._relay = relay = BlobRelay(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
         self._sender = BlobSender(context, transfers, relay, bucket)
@@ -154,7 +154,7 @@ class StorageServer:
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
-        home = HomeService(self._context, self._replicator, self._ingress)
+        home = HomeService(self._context, self._replicator, self._heartbeats, self._ingress)
         home.add_routes(application)
         application[ADMISSION_QUEUES].update(self._ingress.admission_queues)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]

@@ -16,7 +16,6 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
-from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferQueue
 from hearthline.timing import LOG_TIMEOUT_S, STALL_TIMEOUT_S
@@ -27,10 +26,7 @@ _ABANDON_STALL_COUNT = 20
 class Replicator:
     """Both sides of a copy."""
 
-    def __init__(
-        self, context: NodeContext, transfers: TransferQueue, heartbeats: HeartbeatLogger
-    ) -> None:
-        self._heartbeats = heartbeats
+    def __init__(self, context: NodeContext, transfers: TransferQueue) -> None:
         self._context = context
         self._transfers = transfers
         self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
@@ -74,10 +70,7 @@ class Replicator:
             stall_timeout_s += context.parameters.storage_timeout_ms / 1000
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
-        with self._heartbeats.track_operation() if is_urgent else contextlib.nullcontext():
-            holders = await self._run_copies(
-                blob, location, names, policy, is_cached, is_synced=True
-            )
+        holders = await self._run_copies(blob, location, names, policy, is_cached, is_synced=True)
         if len(holders) < count:
             self.incomplete_locations.add(location)
         return BlobRef(blob.digest, blob.size, tuple(sorted(holders, key=names.index)))
