@@ -3,8 +3,11 @@
 import asyncio
 
 import msgspec
+import pytest
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
+from hearthline.protocol.errors import RefusedError
 from hearthline.storage.home import MAX_FORWARDED_MESSAGES
 from hearthline.worker.submission import sign_submission
 from tests.support.homes import open_round, reserve_submission
@@ -74,3 +77,39 @@ async def test_flood_of_metrics_does_not_hold_back_the_queue_of_commits(single_n
     for _, writer in connections:
         writer.close()
     assert set(finished_paths[-50:]) == {b"GET /metrics"}
+
+
+async def test_replay_of_another_round_does_not_make_a_commit_late(single_node_cluster):
+    """Anyone can take a key's earlier commits from the record."""
+    cluster, key = single_node_cluster, SigningKey.generate()
+    home = await cluster.create_home(NODE)
+    await open_round(cluster, home)
+    old, _ = await reserve_submission(cluster, home, key)
+    await cluster.abandon_round()
+    await open_round(cluster, home, commit_window_ms=20_000, failover_ms=10_000)
+    new, _ = await reserve_submission(cluster, home, key)
+    await check_second_commit_counts(cluster, old.commit_request, new.commit_request)
+
+
+async def test_timely_repetition_counts_if_the_first_attempt_fails_late(single_node_cluster):
+    cluster = single_node_cluster
+    home = await cluster.create_home(NODE)
+    await open_round(cluster, home, commit_window_ms=20_000, failover_ms=10_000)
+    request = (await reserve_submission(cluster, home))[0].commit_request
+    await check_second_commit_counts(cluster, replace(request, declarations=b""), request)
+
+
+async def check_second_commit_counts(cluster, *commit_requests):
+    """Send `commit_requests` in time, during a short log gap that ends after the deadline."""
+    await cluster.wait_for_status(lambda status: status.now_ms > status.commit_deadline_ms - 2000)
+    cluster.processes.pause_node("coordinator-0")
+    tasks = []
+    for body in map(msgspec.json.encode, commit_requests):
+        request = cluster.client.send_request(NODE, "POST", "/v1/commits", dict, data=body)
+        tasks.append(asyncio.create_task(request))
+        await asyncio.sleep(0.2)
+    await asyncio.sleep(2.1)
+    cluster.processes.resume_node("coordinator-0")
+    with pytest.raises(RefusedError):
+        await tasks[0]
+    assert "signature" in await tasks[1]

@@ -2,11 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from weakref import WeakValueDictionary
 
 from aiohttp import web
-from msgspec import UNSET, UnsetType
 
 from hearthline import service
 from hearthline.client.coordinator import Outcome
@@ -34,6 +33,7 @@ MAX_ROW_REQUESTS = 512
 # Further commits wait in order. Otherwise all copies slow down together, time out and are repeated.
 MAX_DECLARATION_WRITES = 64
 
+_MAX_AWAITED_ATTEMPTS = 2  # concurrent ones of one commit that delay the confirmation of a deadline
 _MIN_COMMIT_SIZE_LIMIT = 2**16  # a repeated commit may be of a round with longer shards
 _BASE64_SIZE_PER_GAIN = 6  # 4 bytes in base64, rounded up
 
@@ -61,7 +61,7 @@ class HomeService:
         self._write_slots = asyncio.Semaphore(MAX_DECLARATION_WRITES)
         self._declarations: dict[int, dict[PublicKey, Digest]] = {}  # of the latest round
         self._nodes: dict[int, tuple[StorageNode, ...]] = {}  # of the latest storage version
-        self._commit_locks: WeakValueDictionary[PublicKey, asyncio.Lock] = WeakValueDictionary()
+        self._commit_locks: WeakValueDictionary[Hashable, asyncio.Lock] = WeakValueDictionary()
         self._writes: dict[tuple[int, Digest], asyncio.Task[BlobRef]] = {}  # of declarations
         self._nodes_lock = asyncio.Lock()
 
@@ -134,14 +134,17 @@ class HomeService:
         max_size = max(_MIN_COMMIT_SIZE_LIMIT, 2 * _BASE64_SIZE_PER_GAIN * max_count)
         body = await service.read_message(request, CommitRequest, max_size)
         self._context.check_signature(message := Signed(body.body, body.key, body.signature))
-        # Repetitions wait for the receipt: their copies would look like a storage outage, and
-        # their stamps would delay the confirmation of the deadline. They have their own slots.
-        lock = self._commit_locks.setdefault(message.key, asyncio.Lock())
+        # Repetitions wait for the receipt: their copies would look like a storage outage, and a
+        # queue of them would delay the confirmation of the deadline. They have their own slots.
+        key = (message.body.round_number, message.key)  # anyone can replay an earlier round's
+        lock = self._commit_locks.setdefault(key, asyncio.Lock())
         with contextlib.ExitStack() as stack, contextlib.ExitStack() as slot:
             slot.enter_context(self._message_limit.acquire_slot((request.path, lock.locked())))
-            arrival_ms: int | UnsetType = UNSET
-            if not lock.locked():
+            stack.enter_context(self._message_limit.acquire_slot(key))
+            if self._message_limit.get_count(key) <= _MAX_AWAITED_ATTEMPTS:
                 arrival_ms = stack.enter_context(self._ingress.stamp_request(request))
+            else:
+                arrival_ms = self._ingress.get_arrival_ms(request)
             async with lock:
                 (outcome := await self._check_commit(message, arrival_ms)).raise_refusal()
                 slot.close()  # the round's reservations bound the commits that pass the check
@@ -152,11 +155,11 @@ class HomeService:
         self._ingress.enlarge_receive_buffer(request)  # for the key's reveal
         return service.encode_response(receipt)
 
-    async def _check_commit(self, message: Signed[Commit], arrival_ms: int | UnsetType) -> Outcome:
+    async def _check_commit(self, message: Signed[Commit], arrival_ms: int) -> Outcome:
         return await wait_for_coordinator(self._coordinator.check_commit(message, arrival_ms))
 
     async def _log_commit(
-        self, message: Signed[Commit], declarations: bytes, arrival_ms: int | UnsetType
+        self, message: Signed[Commit], declarations: bytes, arrival_ms: int
     ) -> Signed[Receipt]:
         """Make `declarations` durable, and only then log `message`, whose key has a slot."""
         commit = message.body
@@ -182,7 +185,7 @@ class HomeService:
         return receipt
 
     async def _write_declarations(
-        self, message: Signed[Commit], declarations: bytes, arrival_ms: int | UnsetType
+        self, message: Signed[Commit], declarations: bytes, arrival_ms: int
     ) -> BlobRef | Outcome:
         """Return the durable `declarations`, or the outcome that `message` got while it was queued.
 
