@@ -43,3 +43,9 @@ Forty runs had the further kinds of fault, at 5eda646: nine seeds each from 1010
 and seven from 101300 on three. Thirty-eight passed. Seed 101000 found [a crash](bugs/read-error-ends-single-coordinator.md), and passed
 after its fix. Seed 101002 found [an open bug](bugs/removed-node-cannot-resume-handover.md). All 796 reveals that were sent by
 send-by were acknowledged, and 57 of 3,625 later ones were late.
+
+In some of those runs, 29 of 1,080 honest commits were late or never trained; their histories were not kept. Seeds 101000-101006 were
+repeated, 101004 twice, on three cores that other work shared. Of 960 commits, 43 were late. Each was sent at least 3.4 s after send-by, and
+38 or more after the deadline. A load generator trains its keys in sequence, so short of CPU it misses the window of 8 s, also in rounds without
+a fault. Once, a fault added to that: with one storage node cut off, the last keys saw the opening 2 s late, and a generator waits for all its
+keys. [The test now checks](bugs/fault-check-exempts-rounds.md) every commit that was sent by send-by.

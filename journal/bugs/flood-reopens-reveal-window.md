@@ -16,3 +16,18 @@
   `tests/protocol/test_flooded_deadline.py` is expected to fail. The queues' latency was not measured.
 - **Test:** `tests/storage/test_short_outages.py::test_flood_at_the_deadline_does_not_reopen_the_window`,
   `tests/service/test_floods.py`, `tests/storage/test_fault_reports.py`, `tests/protocol/test_flooded_deadline.py`
+
+## An outage that begins after the deadline
+
+- **How it showed:** A node still held a timely reveal, and it or the coordinator was paused for 8 s from one second after the deadline.
+  The window reopened for 14-15 s, and a late reveal counted.
+- **Cause:** The log could not tell when a silence had begun: a heartbeat that is logged after the deadline may have been sent before it.
+- **Fix:** A heartbeat has its `sent_ms`, and each node sends one at the deadline. Once that is logged, silence no longer interrupts the node,
+  and with a quorum of them, neither does a gap in the log. The round waits, since nodes keep their stamps. It still repeats the window if timely
+  reveals may be lost: after a restart, a stop or a disk fault, or after `drain_timeout_ms` in which a write quorum was up.
+- **Other options:** A node could report a cut afterwards. Then the absence of a report would confirm a deadline, and an error would lose reveals
+  instead of time. The commit deadline keeps the old rule, because a node gives up a commit when the log does not answer.
+- **Cost:** One field per heartbeat, and at most a few more heartbeats per node and deadline.
+- **Still open:** a silence that begins before the deadline's heartbeat is logged, as in the expected failure. No fix is possible for a flood that
+  fills the links by the deadline: the nodes and the log then receive what they would in a cut, in which timely uploads fail and must get time
+  to be repeated. A repeated upload cannot prove when it was first tried. Nothing secret is disclosed before the window has ended for good.

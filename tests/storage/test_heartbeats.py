@@ -37,7 +37,7 @@ async def test_heartbeat_passes_the_deadline_only_together_with_the_unlogged_rev
     heartbeats.unlogged_arrivals_ms.update(first=900, last=950)
     task = asyncio.create_task(heartbeats.send_heartbeats())
     (heartbeat,) = await requests.get()
-    assert heartbeat.drained_ms == 900
+    assert (heartbeat.drained_ms, heartbeat.sent_ms > DEADLINE_MS) == (900, True)
 
     context.sent_reveals["last"] = "last entry"
     while (request := await requests.get())[-1].drained_ms <= DEADLINE_MS:

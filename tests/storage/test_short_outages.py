@@ -140,3 +140,26 @@ async def test_busy_node_does_not_redirect_a_timely_reveal_after_the_deadline(tm
         assert "signature" in await response
         first_writer.close()
         writer.close()
+
+
+@pytest.mark.parametrize("paused_name", [NODE, "coordinator-0"])
+async def test_pause_that_begins_after_the_deadline_keeps_a_reveal_late(tmp_path, paused_name):
+    """Held copies keep the node from confirming the deadline before the pause."""
+    async with run_proxied_cluster(tmp_path, storage_count=2, value_count=10_000) as cluster:
+        timely, late = await cluster.open_reveal_window(2, reveal_window_ms=6000)
+        proxy = cluster.proxies["storage-1"]
+        proxy.exempt_marker = b"GET /v1/reveals/0/"  # the node's probe of its own URL
+        proxy.is_forwarding.clear()
+        _, writer = await cluster.send_prefix(timely, len(timely.data))
+        await cluster.wait_for_deadline(1000)
+        _, late_writer = await cluster.send_prefix(late, len(late.data))
+        assert (await cluster.coordinator.get_status()).reveal_count == 0
+        cluster.processes.pause_node(paused_name)
+        await asyncio.sleep(8)
+        cluster.processes.resume_node(paused_name)
+        proxy.is_forwarding.set()
+        status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        writer.close()
+        late_writer.close()
+        assert (status.extension_ms, status.reveal_count) == (0, 1)
+        assert await cluster.upload_reveals([timely])

@@ -41,7 +41,7 @@ class _FaultClock:
 
 
 class HeartbeatLogger:
-    """Logs a heartbeat periodically, and at once when the last timely reveal has been sent."""
+    """Logs a heartbeat periodically, at a deadline, and once the last timely reveal is sent."""
 
     def __init__(self, context: NodeContext) -> None:
         self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal or tracked operation
@@ -51,6 +51,7 @@ class HeartbeatLogger:
         self._fault_clock = _FaultClock()
         self._previous_check_ms = (0.0, 0)  # by `_fault_clock`, and in pool time
         self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives
+        self._sent_ms = 0  # likewise
         self._loss_count, self._logged_loss_count = 1, 0  # a restart may lose uploads
         self._stored_round_number = max(
             item.round_number for item in context.store.list_locations()
@@ -132,11 +133,15 @@ class HeartbeatLogger:
         else:
             reveals, drained_ms = [], min([drained_ms, *arrivals_ms.values()])
         interval_s = min(CHECK_INTERVAL_S, context.parameters.storage_timeout_ms / 4000)
-        if is_drained or time.monotonic() - self._sent_s >= interval_s:
+        is_at_deadline = is_awaited and self._sent_ms <= deadline_ms < now_ms
+        if is_drained or is_at_deadline or time.monotonic() - self._sent_s >= interval_s:
             self._sent_s, self._drained_ms = time.monotonic(), drained_ms
+            self._sent_ms = max(0, now_ms)
             has_lost_uploads = self._loss_count > self._logged_loss_count
             round_number = max(status.round_number, self._stored_round_number)
-            entry = HeartbeatEntry(context.name, drained_ms, has_lost_uploads, round_number)
+            entry = HeartbeatEntry(
+                context.name, drained_ms, has_lost_uploads, round_number, self._sent_ms
+            )
             context.start_task(self._send_heartbeat(reveals, entry, self._loss_count))
         if is_awaited:
             return min(POLL_INTERVAL_S, max(TRANSFER_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
@@ -168,5 +173,7 @@ class HeartbeatLogger:
             return
         if outcome.time_ms is not None and outcome.time_ms < entry.drained_ms:
             self._drained_ms = outcome.time_ms
+        if outcome.time_ms is not None and outcome.time_ms < entry.sent_ms:
+            self._sent_ms = outcome.time_ms
         self._logged_s = time.monotonic()
         self._logged_loss_count = max(self._logged_loss_count, loss_count)

@@ -14,7 +14,8 @@ class ConfirmedWindows(Windows):
     """A window ends when a quorum of storage hosts has confirmed its deadline.
 
     A node confirms it with a heartbeat that is drained past it, unless the node was interrupted
-    after the send-by time. Until then, any outage moves the deadline, even one that has passed.
+    after the send-by time. Until then, an outage moves the deadline, even one that has passed,
+    unless heartbeats show that it began after the reveal deadline.
     """
 
     def __init__(self, opening: RoundOpening, storage: StorageHealth) -> None:
@@ -52,10 +53,15 @@ class ConfirmedWindows(Windows):
             has_quorum = not self._count_missing_nodes()
             self._drain_idle_ms = self._drain_idle_ms + uptime_ms if has_quorum else 0
             return
-        if uptime_ms < end_ms - start_ms and self._record_log_gap(start_ms, end_ms):
+        # Nodes keep their timely reveals through an outage, or else report that they lost some.
+        has_ended = self._is_quorum(self._get_nodes_past_deadline() - self._interrupted_nodes)
+        has_gap = uptime_ms < end_ms - start_ms
+        if has_gap and not has_ended and self._record_log_gap(start_ms, end_ms):
             self._extend_window(ExtensionCause.LOG_OUTAGE, start_ms, end_ms)
             return
         self._drain_idle_ms += max(0, min(uptime_ms, end_ms - self._deadline_ms))
+        if has_ended and self._count_missing_nodes():  # no node can log a reveal meanwhile
+            self._drain_idle_ms = 0
         if end_ms > self._send_by_ms:
             self._unobserved_ms += end_ms - start_ms - uptime_ms
             self._has_log_stalled |= 2 * (end_ms - start_ms) > self._parameters.outage_threshold_ms
@@ -142,6 +148,12 @@ class ConfirmedWindows(Windows):
     def _get_lost_upload_counts(self) -> dict[str, int]:
         return {name: node.lost_upload_count for name, node in self._storage.nodes.items()}
 
+    def _get_nodes_past_deadline(self) -> set[str]:
+        """Return the nodes that have reached the log since the reveal deadline."""
+        deadline_ms, nodes = self.deadlines.reveal_deadline_ms, self._storage.nodes
+        is_reveal = self._phase is Phase.REVEAL
+        return {name for name in nodes if is_reveal and nodes[name].sent_ms > deadline_ms}
+
     def _record_log_gap(self, start_ms: int, end_ms: int) -> bool:
         """Return whether the gap is an outage.
 
@@ -173,12 +185,14 @@ class ConfirmedWindows(Windows):
         """A node is interrupted once it is silent, reports lost uploads, or fails to drain."""
         timeout_ms, deadline_ms = self._short_timeout_ms, self._deadline_ms
         has_timed_out = self._drain_idle_ms > max(timeout_ms, self._parameters.drain_timeout_ms)
-        nodes = self._storage.nodes
+        nodes, past_nodes = self._storage.nodes, self._get_nodes_past_deadline()
         self._confirming_nodes &= nodes.keys()
         for name in nodes.keys() - self._confirming_nodes - self._interrupted_nodes:
             has_lost_uploads = nodes[name].lost_upload_count != self._lost_upload_counts.get(name)
             max_age_ms = self._get_max_heartbeat_age_ms(nodes[name].heartbeat_ms, now_ms)
-            if has_timed_out or has_lost_uploads or nodes[name].heartbeat_age_ms > max_age_ms:
+            may_be_silent = name in past_nodes and nodes[name].heartbeat_ms > 0  # 0: it stopped
+            is_silent = nodes[name].heartbeat_age_ms > max_age_ms and not may_be_silent
+            if has_timed_out or has_lost_uploads or is_silent:
                 self._interrupted_nodes.add(name)
             elif nodes[name].drained_ms > deadline_ms:
                 self._confirming_nodes.add(name)
@@ -197,12 +211,14 @@ class ConfirmedWindows(Windows):
     def _is_quorum(self, names: Collection[str]) -> bool:
         """Return whether `names` are a write quorum, on half of the hosts that workers may use.
 
-        Workers have left a host that has been silent for `drain_timeout_ms`.
+        Workers have left a host that has been silent for `drain_timeout_ms`, unless that began
+        after the reveal deadline.
         """
         storage, parameters = self._storage, self._parameters
         if len(names) == len(storage.nodes):
             return True
         recent_nodes = storage.nodes.keys() - storage.get_down_nodes(parameters.drain_timeout_ms)
+        recent_nodes |= self._get_nodes_past_deadline()
         quorum = compute_write_quorum(parameters.replica_count, storage.count_hosts(storage.nodes))
         host_count = storage.count_hosts(names)
         return host_count >= quorum and 2 * host_count >= storage.count_hosts(recent_nodes)

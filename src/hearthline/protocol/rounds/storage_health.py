@@ -16,6 +16,7 @@ class HeartbeatState(msgspec.Struct):
     heartbeat_ms: int = 0  # the pool time at which it was logged; 0 once the node has stopped
     lost_upload_count: int = 0  # heartbeats that reported a restart or a failed write
     host: str | msgspec.UnsetType = msgspec.UNSET
+    sent_ms: int = 0  # the latest pool time at which the node sent a logged heartbeat
 
 
 class StorageHealth(msgspec.Struct):
@@ -43,6 +44,7 @@ class StorageHealth(msgspec.Struct):
         if node := self.nodes.get(entry.node):
             node.heartbeat_age_ms, node.heartbeat_ms = 0, now_ms
             node.drained_ms = max(node.drained_ms, min(entry.drained_ms, now_ms))
+            node.sent_ms = max(node.sent_ms, node.drained_ms, min(entry.sent_ms, now_ms))
             node.lost_upload_count += entry.has_lost_uploads
 
     def process_stop(self, entry: StorageStopped) -> None:
