@@ -22,6 +22,7 @@ class Work(NamedTuple):
     content: world.Content = "update"
     gain_ratio: float = 1.0  # to the gain of the first reference
     shard_share: float = 1.0
+    divergence_ratio: float = 1.0
 
 
 HONEST_WORK, FALSE_WORK = Work(), Work("copy")
@@ -48,7 +49,8 @@ class PayStudy:
             opening = replace(opening, procedure=replace(procedure, shard_sequence_count=count))
             commit, reveal = build_messages(pool_id, opening, key, *arguments)
             gain = round(work.gain_ratio * world.REFERENCE.gain)
-            measurements[reveal.digest] = typical._replace(gain=gain)
+            divergence = round(work.divergence_ratio * typical.divergence)
+            measurements[reveal.digest] = typical._replace(gain=gain, divergence=divergence)
             return commit, reveal
 
         with mock.patch.multiple(

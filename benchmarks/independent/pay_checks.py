@@ -14,6 +14,7 @@ GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded
 PARTIAL_PAY_FACTOR = 0.9
 BASELINE_DIVERGENCE_FACTOR = 1.75
 BASELINE_DIVERGENCE_MARGIN = 0.05e9
+NOISE_GAIN_FACTOR = 0.45
 
 Measurement = namedtuple("Measurement", "norm gain divergence excess spread")
 
@@ -129,26 +130,44 @@ def may_have_least_weight(update, reference, rules):
     return actual.divergence >= limit or has_low_excess
 
 
+def may_have_no_weight(update, reference, rules):
+    """Return whether `update` can have credit without weight beside only `reference`."""
+    actual, baseline = (Measurement(*item["measurement"]) for item in (update, reference))
+    share = update["commit"]["body"]["sequence_count"] / rules["reference_sequence_count"]
+    max_excess_limit = (rules["min_excess"] or baseline.excess / 2) * (2 / share) ** 0.5
+    best_gain = actual.gain + max(0, actual.excess)
+    return (
+        actual.divergence > rules["max_divergence"]
+        or actual.excess < max_excess_limit
+        or best_gain < NOISE_GAIN_FACTOR * share * baseline.gain
+    )
+
+
+def list_references(body):
+    keys = body["opening"]["parameters"]["reference_workers"]
+    updates = body["updates"]
+    return [item for item in updates if item["commit"]["key"] in keys and item["measurement"]]
+
+
 def check_duplicates(history):
     for number, record in history.records.items():
-        weights = defaultdict(list)
+        groups, references = defaultdict(list), list_references(record["body"])
+        rules = record["body"]["challenge"]["rules"]
         for update in (item for item in record["body"]["updates"] if item["credit"]):
             values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
-            weights[wire.compute_digest(values.tobytes())].append(update["weight"])
-        for group in weights.values():
-            is_merged_once = np.count_nonzero(group) == 1
-            history.check_promise("P6", is_merged_once, "credited values merge once", number, group)
+            groups[wire.compute_digest(values.tobytes())].append(update)
+        for group in groups.values():
+            count = sum(item["weight"] > 0 for item in group)
+            is_exempt = any(may_have_no_weight(group[0], item, rules) for item in references)
+            is_valid = count == 1 or (count == 0 and is_exempt)
+            history.check_promise("P6", is_valid, "credited values merge once", number, count)
 
 
 def check_credits(history):
     check = history.check_promise
     for number, record in history.records.items():
         opening, updates = record["body"]["opening"], record["body"]["updates"]
-        keys = opening["parameters"]["reference_workers"]
-        rules = record["body"]["challenge"]["rules"]
-        references = [
-            item for item in updates if item["commit"]["key"] in keys and item["measurement"]
-        ]
+        rules, references = record["body"]["challenge"]["rules"], list_references(record["body"])
         accepted = [item for item in updates if item["weight"]]
         weighted = [
             item
@@ -160,7 +179,7 @@ def check_credits(history):
             best = max(weighted, key=lambda item: item["credit"])
             error = abs(update["weight"] - update["credit"] / best["credit"] * best["weight"])
             check("P6", error <= 1, "the weight follows the credit", number, update)
-        check_rewards(history, accepted, opening)
+        check_rewards(history, [item for item in updates if item["credit"]], opening)
 
 
 def check_rewards(history, accepted, opening):

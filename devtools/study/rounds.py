@@ -164,7 +164,7 @@ class StudyRound:
             passes_replay=passes_replay,
         )
         self._set_credit(outcome)
-        if settings.replays_accepted_attacks and outcome.weight and submission.label != HONEST:
+        if settings.replays_accepted_attacks and outcome.credit and submission.label != HONEST:
             outcome.passes_replay = self._passes_replay(shard, values)
         if self.test_gradient is not None:
             test_gain = -float(self.test_gradient @ dequantize_update(spec, values))

@@ -4,9 +4,12 @@ from collections import Counter
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
-from hearthline.protocol.rounds import admission
-from hearthline.protocol.scoring.rules import compute_capacity
+from hearthline.protocol.committees.records import AuditTarget
+from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.shards import Shard
 from tests.protocol.test_pay import create_study, get_rewards, list_problems
+from tests.protocol.test_vesting import SEED
+from tests.support.committees import run_round
 from tests.support.simulation import create_pool
 
 STAYING_KEYS = world.build_keys("staying", 4)
@@ -48,13 +51,16 @@ def test_keys_that_have_left_do_not_take_the_audits_of_those_that_stay():
     assert {item.key for item in transfers if item.vested} >= set(STAYING_KEYS)
 
 
-def test_keys_that_earn_once_and_leave_cannot_grow_the_ledger_without_bound(monkeypatch):
+def test_keys_that_earn_once_and_leave_cannot_grow_the_ledger_without_bound():
     pool = create_pool(7, replays_per_validator=4)
-    capacity = compute_capacity(world.SPEC, pool.machine.parameters, 7)
-    monkeypatch.setattr(admission, "MAX_BACKLOG_ACCOUNT_COUNT", 130 - capacity)
+    limit = 50_000 + run_round(pool, 0).body.opening.capacity
+    shards = (Shard(f"{index:064x}", SEED, 64) for index in range(limit - 130))
+    sketch = world.compute_update_sketch(SEED)
+    awards = [Award(AuditTarget(1, shard, sketch), 1) for shard in shards]
+    pool.machine.pool.vesting.settle_round(1, SEED, awards, [], [])  # of keys that left earlier
     keys, account_counts = world.build_keys("new", 600), []
     for start in range(0, len(keys), 30):
         pool.start_round(keys[start : start + 30])
         assert pool.run_until_final().header.commit_count
         account_counts.append(len(pool.machine.pool.vesting.accounts))
-    assert 100 < max(account_counts) <= 130
+    assert limit - 30 < max(account_counts) <= limit

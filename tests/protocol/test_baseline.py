@@ -53,18 +53,18 @@ def test_poison_that_only_spreads_the_row_gains_loses_its_weight(revision, is_we
 
 
 @pytest.mark.parametrize(
-    ("reference_percent", "percent", "expected_weight"),
+    ("reference_percent", "percent", "expected_weight", "has_credit"),
     [
-        (150, 160, None),
-        (200, 200, MIN_WEIGHT),
-        (100, 200, 0),
-        (50, 101, MIN_WEIGHT),
-        (50, 110, 0),
-        (40, 101, 0),
+        (150, 160, None, True),
+        (200, 200, MIN_WEIGHT, True),
+        (100, 200, 0, False),
+        (50, 101, 0, True),
+        (50, 110, 0, False),
+        (40, 101, 0, False),
     ],
 )
 def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
-    reference_percent, percent, expected_weight
+    reference_percent, percent, expected_weight, has_credit
 ):
     opening = replace(
         OPENING, parameters=replace(OPENING.parameters, scoring=ScoringConfig(revision=2))
@@ -78,7 +78,7 @@ def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
     )
     typical = score_update(TYPICAL)
     assert credit.weight == (typical.weight if expected_weight is None else expected_weight)
-    assert credit.credit == (typical.credit if credit.weight else 0)
+    assert credit.credit == (typical.credit if has_credit else 0)
 
 
 def test_open_training_pays_no_update_at_the_divergence_ceiling():

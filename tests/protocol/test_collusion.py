@@ -157,6 +157,18 @@ def test_version_3_leaves_each_member_a_row_of_the_first_reveals(reveal_count):
     assert sum(event.has_whole_row for _, event in events) == expected_count > 0
 
 
+@pytest.mark.parametrize("reveal_count", [10, 200])
+def test_unrevealed_commitments_leave_each_member_a_row_of_every_reveal(reveal_count):
+    pool = create_pool(7, scoring=ScoringConfig(evaluation_budget=16))
+    workers = world.build_keys("worker", 200)
+    pool.start_round(workers, unrevealed=set(workers[reveal_count:]))
+    run_until(pool, lambda: pool.machine.committees.is_scored)
+    events = list_events(pool, tasks.UpdateRevealed)
+    body = finish_round(pool).body
+    assert len(body.updates) == body.opening.capacity == len(workers)
+    assert len(events) == 7 * reveal_count and body.challenge.rules.row_check_percent == 100
+
+
 @pytest.mark.parametrize(("validator_count", "offline_count"), [(4, 1), (20, 11)])
 def test_round_waits_for_a_quorum_and_finishes_when_validators_return(
     validator_count, offline_count

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from hearthline.protocol.genesis import BlobRef, DataSegment
 from hearthline.protocol.scoring.baseline import compute_baseline
-from hearthline.protocol.scoring.credit import MIN_WEIGHT
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.scoring.rules import compute_rules
 from tests.protocol.test_scoring import (
@@ -40,7 +39,7 @@ def score_beside(opening, references, measurement):
     ids=["added-data", "reference-without-excess", "references-differ"],
 )
 def test_gain_on_its_own_rows_pays_an_update_but_not_its_copy(opening, references):
-    assert score_beside(opening, references, NEW_SCRIPT) == (None, MIN_WEIGHT)
+    assert score_beside(opening, references, NEW_SCRIPT) == (None, 0)
     for measurement in (COPY, COPY._replace(norm=1), TYPICAL._replace(gain=0, excess=0)):
         assert score_beside(opening, references, measurement) == (ZeroReason.NOT_FROM_SHARD, 0)
 
@@ -66,4 +65,23 @@ def test_small_divergence_is_paid_up_to_the_ceiling():
     assert [
         score_beside(opening, [typical], typical._replace(divergence=divergence))
         for divergence in (ceiling - 1, ceiling)
-    ] == [(None, MIN_WEIGHT), (ZeroReason.HARMFUL, 0)]
+    ] == [(None, 0), (ZeroReason.HARMFUL, 0)]
+
+
+@pytest.mark.parametrize(
+    ("reference_excess", "noise_excess", "expected_reason"),
+    [
+        (REFERENCE.excess, 0, ZeroReason.NOT_FROM_SHARD),
+        (REFERENCE.excess, TYPICAL.excess, None),
+        (0, 0, ZeroReason.NO_GAIN),
+    ],
+    ids=["paid-row-gain", "chance-excess", "shard-test-off"],
+)
+def test_noise_with_a_large_gain_on_a_new_script_is_not_merged(
+    reference_excess, noise_excess, expected_reason
+):
+    opening = replace(AFTER_ADDITION, reference=replace(REFERENCE, excess=reference_excess))
+    honest = NEW_SCRIPT._replace(gain=10 * NEW_SCRIPT.gain)
+    noise = NEW_SCRIPT._replace(excess=noise_excess)
+    assert score_beside(opening, [honest], noise) == (expected_reason, 0)
+    assert score_beside(opening, [honest], honest._replace(gain=honest.gain // 2))[0] is None

@@ -71,7 +71,7 @@ def test_verify_rejects_a_separate_audit_that_vests_a_second_award():
 
 def test_two_accounts_never_audit_one_update_at_once():
     ledger, target = VestingLedger(), build_target(1)
-    ledger.settle_round(1, SEED, [Award(target, 100)], [], [], replays_every_award=True)
+    ledger.settle_round(1, SEED, [Award(target, 100)], [], [], separate_keys={KEY})
     add_awards(ledger, {1: 30})  # as a refund with that sample does
     assert ledger.sum_amounts_by_key() == {KEY: 130}
     for number, expected_amount in [(2, 100), (3, 30)]:

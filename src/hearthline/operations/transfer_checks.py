@@ -14,7 +14,7 @@ from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import can_replay_every_award
+from hearthline.protocol.ledger.vesting import select_separate_keys
 from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
 from hearthline.protocol.rounds.established import (
     EstablishedWorkers,
@@ -155,12 +155,12 @@ class PendingAmounts:
         number = body.opening.round_number
         vested_keys = {t.key for t in body.transfers if t.vested and t.audited_round == number}
         awards = [(update.commit.key, update.reward) for update in body.updates if update.reward]
-        are_separate = can_replay_every_award(body.opening, self._count_accounts() + len(awards))
+        separate_keys = select_separate_keys(body.opening, body.updates, self._count_accounts())
         for key, amount in awards:
             self.amounts[key] += amount
             if key in vested_keys:
                 continue
-            if are_separate:
+            if key in separate_keys:
                 self._tranches[key].separate_amounts[number] = amount
             else:
                 self._tranches[key].awards.append(RecordedAward(number, amount))

@@ -44,8 +44,8 @@ def describe_reward(opening: RoundOpening, header: RoundHeader, result: UpdateRe
     if (count := result.commit.body.sequence_count) < shard_size:
         text += f" Training {count} of {shard_size} sequences lowered the reward."
     budget, _ = compute_reward_pools(parameters, opening.reward_budget)
-    if header.worker_reward + header.accepted_count >= budget:  # each reward is rounded down
-        text += f" Rewards were scaled down: {header.accepted_count:,} updates shared {budget:,}."
+    if header.worker_reward + header.reveal_count >= budget:  # each reward is rounded down
+        text += f" Rewards were scaled down: the round's updates shared {budget:,}."
     return text
 
 

@@ -318,8 +318,9 @@ class Attempt:
             audit = self._audits.finish_in_round_audit(result.update)
             self.audit_results += [audit] if audit else []
             credit, index = self._compute_credit(result, audit), result.update.update_index
-            if credit.credit and not credit.weight:
-                self._duplicates.append((index, self._duplicate_finder.equal_indexes[index]))
+            equal_index = self._duplicate_finder.equal_indexes.get(index)
+            if equal_index is not None and credit.credit and not credit.weight:
+                self._duplicates.append((index, equal_index))
             self.updates[index] = ScoredUpdate(
                 result.measurement, result.has_false_row, scorers, *credit
             )

@@ -1,6 +1,7 @@
 """Pending awards, the choice of updates to audit, and what an audit vests or forfeits.
 
-While the audit budget has room, each award has a separate account, and so its own replay.
+While the audit budget has room, each award has a separate account, and so its own replay. So has
+the award of an update without weight, while the ledger has room.
 
 Otherwise a key's awards share an account, and an audit replays one update, drawn secretly and in
 proportion to its award. It therefore passes with a probability equal to the honest share of the
@@ -11,7 +12,7 @@ makes every such mix a loss.
 
 import itertools
 from collections import Counter
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 
 import msgspec
 
@@ -27,7 +28,7 @@ from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche, TranchePart
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.records import RoundOpening, UpdateResult
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.version import PROTOCOL_VERSION, ProtocolRules, get_rules
 
@@ -41,6 +42,7 @@ FIRST_AUDIT_PRIORITY_FACTOR = 16
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
 MAX_AUDIT_BACKLOG_ROUNDS = 10  # with more pending audits, a key's awards share one
+MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
 _CURRENT_RULES = get_rules(PROTOCOL_VERSION)
 
 AccountId = str  # KEY for a key's shared account, or KEY/ROUND for a separate one
@@ -170,7 +172,7 @@ class VestingLedger(msgspec.Struct):
         unfinished_audits: Sequence[AuditRequest],
         rules: ProtocolRules = _CURRENT_RULES,
         *,
-        replays_every_award: bool = False,
+        separate_keys: Set[PublicKey] = frozenset(),
     ) -> list[Transfer]:
         """Add a round's `awards`, apply its `audits`, and return the transfers.
 
@@ -195,7 +197,7 @@ class VestingLedger(msgspec.Struct):
         for award, draws in _attach_draws(awards, sample_seed):
             if award.target.shard.worker in replayed_keys:
                 transfers.append(_build_vesting(award.target, award.amount))
-            elif replays_every_award:
+            elif award.target.shard.worker in separate_keys:
                 self._add_award(_build_separate_id(award.target), round_number, award, draws, 1)
             else:
                 self._add_award(award.target.shard.worker, round_number, award, draws, 1)
@@ -398,10 +400,20 @@ def count_first_audits(opening: RoundOpening) -> int:
     return compute_audits_per_round(parameters, validator_count, parameters.first_audit_size)
 
 
-def can_replay_every_award(opening: RoundOpening, audit_count: int) -> bool:
-    """Return whether the budget has room for `audit_count` pending accounts and new awards."""
-    has_room = audit_count <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
-    return has_room and opening.protocol_rules.audits_awards_separately
+def select_separate_keys(
+    opening: RoundOpening, updates: Iterable[UpdateResult], account_count: int
+) -> set[PublicKey]:
+    """Return the keys of `updates` that get separate accounts beside `account_count` others.
+
+    An update without weight has failed a test of its round, so no other update may vouch for it.
+    """
+    if not opening.protocol_rules.audits_awards_separately:
+        return set()
+    weights = {update.commit.key: update.weight for update in updates if update.reward}
+    if account_count + len(weights) <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening):
+        return set(weights)
+    keys = {key for key, weight in weights.items() if not weight}
+    return keys if account_count + len(keys) <= MAX_BACKLOG_ACCOUNT_COUNT else set()
 
 
 def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:

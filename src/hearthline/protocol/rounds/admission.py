@@ -6,12 +6,15 @@ from collections.abc import Collection
 
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.ledger.vesting import MAX_AUDIT_BACKLOG_ROUNDS, count_first_audits
+from hearthline.protocol.ledger.vesting import (
+    MAX_AUDIT_BACKLOG_ROUNDS,
+    MAX_BACKLOG_ACCOUNT_COUNT,
+    count_first_audits,
+)
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundOpening
 
 _TICKET_BIT_COUNT = 256
-MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
 
 
 def compute_ticket(public_seed: Seed, worker: PublicKey, nonce: int) -> int:

@@ -12,7 +12,7 @@ from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
 from hearthline.protocol.crypto import Digest, Seed, derive_seed, derive_signing_key, sign_message
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import can_replay_every_award, describe_backlog
+from hearthline.protocol.ledger.vesting import describe_backlog, select_separate_keys
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
@@ -158,7 +158,7 @@ def _settle_round(
     pay_units = [validator.pay_units for validator in results.validators]
     rewards = compute_rewards(opening, round_.challenge.rules, (), pay_units)
     pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards.validators)
-    transfers, refund_inputs = _settle_awards(pool, round_, results, awards, sample_seed)
+    transfers, refund_inputs = _settle_awards(pool, round_, results, workers, sample_seed)
     return RoundBody(
         opening=opening,
         seed=round_.seed,
@@ -194,11 +194,11 @@ def _settle_awards(
     pool: PoolState,
     round_: Round,
     results: CommitteeResults,
-    awards: list[Award],
+    workers: _WorkerSettlement,
     sample_seed: Seed,
 ) -> tuple[list[Transfer], RefundInputs]:
     number, opening, vesting = round_.number, round_.opening, pool.vesting
-    transfers, inputs = [], RefundInputs()
+    transfers, inputs, awards = [], RefundInputs(), workers.awards
     if opening.procedure.mode == "open":
         reason = TransferReason.OPEN_TRAINING
         transfers = [
@@ -213,7 +213,7 @@ def _settle_awards(
         results.audits,
         results.unfinished_audits,
         rules,
-        replays_every_award=can_replay_every_award(opening, len(vesting.accounts) + len(awards)),
+        separate_keys=select_separate_keys(opening, workers.updates, len(vesting.accounts)),
     )
     if round_.abandon_reason is None or not rules.waives_by_round:
         transfers += vesting.waive_audits(waived_round, rules)

@@ -20,6 +20,8 @@ _MAX_DIVERGENCE_PERCENT = 175
 _DIVERGENCE_MARGIN = LOSS_SCALE // 20
 # Of `min_excess`. If a reference update has less, other honest updates can fail the shard test.
 _RELIABLE_EXCESS_PERCENT = 125
+# Of the reference updates' lowest gain (journal/bugs/noise-gains-on-new-script.md).
+_NOISE_GAIN_PERCENT = 45
 
 
 def compute_baseline(
@@ -48,10 +50,12 @@ def compute_baseline(
         baseline = baseline._replace(min_excess=limit, min_weighted_excess=typical.excess // 2)
     if not opening.protocol_rules.relaxes_limits_by_baseline or opening.procedure.mode == "open":
         return baseline
+    lowest_gain = min(row.gain + min(0, row.excess) for row, _ in samples)
     return baseline._replace(
         max_paid_divergence=min(baseline.max_weighted_divergence, rules.divergence_ceiling - 1),
         min_paid_row_gain=limit and _choose_row_gain_limit(opening, samples, limit),
         typical_norm=max(row.norm for row, _ in samples),
+        noise_gain=max(0, lowest_gain) * _NOISE_GAIN_PERCENT // 100,
     )
 
 

@@ -135,6 +135,15 @@ def _has_paid_row_gain(baseline: Baseline | None, measurement: Measurement) -> b
     return measurement.gain + measurement.excess > limit
 
 
+def _compute_noise_gain(rules: ScoringRules, baseline: Baseline | None, sequence_count: int) -> int:
+    """Return the gain that noise can reach in this round, or 0 if that is unknown.
+
+    On text that is new to the model, it far exceeds an honest gain of the earlier rounds.
+    """
+    total = rules.reference_sequence_count
+    return baseline.noise_gain * min(sequence_count, total) // total if baseline else 0
+
+
 def compute_credit(
     rules: ScoringRules,
     measurement: Measurement,
@@ -149,8 +158,8 @@ def compute_credit(
     """Score one update. A passed replay (`is_audited`) overrides the statistical tests.
 
     A few honest updates are beyond the weighted limits of `baseline`, so these cost no credit.
-    Audits take the pay of the others. Only a replay identifies the original among equal updates,
-    so `is_duplicate` also costs only the weight.
+    Only a replay identifies the honest ones among equal updates (`is_duplicate`), or among those
+    that need the paid limits of `baseline` or gain no more than noise. These get no weight.
     """
     if baseline and baseline.min_excess is not None:
         rules = replace(rules, min_excess=baseline.min_excess)
@@ -162,21 +171,25 @@ def compute_credit(
         return Credit(ZeroReason.NOT_FROM_SHARD)
     if measurement.divergence > compute_max_paid_divergence(rules, baseline) and not is_audited:
         return Credit(ZeroReason.HARMFUL)
-    if not (is_audited or is_separated or _has_paid_row_gain(baseline, measurement)):
+    row_gain = measurement.gain + measurement.excess
+    best_gain = max(0, measurement.gain, row_gain)
+    noise_gain = _compute_noise_gain(rules, baseline, sequence_count)
+    exceeds_noise = best_gain >= noise_gain
+    has_paid_row_gain = exceeds_noise and _has_paid_row_gain(baseline, measurement)
+    if not (is_audited or is_separated or has_paid_row_gain):
         return Credit(ZeroReason.NOT_FROM_SHARD)
     gain = smooth_gain(measurement.gain, rules.gain_margin)
     # Without the shard test, only this tells noise, whose gain is positive half of the time.
-    helps_own_rows = (
-        measurement.gain + measurement.excess
-    ) * _NOISE_RATIO >= rules.reference_credit
-    if not gain or not (helps_own_rows or is_audited or min_excess is not None):
+    helps_own_rows = row_gain * _NOISE_RATIO >= rules.reference_credit
+    is_trained = helps_own_rows and 2 * best_gain >= noise_gain
+    if not gain or not (is_trained or is_audited or min_excess is not None):
         return Credit(ZeroReason.NO_GAIN)
     credit = _limit_gain(rules, gain, sequence_count)
-    if is_duplicate and not is_audited:
+    max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
+    is_mergeable = is_separated and exceeds_noise and measurement.divergence <= max_divergence
+    if not is_audited and (is_duplicate or not is_mergeable):
         return Credit(None, credit)
-    if baseline and not is_audited:
-        max_divergence = max(rules.max_divergence, baseline.max_divergence)
-        is_weighted = _is_within_baseline(rules, baseline, measurement, max(1, sequence_count))
-        if not (is_weighted and is_separated and measurement.divergence <= max_divergence):
-            return Credit(None, credit, MIN_WEIGHT)
+    count = max(1, sequence_count)
+    if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):
+        return Credit(None, credit, MIN_WEIGHT)
     return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
