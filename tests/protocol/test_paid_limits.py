@@ -85,3 +85,12 @@ def test_noise_with_a_large_gain_on_a_new_script_is_not_merged(
     noise = NEW_SCRIPT._replace(excess=noise_excess)
     assert score_beside(opening, [honest], noise) == (expected_reason, 0)
     assert score_beside(opening, [honest], honest._replace(gain=honest.gain // 2))[0] is None
+
+
+def test_round_after_an_addition_pays_any_divergence_below_the_ceiling():
+    reference = TYPICAL._replace(divergence=1)
+    update = TYPICAL._replace(divergence=compute_rules(SPEC, OPENING, 50).divergence_ceiling - 1)
+    assert score_beside(AFTER_ADDITION, [reference], update) == (None, 0)
+    assert score_beside(OPENING, [reference], update) == (ZeroReason.HARMFUL, 0)
+    poison = update._replace(divergence=update.divergence + 1)
+    assert score_beside(AFTER_ADDITION, [reference], poison) == (ZeroReason.HARMFUL, 0)

@@ -172,7 +172,9 @@ def test_partial_shard_earns_its_share_of_the_audited_median(share, false_gain_r
     assert list_problems(study) == []
 
 
-@pytest.mark.parametrize(("false_gain_ratio", "expected_ratio"), [(0.1, 1 / 1.33), (3, 1.33)])
+@pytest.mark.parametrize(
+    ("false_gain_ratio", "expected_ratio"), [(0.1, 1), (0.5, 1 / 1.33), (3, 1.33)]
+)
 def test_reference_workers_limit_a_majority_of_audited_cheaters(false_gain_ratio, expected_ratio):
     study = create_study(full_reward_worker_count=200, reference_workers=(WORKERS[0],))
     study.run_round(HONEST_WORKS | dict.fromkeys(SYBILS[:5], HONEST_WORK))

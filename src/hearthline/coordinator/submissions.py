@@ -10,7 +10,7 @@ from msgspec import UNSET, UnsetType
 from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.compat.v1.views import decode_update_result
 from hearthline.coordinator import ledger_tables
-from hearthline.coordinator.addresses import check_address_format
+from hearthline.coordinator.addresses import check_address_format, check_address_limits
 from hearthline.coordinator.concurrency import RateLimiter
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
@@ -113,6 +113,7 @@ class SubmissionHandler:
             if is_known:
                 self._key_limiters[message.key].take_token()
             (self._known_key_limiter if is_known else self._new_key_limiter).take_token()
+            await self._replica.database.run_query(check_address_limits, account)
             pattern = self._replica.machine.pool.parameters.payout_address_pattern
             await check_address_format(message.body.address, pattern)
             applied = await self._writer.propose_entries([PayoutAddressEntry(message)])

@@ -51,12 +51,20 @@ def compute_baseline(
     if not opening.protocol_rules.relaxes_limits_by_baseline or opening.procedure.mode == "open":
         return baseline
     lowest_gain = min(row.gain + min(0, row.excess) for row, _ in samples)
+    max_paid_divergence = rules.divergence_ceiling - 1
+    if not _has_new_data(opening):  # else a divergence depends on how many new rows a shard has
+        max_paid_divergence = min(max_paid_divergence, baseline.max_weighted_divergence)
     return baseline._replace(
-        max_paid_divergence=min(baseline.max_weighted_divergence, rules.divergence_ceiling - 1),
+        max_paid_divergence=max_paid_divergence,
         min_paid_row_gain=limit and _choose_row_gain_limit(opening, samples, limit),
         typical_norm=max(row.norm for row, _ in samples),
         noise_gain=max(0, lowest_gain) * _NOISE_GAIN_PERCENT // 100,
     )
+
+
+def _has_new_data(opening: RoundOpening) -> bool:
+    """Return whether data was added after the updates of the reference were trained."""
+    return len(opening.data[1:]) != (opening.reference.added_segment_count or 0)
 
 
 def _choose_row_gain_limit(
@@ -68,10 +76,9 @@ def _choose_row_gain_limit(
     rows, but a shard's mean clips them. The gain on the shard's other rows is unaffected.
     """
     reference = opening.reference
-    has_new_data = len(opening.data[1:]) != (reference.added_segment_count or 0)
     excesses = [row.excess for row, _ in samples]
     has_margin = 100 * min(reference.excess, *excesses) >= _RELIABLE_EXCESS_PERCENT * min_excess
-    if has_margin and 2 * min(excesses) >= median_low(excesses) and not has_new_data:
+    if has_margin and 2 * min(excesses) >= median_low(excesses) and not _has_new_data(opening):
         return None
     row_gain = max(1, min(row.gain + row.excess for row, _ in samples))
     earlier_gain = reference.gain * 3 // 4  # on the earlier text; the average lags a falling gain

@@ -172,17 +172,15 @@ def compute_credit(
     if measurement.divergence > compute_max_paid_divergence(rules, baseline) and not is_audited:
         return Credit(ZeroReason.HARMFUL)
     row_gain = measurement.gain + measurement.excess
-    best_gain = max(0, measurement.gain, row_gain)
     noise_gain = _compute_noise_gain(rules, baseline, sequence_count)
-    exceeds_noise = best_gain >= noise_gain
+    exceeds_noise = max(0, measurement.gain, row_gain) >= noise_gain
     has_paid_row_gain = exceeds_noise and _has_paid_row_gain(baseline, measurement)
     if not (is_audited or is_separated or has_paid_row_gain):
         return Credit(ZeroReason.NOT_FROM_SHARD)
     gain = smooth_gain(measurement.gain, rules.gain_margin)
     # Without the shard test, only this tells noise, whose gain is positive half of the time.
-    helps_own_rows = row_gain * _NOISE_RATIO >= rules.reference_credit
-    is_trained = helps_own_rows and 2 * best_gain >= noise_gain
-    if not gain or not (is_trained or is_audited or min_excess is not None):
+    helps_own_rows = exceeds_noise and row_gain * _NOISE_RATIO >= rules.reference_credit
+    if not gain or not (helps_own_rows or is_audited or min_excess is not None):
         return Credit(ZeroReason.NO_GAIN)
     credit = _limit_gain(rules, gain, sequence_count)
     max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
