@@ -30,3 +30,11 @@ def test_upgrade_keeps_a_slot_for_every_worker(worker_count, change_count):
     assignments = list_version_4_assignments(SPEC, Parameters(), headers, stakes)
     capacity = compute_capacity(SPEC, override_parameters(Parameters(), assignments), 14)
     assert len(assignments) == change_count and capacity * MAX_HELD_PERCENT // 100 >= worker_count
+
+
+@pytest.mark.parametrize("confirmed_count", [0, 3])
+def test_upgrade_after_a_restore_counts_unconfirmed_stakes(confirmed_count):
+    headers, stake = [SimpleNamespace(accepted_count=2000)], Stake(Parameters().minimum_stake, 1)
+    stakes = [stake] * confirmed_count + [Stake(0, 1, 9, False, stake)] * (14 - confirmed_count)
+    expected = list_version_4_assignments(SPEC, Parameters(), headers, [stake] * 14)
+    assert list_version_4_assignments(SPEC, Parameters(), headers, stakes) == expected

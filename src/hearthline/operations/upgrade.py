@@ -119,6 +119,7 @@ def list_version_4_assignments(
 
 
 def _count_validators(parameters: Parameters, stakes: Iterable[Stake]) -> int:
+    stakes = (stake.unconfirmed or stake for stake in stakes)
     return sum(
         stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
     )
@@ -203,7 +204,6 @@ def _fit_parameters(
     batch_count = status.remaining_round_count * (parameters.scoring.gradient_batch_count + 1)
     batches_per_round = batch_count // FORECAST_ROUND_COUNT
     parameters = fit_gradient_batch_count(parameters, batches_per_round, report_line)
-    stakes = (stake.unconfirmed or stake for stake in stakes)
     validator_count = _count_validators(parameters, stakes)
     if validator_count < _GENERATED_VALIDATOR_COUNT:  # a pool that has shrunk must wait for more
         return parameters
