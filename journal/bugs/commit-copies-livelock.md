@@ -1,12 +1,27 @@
-# A commit window stayed open while copies timed out (open)
+# A commit window stayed open while copies timed out
 
 - **Found by:** a `bench` run with 2,000 workers, 40 validators and three storage nodes, beside other load.
-- **How it showed:** Round 2 was still in its commit phase after six minutes of extensions, with 803 of about
-  2,000 commits, when the run was ended. No node was down, and the other load had ended.
-- **Cause:** Inferred from the logs and one node's metrics: each node held 1,024 commits, whose copies took 25
-  s on average but were repeated after 10 s, mostly on new connections. Each failure counted as an outage.
-- **Fix:** None yet.
-- **Failed attempts and wrong guesses:** A limit of 64 concurrent writes of declarations ran without harm, but
-  could not be shown to help, and was left out. The hang did not recur in four rounds without it, although two
-  had storage nodes paused for 15 and 22 s.
-- **Test:** Expected to fail, and shows only the unbounded copies: `tests/storage/test_commit_bursts.py`
+- **How it showed:** Round 2 was still in its commit phase after six minutes of extensions, with 803 of about 2,000 commits. No
+  node was down. To reproduce it, confine three TLS nodes to one core, and let 1,500 real clients commit 8 s before the deadline.
+- **Cause:** Work that timed out was repeated at a higher cost, in two places. A node copied up to 1,024 commits at once, each on
+  new TLS connections, so all slowed down together, were abandoned after 10 s, and counted as an outage. And each waiting client
+  opened a TLS connection every 1.5 s, which it abandoned after 3 s. These handshakes alone used the nodes' whole CPU time.
+- **Fix:** A node writes 64 declarations at once. Further commits keep their stamps and wait in order. They no longer count toward
+  the limit of 1,024, since the reservations bound them, and are not copied if the log has decided them meanwhile. A client has
+  one pending copy per node, and waits 15 s for a node that has accepted its connection. A connection attempt still ends after 3 s.
+
+  | Code | Commits of 1,500 | Connections per node |
+  |---|---|---|
+  | Before | 0 after 55 s | 21,500 |
+  | With the queue and the client's change | 1,264 after 56 s | 10,900 |
+  | The same, with the attempt in `commit-burst-moves-deadline.md` | all; closed after 59 s | 9,800 |
+  | Final; one node killed, commits at send-by | all; closed after 43 s | 7,800 |
+
+- **Failed attempts and wrong guesses:** Pausing nodes does not cause it. With all clients in one process, their own handshakes were
+  the bottleneck, so the gain of the queue alone is not known.
+- **Elsewhere:** The copies of reveals already wait in order, ten at a time, and every overloaded run of K7 reached its seal, after
+  up to 49 s. Clients do send duplicates to busy nodes then. Sums were not tested under overload.
+- **Cost:** A node stores at most 64 commits per round trip to its peers. A copy on a connection that broke silently is repeated
+  on that node after 15 s instead of 3 s. Neither was measured.
+- **Tests:** `tests/storage/test_commit_bursts.py`, and
+  `tests/client/test_home.py::test_hedged_request_is_repeated_only_until_a_node_accepts_its_connection`
