@@ -236,3 +236,32 @@ def test_conversation_whose_stored_fingerprint_omits_its_reasoning_is_known(stor
         item["messages"][1]["plan"] = "reasoning"
     store.add_records(records + build_conversations(NEW_TEXTS), template)
     assert store.report.duplicate_count == len(TEXTS)
+
+
+@pytest.mark.parametrize("copy_count", [1, 2])
+def test_public_answer_under_a_new_prompt_is_not_held_out(tmp_path, copy_count):
+    store = SegmentStore(tmp_path, sequence_length=512)
+
+    def add_answers(answers, seed):
+        pairs = zip(generate_texts(len(answers), seed, 70), answers, strict=True)
+        return store.add_records([{"prompt": a, "completion": b} for a, b in pairs])
+
+    add_answers(TEXTS, 2)
+    with pytest.raises(NoNewDocumentsError):
+        add_answers(TEXTS * copy_count, 3)
+
+
+def test_new_prompts_with_known_class_labels_are_added(tmp_path):
+    store, labels = SegmentStore(tmp_path, sequence_length=512), generate_texts(10, 2, 20) * 30
+    for prompts in (TEXTS, NEW_TEXTS):
+        store.add_records([{"prompt": a, "completion": labels[i]} for i, a in enumerate(prompts)])
+        assert store.report.document_count == len(prompts) and not store.report.notes
+
+
+@pytest.mark.parametrize("revision_count", [10, 50])
+def test_revisions_of_training_text_are_not_held_out(store, revision_count):
+    pages = NEW_TEXTS[: 200 // revision_count]
+    revisions = [f"r{index} {text}" for text in pages for index in range(revision_count)]
+    segment = store.add_texts([*TEXTS, *revisions], held_out_percent=25).segment
+    held_out, training = store.read_held_out(segment), store.read_training(segment)
+    assert not find_markers(held_out) & find_markers(training)

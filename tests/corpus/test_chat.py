@@ -252,3 +252,15 @@ def test_encoded_answer_to_a_text_prompt_is_decoded(render_record, field, prefix
     encoded = record | {field: json.dumps(record[field])}
     options = {"fields": ("prompt",), "answer_field": field}
     assert render_record(encoded, **options) == render_record(record, **options)
+
+
+def test_context_beside_messages_is_not_dropped(render_record):
+    with pytest.raises(HearthlineError, match="field 'context' may belong to the prompt"):
+        render_record({"messages": [QUESTION, ANSWER], "context": "passage"})
+
+
+@pytest.mark.parametrize("field", ["system", "System_Prompt"])
+def test_selected_system_prompt_is_rendered_once(tmp_path, field):
+    record = {field: "Be brief.", "prompt": "Q", "completion": "A"}
+    path = write_json_lines(tmp_path / "data.jsonl", [record])
+    assert render_file(path, fields=tuple(record))[0].count("Be brief.") == 1

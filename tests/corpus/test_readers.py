@@ -508,6 +508,27 @@ def test_naming_a_test_file_in_a_card_does_not_publish_it(tmp_path, files):
     assert read_texts(tmp_path) == ["train"]
 
 
+@pytest.mark.parametrize("selection", [".", "data"])
+@pytest.mark.parametrize("has_card", [False, True])
+def test_any_card_or_metadata_identifies_a_data_set_of_records(tmp_path, has_card, selection):
+    if has_card:
+        write_card(tmp_path, language="en")
+    else:
+        (tmp_path / "dataset_infos.json").write_text("{}")
+    for name in ("train", "test"):
+        write_json_lines(tmp_path / "data" / f"{name}.jsonl", [{"text": name}])
+    assert read_texts(tmp_path / selection) == ["train"]
+
+
+def test_wholly_compressed_parquet_file_is_explained(tmp_path):
+    path = tmp_path / "data.parquet.gz"
+    pyarrow.parquet.write_table(pyarrow.table({"text": ["a"]}), str(path), compression="gzip")
+    assert read_texts(path) == ["a"]
+    path.write_bytes(gzip.compress(path.read_bytes()))
+    with pytest.raises(HearthlineError, match="decompress it"):
+        read_texts(path)
+
+
 @pytest.mark.parametrize("directory_name", ["data", "software_testing"])
 def test_card_with_only_a_license_applies_to_a_subdirectory(tmp_path, directory_name):
     write_card(tmp_path, license="mit")

@@ -112,15 +112,18 @@ class RecordConverter:
         return content
 
     def _is_published(self, name: str) -> bool:
+        return name in self.used_fields or self._is_selected(name)
+
+    def _is_selected(self, name: str) -> bool:
         fields = self._layout.fields if self._layout else ()
-        return name in self.used_fields or _normalize_name(name) in map(_normalize_name, fields)
+        return _normalize_name(name) in map(_normalize_name, fields)
 
     def extract_content(self, record: dict[str, Any]) -> str | Conversation:
         """Return the content of the selected fields of `record`, whatever its label is."""
         layout = self._layout = self._layout or _detect_layout(record)
         values = [self._read_selected_field(record, field) for field in layout.fields]
         values = _decode_message_lists(layout, values)
-        if self._is_detected and layout.has_answer:
+        if self._is_detected and layout.fields != ("text",):
             _check_omitted_fields(layout, record)
         needs_template = any(isinstance(value, list) for value in values)
         if not (needs_template or layout.has_answer) or not any(values):
@@ -176,9 +179,8 @@ class RecordConverter:
         if not needs_template and (history := self._read_field(record, "history")):
             turns = _convert_history(_decode_json(history, "field 'history'"))
             messages = _exclude_from_loss(turns) + messages
-        if messages[0]["role"] != "system":
-            system = self._read_field(record, "system") or self._read_field(record, "system_prompt")
-            if system:
+        for field in itertools.filterfalse(self._is_selected, ("system", "system_prompt")):
+            if messages[0]["role"] != "system" and (system := self._read_field(record, field)):
                 messages = [_convert_message({"role": "system", "content": system}), *messages]
         tools = _decode_objects(self._read_field(record, "tools") or [], "field 'tools'")
         return Conversation(messages, tools or None, needs_template or bool(tools))

@@ -125,7 +125,11 @@ def explain_read_errors(path: Path) -> Iterator[None]:
             "compression, or leave it out"
         ) from error
     except (OSError, EOFError, zlib.error, lzma.LZMAError, pyarrow.ArrowException) as error:
-        raise HearthlineError(f"cannot read {path}: {summarize_error(error)}") from error
+        message = f"cannot read {path}: {summarize_error(error)}"
+        is_columnar = _RECORD_FORMATS.get(get_suffix(path)) in ("parquet", "arrow")
+        if is_columnar and path.suffix.lower() in _DECOMPRESSORS:
+            message += "; if the whole file is compressed, decompress it"
+        raise HearthlineError(message) from error
 
 
 def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataReport) -> list[Source]:
@@ -243,10 +247,10 @@ def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
         map(_EVALUATION_SPLIT_PATTERN.fullmatch, top.relative_to(directory).parts)
     ):
         return False
-    if not (is_inside and has_records):  # documentation has YAML metadata too
-        return _CARD_KEY_PATTERN.search(_read_card(directory)) is not None
-    names = ("dataset_dict.json", "dataset_info.json")
-    return bool(_read_card(directory)) or any((directory / name).is_file() for name in names)
+    card = _read_card(directory)
+    is_card = card and (has_records or _CARD_KEY_PATTERN.search(card))  # documentation has YAML too
+    names = ("dataset_dict.json", "dataset_info.json", "dataset_infos.json")
+    return bool(is_card) or any((directory / name).is_file() for name in names)
 
 
 def _count_split_names(path: Path) -> int:
