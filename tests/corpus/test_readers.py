@@ -107,6 +107,12 @@ def test_text_unit_reads_json_without_its_suffix_as_text(tmp_path):
     assert read_texts(tmp_path, text_unit="file") == ['{"cells": []}']
 
 
+def test_refusal_of_prose_that_looks_like_a_header_names_that_cause(tmp_path):
+    (tmp_path / "essay.txt").write_text("Text, image and sound\n")
+    with pytest.raises(HearthlineError, match=r"column names seem to start .*essay\.txt"):
+        read_texts(tmp_path)
+
+
 def test_field_option_never_publishes_a_whole_file(tmp_path):
     (tmp_path / "table.txt").write_text(CSV)
     with pytest.raises(HearthlineError, match=r"--field does not apply to .*table\.txt"):

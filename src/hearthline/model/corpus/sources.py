@@ -154,8 +154,9 @@ def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataRepo
             check_not_pointer(source.path)
         is_unconfirmed = source.format == "text" and not options.text_unit
         if is_unconfirmed and (options.fields or _has_column_names(read_head(source.path))):
+            cause = "--field does not apply to" if options.fields else "column names seem to start"
             raise HearthlineError(
-                f"--field does not apply to {source.path}, which would be published whole as "
+                f"{cause} {source.path}, which would be published whole as "
                 "plain text; add the suffix of its format, or confirm with --text-unit"
             )
     return sources
