@@ -59,3 +59,12 @@ def test_upper_bound_is_tight_and_follows_a_writer_whose_clock_is_ahead(monkeypa
     assert 0 < estimate.get_max_time_ms() - pool.now_ms <= 30
     estimate.observe_clock(pool.now_ms + 700, pool.now_ms)
     assert estimate.get_max_time_ms() - pool.now_ms > 700
+
+
+def test_first_heartbeat_after_a_restart_of_the_pool_corrects_the_time(monkeypatch):
+    pool, estimate = ScriptedCoordinator(monkeypatch), pool_time.PoolTimeEstimate()
+    estimate.observe_clock(stop_ms := pool.now_ms, stop_ms)
+    pool.now_ms += 50_000
+    estimate.observe_clock(stop_ms + 100, stop_ms)  # a long poll that spans the outage
+    estimate.observe_timestamp(stop_ms + 100, pool.now_ms - 10)
+    assert abs(estimate.get_time_ms() - (stop_ms + 100)) <= 20

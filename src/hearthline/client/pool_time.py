@@ -43,6 +43,8 @@ class PoolTimeEstimate:
 
     def observe_timestamp(self, time_ms: int, send_ms: float) -> None:
         """Adopt the log's timestamp `time_ms` of an entry that was first sent at `send_ms`."""
+        # A long poll that spans a restart of the pool cannot show that the pool time stopped.
+        self._offset_ms = min(self._offset_ms, time_ms - send_ms + 1)
         max_time_ms = self.get_max_time_ms()
         new_max_time_ms = _project_bound(time_ms, send_ms, get_monotonic_ms())
         if max_time_ms is None or not time_ms <= max_time_ms < new_max_time_ms:
