@@ -113,6 +113,18 @@ def test_commit_counts_after_a_majority_was_silent_for_the_last_two_seconds():
     assert isinstance(apply_entry(machine, commit), Receipt)
 
 
+@pytest.mark.parametrize(("lead_ms", "is_accepted"), [(500, False), (17_000, True)])
+def test_outage_that_stopped_the_pool_time_leaves_time_to_repeat_a_commit(lead_ms, is_accepted):
+    machine = open_round()
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
+    advance_to(machine, COMMIT_DEADLINE_MS - 1500)
+    now_ms = machine.time_ms + 3000  # the log shows only the recovery
+    heartbeats = [HeartbeatEntry(name, now_ms, sent_ms=now_ms + lead_ms) for name in NAMES]
+    machine.apply_batch(Batch(now_ms, heartbeats))
+    advance_to(machine, now_ms + FAILOVER_MS)
+    assert isinstance(apply_entry(machine, commit), Receipt) is is_accepted
+
+
 def test_commits_close_briefly_after_their_confirmation_if_a_live_node_has_not_drained():
     machine = open_round()
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)

@@ -323,7 +323,8 @@ class StateMachine:
                     "coordinators have lost their log; run `hearthline pool restore`",
                 )
             case entries.HeartbeatEntry():
-                self.pool.storage_health.process_heartbeat(entry, self.time_ms)
+                max_lead_ms = self.parameters.storage_timeout_ms // 2
+                self.pool.storage_health.process_heartbeat(entry, self.time_ms, max_lead_ms)
             case entries.StorageStopped():
                 self.pool.storage_health.process_stop(entry)
             case entries.ValidatorsOffline():

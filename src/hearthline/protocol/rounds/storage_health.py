@@ -39,13 +39,17 @@ class StorageHealth(msgspec.Struct):
         for node in self.nodes.values():
             node.heartbeat_age_ms += elapsed_ms
 
-    def process_heartbeat(self, entry: HeartbeatEntry, now_ms: int) -> None:
-        """Record a heartbeat; one from a node outside the pool is ignored."""
+    def process_heartbeat(self, entry: HeartbeatEntry, now_ms: int, max_lead_ms: int) -> None:
+        """Record a heartbeat; one from a node outside the pool is ignored.
+
+        The pool time stops while no coordinator runs. If the node's clock is over `max_lead_ms`
+        ahead, it has waited out such an outage, in which it gives up commits.
+        """
         if node := self.nodes.get(entry.node):
             node.heartbeat_age_ms, node.heartbeat_ms = 0, now_ms
             node.drained_ms = max(node.drained_ms, min(entry.drained_ms, now_ms))
             node.sent_ms = max(node.sent_ms, node.drained_ms, min(entry.sent_ms, now_ms))
-            node.lost_upload_count += entry.has_lost_uploads
+            node.lost_upload_count += entry.has_lost_uploads or entry.sent_ms > now_ms + max_lead_ms
 
     def process_stop(self, entry: StorageStopped) -> None:
         """Record that no seal needs to wait for the node while it is down."""
