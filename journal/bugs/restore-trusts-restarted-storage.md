@@ -8,7 +8,8 @@ the restore of a backup from round 1 took it as the last one.
 
 **Fix.** A report of round 1 bounds nothing, so the backup's age applies. The empty coordinator gets no
 further, because the heartbeats of nodes with later rounds are refused. The highest round on the node's disk
-would not do instead: empty rounds store nothing.
+would not do instead: empty rounds store nothing. This was [incomplete](rebooted-storage-bounds-restore.md) if the
+storage node restarted too.
 
 **Cost.** A pool that was lost in round 1 skips by the backup's age.
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 
@@ -120,3 +121,70 @@ def test_change_in_a_restored_directory_does_not_make_it_the_original_one(nodes,
         invoke_json("pool", "set", pool.path, "round_reward=5")
     shutil.rmtree(pool.get_node_directory("coordinator-0"))
     assert invoke_json(*command)["future_skip_count"] >= skip_count > 0
+
+
+@pytest.mark.parametrize("is_storage_lost", [False, True])
+def test_restarted_storage_node_does_not_bound_the_lost_rounds(nodes, tmp_path, is_storage_lost):
+    pool, path = nodes.pool, tmp_path / "backup"
+    number = invoke_json("pool", "backup", pool.path, path)["final_round_number"] + 1
+    invoke_json("pool", "resume", pool.path)
+    call_pool(pool, lambda connection: connection.coordinator.get_header(number + 8, wait=True))
+    for name in ("coordinator-0", "storage-0"):
+        nodes.kill_node(name)
+        if is_storage_lost or name == "coordinator-0":
+            shutil.rmtree(pool.get_node_directory(name))
+    nodes.start_servers()
+
+    async def has_empty_pool_stalled_or_advanced(connection):
+        status = await connection.coordinator.get_status()
+        if is_storage_lost:
+            return status.final_round_number >= number
+        assert status.final_round_number == 0
+        return "the coordinators have lost their log" in nodes.get_log_path("storage-0").read_text()
+
+    wait_until(lambda: call_pool(pool, has_empty_pool_stalled_or_advanced))
+    nodes.kill_node("coordinator-0")
+    command = ("pool", "restore", tmp_path / "new", path, "--discard-held-out")
+    with pytest.raises(HearthlineError, match="pass --last-opened-round"):
+        invoke_json(*command)
+    if not is_storage_lost:
+        assert invoke_json(*command, "--last-opened-round=1")["next_round_number"] > number + 8
+
+
+KILL_BEFORE_RENAME_SCRIPT = """
+import os, signal, sys
+from hearthline.cli.main import main
+from hearthline.pool import files
+
+def replace_or_kill(source, path, mode, replace_durably=files.replace_durably):
+    if path.match(pattern):
+        os.kill(os.getpid(), signal.SIGKILL)
+    replace_durably(source, path, mode)
+
+pattern, files.replace_durably = sys.argv.pop(), replace_or_kill
+main()
+"""
+
+
+def test_killed_restore_can_be_repeated_unless_a_coordinator_has_run(nodes, tmp_path):
+    pool, path = nodes.pool, tmp_path / "backup"
+    number = invoke_json("pool", "backup", pool.path, path)["final_round_number"]
+    command = ("pool", "restore", pool.path, path, f"--last-opened-round={number}")
+    nodes.kill_node("coordinator-0")
+
+    def kill_restore(pattern):
+        shutil.rmtree(pool.get_node_directory("coordinator-0"))
+        arguments = [sys.executable, "-c", KILL_BEFORE_RENAME_SCRIPT, *command, pattern]
+        assert subprocess.run(arguments, check=False).returncode == -signal.SIGKILL
+        assert list(pool.path.rglob("secret")) == [pool.path / "secret"]
+
+    for pattern in ("coordinator-0/coordinator.db", "pool/genesis.json"):
+        kill_restore(pattern)
+        assert invoke_json(*command)["next_round_number"] > number
+        assert not [*pool.path.glob(".*"), *pool.path.glob("nodes/coordinator-0/.*")]
+    kill_restore("pool/genesis.json")
+    nodes.restart_node("coordinator-0")
+    call_pool(pool, lambda connection: connection.coordinator.get_status())
+    nodes.kill_node("coordinator-0")
+    with pytest.raises(HearthlineError, match="may be newer than the backup"):
+        invoke_json(*command)

@@ -11,12 +11,19 @@ import pytest
 from hearthline.client.assets import AssetCache
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.backup import read_manifest
+from hearthline.operations.connection import PoolClients
 from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import find_markers, generate_texts, write_json_lines
-from tests.support.operations import call_pool, invoke_json, run_training_round, wait_for_storage
+from tests.support.operations import (
+    call_pool,
+    invoke_json,
+    run_round,
+    run_training_round,
+    wait_for_storage,
+)
 
 FILES = list_pool_files()
 
@@ -160,6 +167,24 @@ def test_open_round_keeps_its_batches_of_a_withdrawn_segment(nodes, tmp_path):
     assert (markers := read_markers(withdrawn, 4))
     assert not markers & read_markers(added, added.held_out_batch_count)
     assert not markers & find_markers(map_training_tokens(pool.public_directory, added, 64))
+
+
+def test_interrupted_withdrawal_is_completed_after_later_rounds(nodes, monkeypatch):
+    pool, append_entry = nodes.pool, PoolClients.append_entry
+    (segment,) = invoke_json("pool", "add-data", pool.path, *FILES[15:60])["segments"]
+
+    async def append_and_fail(*arguments):
+        await append_entry(*arguments)
+        raise HearthlineError("interrupted")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(PoolClients, "append_entry", append_and_fail)
+        with pytest.raises(HearthlineError, match="interrupted"):
+            invoke_json("pool", "withdraw-data", pool.path, 1)
+    run_round(pool)
+    invoke_json("pool", "withdraw-data", pool.path, 1)
+    record = read_segment_records(pool.path, ())[1]
+    assert record.private_batch_count == segment["held_out_batch_count"]
 
 
 def test_shard_costs_less_than_twice_its_size(nodes, tmp_path):

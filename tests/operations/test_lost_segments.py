@@ -1,10 +1,12 @@
-"""Data that was added after the backup, in a pool that is restored without its files."""
+"""Data that was added after the backup, in a pool that is restored."""
 
 import shutil
 
 import pytest
 
 from hearthline.model.standard_library import list_pool_files
+from hearthline.pool.held_out import read_held_out_tokens
+from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.operations import invoke_json, wait_for_storage
 
 FILES = list_pool_files()
@@ -30,3 +32,54 @@ def test_pool_takes_new_data_but_never_holds_out_the_lost_data(nodes, tmp_path, 
     assert (pool.public_directory / lost["training"]["digest"]).exists() != is_storage_lost
     assert invoke_json(*command, *FILES[15:60])["segments"] == []
     assert len(invoke_json(*command, *FILES[60:100])["segments"]) == 1
+
+
+def restore_pool(nodes, backup_path, *options):
+    for name in ("coordinator-0", "storage-0"):
+        nodes.kill_node(name)
+    shutil.rmtree(nodes.pool.get_node_directory("coordinator-0"))
+    result = invoke_json("pool", "restore", nodes.pool.path, backup_path, *options)
+    nodes.start_servers()
+    wait_for_storage(nodes.pool)
+    return result
+
+
+def test_repeated_changes_after_a_restore_give_the_same_segments(nodes, tmp_path):
+    path = nodes.pool.path
+    number = invoke_json("pool", "backup", path, tmp_path / "backup")["final_round_number"]
+
+    def apply_changes():
+        invoke_json("pool", "add-data", path, *FILES[15:60], "--held-out-percent=30")
+        invoke_json("pool", "withdraw-data", path, 1)
+        invoke_json("pool", "add-data", path, *FILES[60:100])
+        return invoke_json("pool", "list-data", path)
+
+    expected_segments = apply_changes()
+    restore_pool(nodes, tmp_path / "backup", f"--last-opened-round={number}")
+    assert apply_changes() == expected_segments
+    invoke_json("pool", "add-data", path, *FILES[15:60])
+    invoke_json("pool", "withdraw-data", path, 2)
+    segments = invoke_json("pool", "list-data", path)
+    assert [segment["is_withdrawn"] for segment in segments] == [False, True, True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost additions")
+def test_lost_additions_that_are_combined_reuse_no_disclosed_text(nodes, tmp_path):
+    pool, records = nodes.pool, [{"text": text[:62] + "."} for text in generate_texts(30_000)]
+    paths = [write_json_lines(tmp_path / f"{index}.jsonl", records[index::2]) for index in (0, 1)]
+
+    def add_batches(*paths):
+        (segment,) = invoke_json("pool", "add-data", pool.path, *paths)["segments"]
+        path = pool.held_out_directory / segment["held_out_digest"]
+        shape = (pool.genesis.model.batch_sequence_count, 64)
+        batches = read_held_out_tokens(path, segment["held_out_batch_count"], shape)
+        return [{row.tobytes() for row in batch} for batch in batches]
+
+    number = invoke_json("pool", "backup", pool.path, tmp_path / "backup")["final_round_number"]
+    number += invoke_json("pool", "forecast", pool.path)["remaining_round_count"] + 2
+    disclosed_rows = add_batches(paths[0])[0]  # by round `number`
+    shutil.rmtree(pool.path / "corpus")
+    (pool.path / "usage-limits.json").unlink()
+    options = ("--keep-held-out", f"--last-opened-round={number}")
+    skip_count = restore_pool(nodes, tmp_path / "backup", *options)["future_skip_count"]
+    assert not disclosed_rows & set().union(*add_batches(*paths)[skip_count:])

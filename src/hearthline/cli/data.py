@@ -55,9 +55,9 @@ def add_pool_data(
 
 def list_pool_data(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
     """List the data segments: one from init, and one from each addition."""
-    segments = run_as_operator(
-        pool_path, lambda connection, _: connection.coordinator.get_segments()
-    )
+    from hearthline.operations.add_data import list_data
+
+    segments = run_as_operator(pool_path, list_data)
     if as_json:
         print_json(segments)
         return

@@ -332,6 +332,11 @@ def restore_pool(
     if result.future_skip_count:
         text += f"\nThe next {result.future_skip_count:,} held-out batches that you add are skipped"
         text += "." if result.has_change_records else "; --no-later-data avoids that."
+    if reuse_held_out and not result.has_change_records:
+        text += (
+            "\nData that was added after the backup is not recognized. Repeat those add-data "
+            "commands first, unchanged and in their order, or never add their text again."
+        )
     if result.unconfirmed_keys:
         text += (
             "\nThe stakes of these keys are revoked. Run `hearthline pool confirm-stakes` for "

@@ -19,9 +19,13 @@ from hearthline.pool.files import check_stored_file, lock_file
 from hearthline.pool.row_tree import write_row_tree
 from hearthline.pool.segments import (
     SegmentRecord,
+    WithdrawalStart,
+    find_segment_record,
     has_segment_files,
+    list_numbered_segments,
     mark_segment_withdrawn,
     read_segment_records,
+    write_segment_record,
 )
 from hearthline.protocol.arithmetic.tensors import decode_tokens
 from hearthline.protocol.entries import AddData, WithdrawData
@@ -73,6 +77,12 @@ async def add_data(
                 report,
                 report_progress,
             )
+        report.notes += (
+            f"The documents of withdrawn segment {record.segment_index} count as duplicates since "
+            "a restore; repeat its `withdraw-data` to add them again"
+            for record in records
+            if record.is_withdrawal_lost and report.duplicate_count
+        )
         segments = [await _publish_segment(connection, pool, segment) for segment in segments]
     forecast = await fetch_forecast(connection)
     return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
@@ -105,46 +115,71 @@ async def _withdraw_lost_segments(
             )
 
 
+async def list_data(connection: PoolClients, pool: PoolDirectory) -> list[DataSegment]:
+    """Return the segments at the indexes that `withdraw_data` takes, which no restore changes."""
+    return list_numbered_segments(pool.path, await connection.coordinator.get_segments())
+
+
 async def withdraw_data(
     connection: PoolClients, pool: PoolDirectory, segment_index: int
 ) -> Forecast:
     """Stop drawing shards and batches from a segment. Its training file stays public."""
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
-        if not 0 <= segment_index < len(logged):
+        segments = list_numbered_segments(pool.path, logged)
+        if not 0 <= segment_index < len(segments):
             raise HearthlineError(
-                f"the pool has data segments 0 to {len(logged) - 1}, but no segment {segment_index}"
+                f"the pool has data segments 0 to {len(segments) - 1}, "
+                f"but no segment {segment_index}"
             )
-        if not logged[segment_index].is_withdrawn:
-            mark_segment_withdrawn(pool.path, logged[segment_index])
-            batch_counts = await _log_withdrawal(connection, logged, segment_index)
-            mark_segment_withdrawn(pool.path, logged[segment_index], *batch_counts)
+        if not (segment := segments[segment_index]).is_withdrawn:
+            logged_index = logged.index(segment)
+            start = await _fetch_withdrawal_start(connection, logged[logged_index + 1 :])
+            mark_segment_withdrawn(pool.path, segment, start=start)
+            await connection.append_entry(WithdrawData(logged_index))
+        record = find_segment_record(pool.path, segment)
+        if record and record.is_withdrawal_lost:
+            write_segment_record(pool.path, replace(record, is_withdrawal_lost=False))
+        if record and record.withdrawal_start:
+            counts = await _count_withdrawn_batches(connection, segment, record.withdrawal_start)
+            mark_segment_withdrawn(pool.path, segment, *counts)
     return await fetch_forecast(connection)
 
 
-async def _log_withdrawal(
-    connection: PoolClients, logged: Sequence[DataSegment], segment_index: int
-) -> tuple[int, int]:
-    """Return lower bounds for the segment's `private_batch_count` and `final_batch_count`."""
+async def _fetch_withdrawal_start(
+    connection: PoolClients, later_segments: Sequence[DataSegment]
+) -> WithdrawalStart:
+    """Return the bounds for the segment before `later_segments`, which is not withdrawn yet."""
     coordinator = connection.coordinator
-    parameters, before = await coordinator.get_parameters(), await coordinator.get_status()
-    await connection.append_entry(WithdrawData(segment_index))
+    parameters, status = await coordinator.get_parameters(), await coordinator.get_status()
     configs = parameters.scoring, (await coordinator.get_parameters()).scoring
     fewest, most = sorted(config.gradient_batch_count + 1 for config in configs)
-    unused_count = before.remaining_round_count * fewest
-    max_nonfinal_count = (before.remaining_round_count + 1) * most
-    # An open round takes its batches later, from the segments of its opening.
-    first_number = before.round_number + (before.phase is Phase.FINAL)
-    for number in range(first_number, (await coordinator.get_status()).round_number + 1):
-        opening = await coordinator.get_worker_opening(number)
-        unused_count -= opening.parameters.scoring.gradient_batch_count + 1
-        max_nonfinal_count += opening.parameters.scoring.gradient_batch_count + 1
     # Rounds use the batches in order, so later segments have the last unused ones.
-    segment, *later = logged[segment_index:]
-    later_count = sum(item.held_out_batch_count for item in later if not item.is_withdrawn)
+    later_count = sum(item.held_out_batch_count for item in later_segments if not item.is_withdrawn)
+    return WithdrawalStart(
+        status.round_number + (status.phase is Phase.FINAL),
+        status.remaining_round_count * fewest - later_count,
+        (status.remaining_round_count + 1) * most - later_count,
+    )
+
+
+async def _count_withdrawn_batches(
+    connection: PoolClients, segment: DataSegment, start: WithdrawalStart
+) -> tuple[int, int]:
+    """Return lower bounds for the segment's `private_batch_count` and `final_batch_count`."""
+    status, used_count = await connection.coordinator.get_status(), 0
+    # An open round takes its batches later, from the segments of its opening.
+    for number in range(start.round_number, status.round_number + 1):
+        if any(first <= number <= last for first, last in status.lost_rounds):
+            continue  # before `start`, which a later restore would have deleted
+        opening = await connection.coordinator.get_worker_opening(number)
+        withdrawn_roots = {item.held_out_root for item in opening.data if item.is_withdrawn}
+        if segment.held_out_root in withdrawn_roots:
+            break
+        used_count += opening.parameters.scoring.gradient_batch_count + 1
     private_count, nonfinal_count = (
-        min(max(0, count - later_count), segment.held_out_batch_count)
-        for count in (unused_count, max_nonfinal_count)
+        min(max(0, count), segment.held_out_batch_count)
+        for count in (start.min_unused_count - used_count, start.max_nonfinal_count + used_count)
     )
     return private_count, segment.held_out_batch_count - nonfinal_count
 

@@ -59,6 +59,8 @@ class StorageReport(msgspec.Struct, frozen=True):
     round_number: int
     pending_repair_count: int
     is_connected: bool = True
+    highest_round_number: int = 0  # on the node's disk
+    instance_id: str = ""  # changes with each restart
 
 
 async def fetch_forecast(connection: PoolClients) -> Forecast:

@@ -12,9 +12,11 @@ import filelock
 import msgspec
 
 from hearthline.client.sessions import create_session
+from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.restore import copy_database
+from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
 from hearthline.pool import files
@@ -55,6 +57,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     files: dict[str, Digest]
     has_latest_model: bool = True  # and its velocity
     unauditable_rounds: list[int] = []  # with pending pay, but without their starting model
+    storage_instance_ids: list[str] = []  # of the storage processes that were running
 
 
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
@@ -62,6 +65,9 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
     coordinator = connection.coordinator
     with _fill_backup_directory(path, pool.pool_id):
         path.chmod(0o700)
+        storage = connection.storage
+        reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
+        instance_ids = [report.instance_id for report in reports.values() if report.instance_id]
         async with files.lock_file(pool.path / layout.DATA_LOCK_FILE):
             unix_time_ms = time.time_ns() // 10**6
             state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
@@ -83,6 +89,7 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             commit_window_ms=state.parameters.commit_window_ms,
             has_latest_model=state.next_round_number not in missing_rounds,
             unauditable_rounds=sorted(missing_rounds - {state.next_round_number}),
+            storage_instance_ids=sorted(instance_ids),
             files={
                 child.relative_to(path).as_posix(): files.compute_blob_ref(child).digest
                 for child in sorted(filter(Path.is_file, path.rglob("[!.]*")))

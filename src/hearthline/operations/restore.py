@@ -2,11 +2,11 @@
 
 import asyncio
 import itertools
+import shutil
 import time
 from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import aiohttp
 import msgspec
@@ -17,7 +17,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.restore import LaterChanges, build_restore_point, rebase_database
-from hearthline.operations.administration import fetch_storage_reports
+from hearthline.operations.administration import StorageReport, fetch_storage_reports
 from hearthline.operations.backup import (
     GENESIS_COPY,
     STORE_PATTERNS,
@@ -35,9 +35,14 @@ from hearthline.pool.directory import (
     SECRET_FILE,
     PoolDirectory,
 )
-from hearthline.pool.files import check_stored_file, compute_file_digest
+from hearthline.pool.files import (
+    acquire_lock,
+    check_stored_file,
+    compute_file_digest,
+    remove_temporary_files,
+)
 from hearthline.pool.keys import load_key
-from hearthline.pool.segments import read_segment_records
+from hearthline.pool.segments import mark_lost_withdrawals, read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.pool.usage_limits import (
     RestorePoint,
@@ -53,6 +58,7 @@ from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
+_STAGING_DIRECTORY = ".restore"
 
 
 class RestoreResult(msgspec.Struct, frozen=True):
@@ -100,10 +106,15 @@ async def restore_backup(
     limits.append(build_usage_limit(final_round, config.parameters))
     if not config_path.exists():
         copy_file(backup_path / CONFIG_FILE, config_path)
-    observed_rounds = await _probe_nodes(read_config(config_path))
-    # Round 1 proves nothing: a coordinator that has started without its data opens it too.
+    reports = await _probe_nodes(read_config(config_path))
+    # A coordinator that has started without its data opens round 1 too, and a storage node that
+    # has restarted since the backup may have seen only the rounds of that coordinator.
     min_round = max(2, manifest.opened_round_number)
-    names = {name for name, number in observed_rounds.items() if number >= min_round}
+    names = {
+        name
+        for name, report in reports.items()
+        if report.round_number >= min_round and report.instance_id in manifest.storage_instance_ids
+    }
     is_estimated = last_opened_round is None and not _covers_write_quorums(config, names)
     if reuse_held_out is None and not (has_records or keep_addresses):
         raise HearthlineError(
@@ -121,9 +132,10 @@ async def restore_backup(
         compute_round_bound(manifest, limits, now_ms) if is_estimated else last_opened_round or 0,
         manifest.opened_round_number,
         *(limit.round_number for limit in limits),
-        *(number + 1 for number in observed_rounds.values()),
+        *(max(item.round_number, item.highest_round_number) + 1 for item in reports.values()),
     )
     _copy_missing_files(manifest, backup_path, pool_path)
+    mark_lost_withdrawals(pool_path, backup_path)
     batch_count = max(limit.gradient_batch_count for limit in limits)
     changes = LaterChanges(
         gradient_batch_count=MAX_GRADIENT_BATCH_COUNT if are_batches_lost else batch_count,
@@ -148,7 +160,7 @@ async def restore_backup(
                 write_token_version(config_path, table.name, versions[table.name])
         for node in config.coordinators:
             copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
-    copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
+        copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
     skip_count = state.used_batch_count - sum(item.held_out_batch_count for item in state.data)
     unconfirmed_keys = sorted(key for key, stake in state.stakes.items() if stake.unconfirmed)
     return RestoreResult(
@@ -198,15 +210,38 @@ def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> No
         raise HearthlineError(f"{pool_path} holds another pool than {manifest.pool_id}")
     for node in config.coordinators:
         directory = pool_path / NODES_DIRECTORY / node.name
-        if directory.exists() and any(directory.iterdir()):
+        if _has_coordinator_data(pool_path, directory):
             raise HearthlineError(
                 f"{directory} holds coordinator data that may be newer than the backup; "
                 "move it elsewhere to restore anyway"
             )
 
 
-async def _probe_nodes(config: PoolConfig) -> dict[str, int]:
-    """Raise if a coordinator is running. Return the last round of each running storage node."""
+def _has_coordinator_data(pool_path: Path, directory: Path) -> bool:
+    """Return whether `directory` has anything but the output of an interrupted restore."""
+    if not directory.exists():
+        return False
+    paths = {path for path in directory.iterdir() if not path.match(".*.partial")}
+    staged_path = pool_path / _STAGING_DIRECTORY / DATABASE_FILE_NAME
+    if paths == {directory / DATABASE_FILE_NAME} and staged_path.exists():
+        return compute_file_digest(paths.pop()) != compute_file_digest(staged_path)
+    return bool(paths)
+
+
+def _remove_unfinished_restore(pool_path: Path) -> None:
+    """Delete the staging directory, and the copies of its database that no coordinator has used."""
+    if (pool_path / _STAGING_DIRECTORY).exists():
+        for node in read_config(pool_path / CONFIG_FILE).coordinators:
+            directory = pool_path / NODES_DIRECTORY / node.name
+            if not _has_coordinator_data(pool_path, directory):
+                remove_temporary_files(directory)
+                (directory / DATABASE_FILE_NAME).unlink(missing_ok=True)
+        shutil.rmtree(pool_path / _STAGING_DIRECTORY)
+    remove_temporary_files(pool_path)
+
+
+async def _probe_nodes(config: PoolConfig) -> dict[str, StorageReport]:
+    """Raise if a coordinator is running. Return the report of each running storage node."""
     if config.ca_file and not Path(config.ca_file).exists():
         raise HearthlineError(f"backups hold no TLS files; provide {config.ca_file} and retry")
     async with create_session(config.ca_file) as session:
@@ -226,18 +261,24 @@ async def _probe_nodes(config: PoolConfig) -> dict[str, int]:
         # Without a coordinator, every node is unhealthy. Earlier releases have only `/healthz`.
         reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
         reports |= await fetch_storage_reports(storage, storage.urls.keys() - reports.keys())
-    return {name: report.round_number for name, report in reports.items() if report.round_number}
+    return {name: report for name, report in reports.items() if report.round_number}
 
 
 @contextmanager
 def _copy_restore_inputs(backup_path: Path, pool_path: Path) -> Iterator[PoolDirectory]:
     """Yield a temporary pool directory with the backup's database and all settlement files."""
-    with TemporaryDirectory(dir=pool_path) as name:
-        directory = Path(name)
-        copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
-        copy_file(pool_path / CONFIG_FILE, directory / CONFIG_FILE)
-        for file_name in (SECRET_FILE, DATABASE_FILE_NAME):
-            copy_file(backup_path / file_name, directory / file_name)
-        for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
-            copy_file(source, directory / SETTLEMENTS_DIRECTORY / source.name)
-        yield PoolDirectory(directory)
+    directory = pool_path / _STAGING_DIRECTORY
+    with acquire_lock(pool_path / "restore.lock"):
+        _remove_unfinished_restore(pool_path)
+        directory.mkdir(0o700)
+        try:
+            copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
+            copy_file(pool_path / CONFIG_FILE, directory / CONFIG_FILE)
+            copy_file(backup_path / DATABASE_FILE_NAME, directory / DATABASE_FILE_NAME)
+            for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
+                copy_file(source, directory / SETTLEMENTS_DIRECTORY / source.name)
+            yield PoolDirectory(directory, secret_path=backup_path / SECRET_FILE)
+        except BaseException:
+            _remove_unfinished_restore(pool_path)
+            raise
+        shutil.rmtree(directory)

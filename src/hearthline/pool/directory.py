@@ -31,11 +31,12 @@ TOKENS_DIRECTORY = "tokens"
 class PoolDirectory:
     """A pool's genesis record, configuration, secret and data files."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, secret_path: Path | None = None) -> None:
         self.path = path.absolute()
         self.config_path = self.path / CONFIG_FILE
         self.public_directory = self.path / PUBLIC_DIRECTORY
         self.held_out_directory = self.path / HELD_OUT_DIRECTORY
+        self._secret_path = secret_path or self.path / SECRET_FILE
         genesis_path = self.path / GENESIS_FILE
         if not genesis_path.is_file():
             raise HearthlineError(
@@ -59,7 +60,7 @@ class PoolDirectory:
     @cached_property
     def secret(self) -> bytes:
         """The secret from which seeds, the signing key and the operator token derive."""
-        path = self.path / SECRET_FILE
+        path = self._secret_path
         try:
             secret = bytes.fromhex(path.read_text(encoding="utf-8-sig"))
         except (OSError, ValueError) as error:

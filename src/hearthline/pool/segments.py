@@ -13,6 +13,14 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
 
 
+class WithdrawalStart(msgspec.Struct, frozen=True):
+    """Bounds on a segment's last batches before `round_number`, the first that was not final."""
+
+    round_number: int
+    min_unused_count: int
+    max_nonfinal_count: int
+
+
 class SegmentRecord(msgspec.Struct, frozen=True):
     """A segment and the fingerprints of its documents."""
 
@@ -26,6 +34,13 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     format_version: Literal[1, 2, 3] = 3
     private_batch_count: int = 0  # of a withdrawn segment: its last batches, which no round used
     final_batch_count: int = 0  # and its first batches, which no open round can use
+    withdrawal_start: WithdrawalStart | None = None  # until both counts are computed from it
+    is_withdrawal_lost: bool = False  # from a restore until the operator repeats `withdraw-data`
+
+    @property
+    def excludes_documents(self) -> bool:
+        """Whether `add-data` skips the segment's documents as duplicates."""
+        return self.is_withdrawal_lost or not self.segment.is_withdrawn
 
 
 def _get_record_path(pool_path: Path, segment: DataSegment) -> Path:
@@ -51,18 +66,49 @@ def has_segment_files(pool_path: Path, segment: DataSegment) -> bool:
     return has_training and (pool_path / HELD_OUT_DIRECTORY / segment.held_out_digest).exists()
 
 
+def find_segment_record(pool_path: Path, segment: DataSegment) -> SegmentRecord | None:
+    """Return the record of `segment`, if the pool directory has it."""
+    return _read_record(path) if (path := _get_record_path(pool_path, segment)).exists() else None
+
+
 def mark_segment_withdrawn(
-    pool_path: Path, segment: DataSegment, private_batch_count: int = 0, final_batch_count: int = 0
+    pool_path: Path,
+    segment: DataSegment,
+    private_batch_count: int = 0,
+    final_batch_count: int = 0,
+    start: WithdrawalStart | None = None,
 ) -> None:
     """Record the withdrawal of `segment`, so that a restore repeats it."""
-    if (path := _get_record_path(pool_path, segment)).exists():
-        withdrawn = replace(segment, is_withdrawn=True)
+    if record := find_segment_record(pool_path, segment):
         record = replace(
-            _read_record(path),
+            record,
+            segment=replace(segment, is_withdrawn=True),
             private_batch_count=private_batch_count,
             final_batch_count=final_batch_count,
+            withdrawal_start=start,
         )
-        write_segment_record(pool_path, replace(record, segment=withdrawn))
+        write_segment_record(pool_path, record)
+
+
+def mark_lost_withdrawals(pool_path: Path, backup_path: Path) -> None:
+    """Keep a repeated `add-data` from adding documents that were withdrawn after the backup."""
+    for record in read_segment_records(pool_path, ()):
+        if record.segment.is_withdrawn:
+            saved = find_segment_record(backup_path, record.segment)
+            is_lost = record.is_withdrawal_lost or not (saved and saved.segment.is_withdrawn)
+            # `withdrawal_start` bounds nothing without the openings of the lost rounds.
+            marked = replace(record, is_withdrawal_lost=is_lost, withdrawal_start=None)
+            write_segment_record(pool_path, marked)
+
+
+def list_numbered_segments(pool_path: Path, logged: Sequence[DataSegment]) -> list[DataSegment]:
+    """Return `logged` and the withdrawn segments that a restore has lost, by original number."""
+    segments, digests = list(logged), {segment.held_out_digest for segment in logged}
+    for record in read_segment_records(pool_path, ()):
+        is_lost = record.segment.is_withdrawn and record.segment.held_out_digest not in digests
+        if is_lost and record.segment_index <= len(segments):
+            segments.insert(record.segment_index, record.segment)
+    return segments
 
 
 def read_segment_records(pool_path: Path, logged: Sequence[DataSegment]) -> list[SegmentRecord]:

@@ -43,7 +43,7 @@ class _FaultClock:
 class HeartbeatLogger:
     """Logs a heartbeat periodically, at a deadline, and once the last timely reveal is sent."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, seen_round_number: int = 0) -> None:
         self.unlogged_arrivals_ms: dict[Hashable, int] = {}  # by reveal or tracked operation
         self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
         self._context = context
@@ -54,7 +54,7 @@ class HeartbeatLogger:
         self._sent_ms = 0  # likewise
         self._loss_count, self._logged_loss_count = 1, 0  # a restart may lose uploads
         self._stored_round_number = max(
-            item.round_number for item in context.store.list_locations()
+            seen_round_number, *(item.round_number for item in context.store.list_locations())
         )
 
     @property

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
@@ -54,6 +55,7 @@ from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, Lo
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
 from hearthline.storage.reveals import RevealReceiver
+from hearthline.storage.round_file import RoundFile
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Copyset, Location
 from hearthline.storage.sums import SumReceiver
@@ -108,7 +110,9 @@ class StorageServer:
 
     def __init__(self, context: NodeContext, bucket: Bucket | None) -> None:
         self._context = context
-        self._heartbeats = HeartbeatLogger(context)
+        self._instance_id = secrets.token_hex(16)
+        self._round_file = RoundFile(context)
+        self._heartbeats = HeartbeatLogger(context, self._round_file.round_number)
         self._ingress = ingress = Ingress(context, self._heartbeats)
         transfers = TransferQueue(context, ingress)
         self._replicator = replicator = Replicator(context, transfers)
@@ -182,6 +186,7 @@ class StorageServer:
             await self._context.wait_for_status()
             for run_loop in (
                 self._heartbeats.send_heartbeats,
+                self._round_file.record_rounds,
                 self._ingress.advance_read_time,
                 ReachabilityMonitor(self._context, self._heartbeats).probe_own_url,
                 self._reveals.drop_sealed_uploads,
@@ -234,6 +239,8 @@ class StorageServer:
         return {
             "name": self._context.name,
             "round_number": self._context.status.round_number,
+            "highest_round_number": self._round_file.round_number,
+            "instance_id": self._instance_id,
             "phase": self._context.status.phase,
             "is_connected": self._heartbeats.is_connected,
             "blob_count": store.blob_count,

@@ -140,9 +140,9 @@ class SegmentBuilder:
         self._report_progress = report_progress
         self._report_line = report_line
         self._has_answers = False
-        self._known = _FingerprintSet(item for item in records if not item.segment.is_withdrawn)
+        self._known = _FingerprintSet(item for item in records if item.excludes_documents)
         self._known_in_version_2 = _FingerprintSet(
-            item for item in records if item.format_version == 2 and not item.segment.is_withdrawn
+            item for item in records if item.format_version == 2 and item.excludes_documents
         )
         self._long_texts: list[tuple[int, slice]] = []  # a fingerprint, and sections in the spool
         self._has_version_1_data = any(record.format_version == 1 for record in records)

@@ -1,0 +1,29 @@
+"""The highest round that a node has seen, which exposes coordinators that have lost their log."""
+
+import functools
+from contextlib import suppress
+
+from hearthline.pool.files import remove_temporary_files, write_atomically
+from hearthline.storage.context import NodeContext
+
+
+class RoundFile:
+    """Keeps `round_number` across restarts. Blobs do not show it: an empty round stores none."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.round_number = 0
+        self._context = context
+        self._path = context.store.directory / "round-number"
+        with suppress(OSError, ValueError):  # like a node with an empty disk
+            self.round_number = int(self._path.read_bytes())
+            remove_temporary_files(self._path.parent)
+
+    async def record_rounds(self) -> None:
+        """Write each higher round number, until cancelled."""
+        context = self._context
+        while True:
+            await context.wait_for_status(lambda status: status.round_number > self.round_number)
+            number = context.status.round_number
+            write_file = functools.partial(write_atomically, self._path, b"%d\n" % number)
+            await context.store.disk.run_operation(write_file, is_slow=True)
+            self.round_number = number
