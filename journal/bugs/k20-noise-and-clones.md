@@ -12,6 +12,8 @@
 - **Cost:** capacity; see `k28-evaluations-grow.md`.
 - **Test:** `tests/bench/test_study.py::test_noise_with_false_gains_earns_nothing_in_a_full_pool`
 
+Noise with true gains is [another bug](noise-gains-on-new-script.md).
+
 ## Clones (open)
 
 A clone declares true gains, so row checks pass it. While the model learns a script, the honest excess is about one standard error.

@@ -39,6 +39,8 @@ The three languages were rebuilt, and are milder than in the earlier studies: un
 
 ## Cost
 
+[A later fix](paid-limits-admit-copies.md) removed the weight and the sampled vesting of these updates. Until then:
+
 More false updates get a pending reward with weight 1, which their audit forfeits. In calibration runs, before and after:
 
 | Rounds | Behavior | Accepted |

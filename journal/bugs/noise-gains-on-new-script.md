@@ -1,0 +1,17 @@
+# Noise was accepted and merged while the model learned a script
+
+- **Found by:** the study of K22's fix.
+- **How it showed:** Up to 2% of `noise` was accepted while the shard test was off. Directly after half of the rows became Thai,
+  14 of 100 were, and three of them had weights of 211 to 1,023.
+- **Cause:** Noise gains up to 0.7 nats on a new script. Its limits followed the gains of earlier rounds, or a sixteenth of the honest gain.
+- **Fix:** In version 4, the baseline has a noise limit: 45% of the lowest gain of the round's reference updates. An update under it both on
+  held-out text and on its own rows has no weight. It has credit only if it passes the shard test.
+- **Calibration:** With 20 draws of one or three references, accepted noise reached 40% of that gain. Honest full shards had at least
+  61% with three references; with one, 43%, and 99.8% had 49%.
+- **Measured on new seeds:** Of 1,800 attempts, none was merged, against 10 under version 3. 1,967 of 1,968 honest full shards were paid.
+- **Failed attempts:** A limit on the own rows' gain alone: honest shards with few new rows had 13-29% of the references'. Half of the
+  limit for pay while the shard test is off still accepted 7 of 1,000.
+- **What remains:** 6 of those 1,800 passed the shard test by chance, and got a pending reward that needs its own replay. A zero
+  would also hit honest shards without a new row. The limit shrinks with a partial shard, whose honest gain was as low as 10%, so noise
+  that declares an eighth of a shard meets only the earlier limits.
+- **Test:** `tests/protocol/test_paid_limits.py::test_noise_with_a_large_gain_on_a_new_script_is_not_merged`
