@@ -82,8 +82,9 @@ async def restore_backup(
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
     Intact files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
-    are still running tell it, or else the backup's age bounds it; a bound that would skip over half
-    of the held-out data is refused. Unless `keep_addresses`, payout addresses, storage tokens and
+    have run since the backup tell it, or else the backup's age bounds it; a bound that would skip
+    over half of the held-out data is refused.
+    Unless `keep_addresses`, payout addresses, storage tokens and
     stakes are revoked and the pool is paused. With `assume_no_changes`, `pool_path` counts as a
     complete record of changes. Without such a record, `reuse_held_out` must state whether the
     backup's parameters and data bound what the lost rounds used.
