@@ -57,6 +57,21 @@ def get_amounts(settlement):
     return Counter({item.key: item.amount for item in settlement.payments if item.address})
 
 
+async def test_settlement_is_repeated_until_a_command_has_reported_it(cluster):
+    def interrupt_report(result):
+        raise BrokenPipeError
+
+    await cluster.run_round()
+    await set_addresses(cluster, cluster.validator_keys[:2])
+    with pytest.raises(BrokenPipeError):
+        await settle_rewards(cluster, paid_through_round=0, report_result=interrupt_report)
+    assert get_settlement_path(cluster.pool, 1).exists()  # a restore needs it
+    await set_addresses(cluster, cluster.validator_keys[2:])
+    results = [await settle_rewards(cluster) for _ in range(2)]
+    assert [(item.settlement.number, item.is_new) for item in results] == [(1, False), (2, True)]
+    assert (await settle_rewards(cluster)).settlement is None
+
+
 async def test_each_vested_amount_is_paid_once_and_waits_for_its_address(cluster):
     keys = cluster.validator_keys
     await cluster.run_round()

@@ -1,5 +1,6 @@
 """Commands for paying out: balances, settle and settlement."""
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -78,9 +79,19 @@ def settle_rewards(
         if is_checked and not (await connection.coordinator.get_settlement_history()).settlements:
             directory = get_default_directory(_EXPORTS_DIRECTORY) / pool.pool_id
             check_paid_through_round(directory, paid_through_round or 0)
-        return await settle_vested_rewards(connection, pool, paid_through_round, last_settlement)
+        return await settle_vested_rewards(
+            connection,
+            pool,
+            paid_through_round,
+            last_settlement,
+            partial(_print_settle_result, as_json),
+        )
 
-    settlement, path, is_new, history, unaddressed_amount = run_as_operator(pool_path, settle_pool)
+    run_as_operator(pool_path, settle_pool)
+
+
+def _print_settle_result(as_json: bool, result: "SettleResult") -> None:
+    settlement, path, is_new, history, unaddressed_amount = result
     if unaddressed_amount:
         typer.echo(
             f"After a restore, the ledger cannot tell whether you paid {unaddressed_amount:,} to "

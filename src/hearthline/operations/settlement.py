@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ import msgspec
 
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.files import lock_file, write_atomically
+from hearthline.pool.files import lock_file, sync_path, write_atomically
 from hearthline.pool.settlement_files import find_last_settlement_file, get_settlement_path
 from hearthline.protocol.entries import RecordSettlement
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -38,7 +39,7 @@ class SettleResult(NamedTuple):
 
     settlement: RecordedSettlement | None
     csv_path: Path | None
-    is_new: bool  # False: an earlier command recorded it, but this directory had no file of it
+    is_new: bool  # False: an earlier command recorded it, and none here has reported it
     history: SettlementHistory
     unaddressed_amount: int  # newly recorded as paid from ranges, although its keys had no address
 
@@ -48,11 +49,13 @@ async def settle_vested_rewards(
     pool: PoolDirectory,
     paid_through_round: int | None = None,
     last_settlement: int | None = None,
+    report_result: Callable[[SettleResult], None] = lambda result: None,
 ) -> SettleResult:
     """Record a settlement of everything that has vested and is unpaid, and write its files.
 
     The ledger cannot know what was paid before its first settlement (`paid_through_round`), or
     whether a restore lost any (`last_settlement`), so the operator must state those once.
+    Until `report_result` has returned for a settlement, each call yields that settlement again.
     """
     coordinator = connection.coordinator
     async with lock_file(pool.path / "settlements.lock"):
@@ -66,20 +69,31 @@ async def settle_vested_rewards(
         if number and history.settlements[-1].is_paid:
             exported, _ = await _write_settlement(connection, pool, number)
             unaddressed_amount = sum(item.amount for item in exported.payments if not item.address)
-        if not number or get_settlement_path(pool, number).exists():
+        if not number or history.settlements[-1].is_paid or _is_reported(pool, number):
             if not history.payable_amount:
-                return SettleResult(None, None, is_new, history, unaddressed_amount)
+                result = SettleResult(None, None, is_new, history, unaddressed_amount)
+                report_result(result)
+                return result
             await _check_budget(connection, history)
             number += 1
             is_new = await _log_settlement(connection, RecordSettlement(number, history.last_round))
+        write_atomically(_get_unreported_path(pool, number), b"")
         settlement, csv_path = await _write_settlement(connection, pool, number)
-        return SettleResult(
-            settlement,
-            csv_path,
-            is_new,
-            await coordinator.get_settlement_history(),
-            unaddressed_amount,
-        )
+        history = await coordinator.get_settlement_history()
+        result = SettleResult(settlement, csv_path, is_new, history, unaddressed_amount)
+        report_result(result)
+        _get_unreported_path(pool, number).unlink()
+        sync_path(csv_path.parent)
+        return result
+
+
+def _get_unreported_path(pool: PoolDirectory, number: int) -> Path:
+    return get_settlement_path(pool, number).with_suffix(".unreported")
+
+
+def _is_reported(pool: PoolDirectory, number: int) -> bool:
+    has_file = get_settlement_path(pool, number).exists()
+    return has_file and not _get_unreported_path(pool, number).exists()
 
 
 def _check_history(
