@@ -61,6 +61,14 @@ def test_init_refuses_an_unusable_address_pattern(tmp_path):
     assert not (tmp_path / "pool").exists()
 
 
+def test_repeated_upgrade_writes_the_logged_revision_to_the_file(nodes):
+    pool, text = nodes.pool, nodes.pool.config_path.read_text()
+    assert "\nrevision = 2" in text
+    pool.config_path.write_text(text.replace("\nrevision = 2", ""))
+    invoke_json("pool", "upgrade", pool.path)
+    assert read_config(pool.config_path).parameters.scoring.revision == 2
+
+
 def test_storage_files_do_not_drop_the_object_store(tmp_path):
     pool, path = create_synthetic_pool(tmp_path / "pool"), tmp_path / "machine" / "pool.toml"
     command = ("pool", "storage-files", pool.path, "storage-0", path.parent)

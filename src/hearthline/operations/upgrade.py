@@ -68,8 +68,9 @@ async def upgrade_pool(
     """
     coordinator = connection.coordinator
     status = await coordinator.get_status()
-    if not (await coordinator.get_parameters()).scoring.revision:
-        assignments = [f"scoring.revision={SCORING_REVISION}", *assignments]
+    revision = (await coordinator.get_parameters()).scoring.revision
+    if not (revision and pool.config.parameters.scoring.revision):  # pool.toml is written last
+        assignments = [f"scoring.revision={revision or SCORING_REVISION}", *assignments]
     if status.protocol_version == PROTOCOL_VERSION:
         changes = await apply_assignments(connection, pool, assignments)
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])

@@ -1,0 +1,8 @@
+# An interrupted and repeated upgrade ended with scoring revision 1
+
+- **Found by:** a tester who did not write the code.
+- **How it showed:** The next `pool apply` printed `revision: 2 -> None`.
+- **Cause:** The upgrade wrote the revision to `pool.toml` only if the log lacked it, and it writes the log first.
+- **Fix:** It does so if either lacks it.
+- **Cost:** None.
+- **Test:** `tests/operations/test_command_checks.py::test_repeated_upgrade_writes_the_logged_revision_to_the_file`
