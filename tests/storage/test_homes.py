@@ -177,6 +177,13 @@ async def test_statements_of_earlier_and_skipped_rounds(single_node_cluster):
     assert await get_refusal_code(poll) == "not_found"
 
 
+async def test_items_of_a_wrong_size_are_requested_again(single_node_cluster, monkeypatch):
+    home = await single_node_cluster.create_home()
+    fetch_body = AsyncMock(side_effect=[b"<html>maintenance</html>", b"", bytes(16)])
+    monkeypatch.setattr(home, "_fetch_body", fetch_body)
+    assert await home.fetch_items(BlobRef("0" * 64, 16), 0, 8, [0, 1]) == bytes(16)
+
+
 async def test_home_forwards_only_bounded_reads_of_training_files(single_node_cluster):
     cluster, home = single_node_cluster, await single_node_cluster.create_home()
     blob = cluster.pool.genesis.initial_model

@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import aiohttp
 from msgspec.json import Decoder
@@ -151,8 +152,9 @@ class HomeClient(HomeTransport):
         page_length = min(MAX_ITEM_COUNT, MAX_FORWARDED_ITEMS_SIZE // item_size)
         for start in range(0, len(indexes), page_length):
             page = list(map(int, indexes[start : start + page_length]))
+            check_size = partial(_check_items_size, item_size * len(page))
             pages.append(
-                await self._post_message(path, bytes, ItemsRequest(offset, item_size, page))
+                await self._post_message(path, check_size, ItemsRequest(offset, item_size, page))
             )
         return b"".join(pages)
 
@@ -221,3 +223,10 @@ class HomeClient(HomeTransport):
         ):
             raise RefusedError(ErrorCode.UNAVAILABLE, "the pool did not sign the publication")
         return response
+
+
+def _check_items_size(expected_size: int, data: bytes) -> bytes:
+    if len(data) != expected_size:
+        message = f"the response has {len(data)} bytes, expected {expected_size}"
+        raise RefusedError(ErrorCode.UNAVAILABLE, message)
+    return data
