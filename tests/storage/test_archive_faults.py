@@ -12,8 +12,10 @@ from msgspec.structs import replace
 
 from hearthline.pool.config import build_local_config
 from hearthline.pool.object_store import ObjectStoreConfig
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.bucket import Bucket
+from hearthline.timing import NODE_TIMEOUT_S
 from tests.support.disk_faults import inject_fault, run_faulty_storage
 from tests.support.object_store import CREDENTIALS
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
@@ -41,6 +43,10 @@ class FaultyS3Server(RawTestServer):
         if is_refused or self.fault == f"deny-{operation}":
             return web.Response(status=403)
         if operation == "list":
+            if self.fault == "slow-list":
+                await asyncio.sleep(2 * NODE_TIMEOUT_S)
+            while self.fault == "block-list":
+                await asyncio.sleep(0.02)
             keys = [item for item in self.objects if item.startswith(request.query["prefix"])]
             text = "".join(ENTRY.format(item, len(self.objects[item])) for item in keys)
             for prefix in {
@@ -193,3 +199,20 @@ async def test_panic_of_the_s3_library_is_a_refusal(server):
     bucket = Bucket(ObjectStoreConfig("bucket", f"http://127.0.0.1:{server.port}/<"), "pool")
     with pytest.raises(RefusedError, match="the object store failed"):
         await bucket.upload_blob(Path(__file__), "a", 0)
+
+
+async def test_silent_bucket_holds_no_reader_and_a_slow_one_is_still_read(tmp_path, server):
+    async with run_cluster(tmp_path, config=server.build_config(1)) as cluster:
+        digest, url = compute_digest(b"update"), cluster.client.urls["storage-0"]
+        server.objects[f"{cluster.pool.pool_id}/blobs/{digest}/1"] = b"update"
+        server.fault = "block-list"
+        async with cluster.session.get(f"{url}/v1/blobs/{'0' * 64}") as response:
+            assert response.status == 503 and "did not answer" in await response.text()
+        server.fault = "slow-list"
+
+        async def is_served():
+            async with cluster.session.get(f"{url}/v1/blobs/{digest}") as response:
+                assert response.status != 404
+                return await response.read() == b"update"
+
+        await wait_until(is_served)

@@ -1,5 +1,6 @@
 """Answers requests for blobs, for their byte ranges and for their items."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import AsyncGenerator
@@ -21,6 +22,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.transfers import PacedResponse, RangeReader, TransferKind, TransferQueue
+from hearthline.timing import NODE_TIMEOUT_S, SILENCE_TIMEOUT_S
 
 MAX_BUCKET_SEARCHES = 64
 
@@ -41,6 +43,8 @@ class BlobSender:
     ) -> None:
         self._bucket = bucket
         self._search_limit = ConcurrencyLimit(MAX_BUCKET_SEARCHES, "searches of the object store")
+        self._searches: dict[Digest, asyncio.Task[tuple[str, int] | None]] = {}
+        self._context = context
         self._store = context.store
         self._relay = relay
         self._transfers = transfers
@@ -175,8 +179,35 @@ class BlobSender:
         ):
             return blob.size, partial(self._relay.read_blob, blob)
         if self._bucket is not None and not store.get_path(digest):
-            with self._search_limit.acquire_slot():
-                if (found := await self._bucket.find_object(digest)) and found[1]:
-                    return found[1], partial(self._bucket.read_object, found[0])
+            found = await self._wait_for_search(self._bucket, digest)
+            if found and found[1]:
+                return found[1], partial(self._bucket.read_object, found[0])
         path = store.get_whole_file(digest)
         return store.get_size(digest), partial(read_file, path)
+
+    async def _wait_for_search(self, bucket: Bucket, digest: Digest) -> tuple[str, int] | None:
+        """Return `bucket.find_object(digest)`, or refuse after `NODE_TIMEOUT_S`.
+
+        The search then continues, and the reader's next request gets the object that it found.
+        """
+
+        async def find_object() -> tuple[str, int] | None:
+            found = None
+            try:
+                with self._search_limit.acquire_slot():
+                    found = await bucket.find_object(digest)
+                return found
+            finally:
+                if found and loop.time() >= deadline_s:
+                    loop.call_later(SILENCE_TIMEOUT_S, self._searches.pop, digest)
+                else:
+                    del self._searches[digest]
+
+        deadline_s = (loop := asyncio.get_running_loop()).time() + NODE_TIMEOUT_S
+        if digest not in self._searches:
+            self._searches[digest] = self._context.start_task(find_object())
+        await asyncio.wait([search := self._searches[digest]], timeout=NODE_TIMEOUT_S)
+        if not search.done():
+            message = f"the object store did not answer within {NODE_TIMEOUT_S:g} s"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        return search.result()
