@@ -69,6 +69,20 @@ def test_repeated_upgrade_writes_the_logged_revision_to_the_file(nodes):
     assert read_config(pool.config_path).parameters.scoring.revision == 2
 
 
+def test_backup_fetches_the_data_that_its_directory_lacks_or_fails(nodes, tmp_path):
+    pool, copy_path = nodes.pool, tmp_path / "administration"
+    expected = invoke_json("pool", "backup", pool.path, tmp_path / "complete")["files"]
+    expected = {name for name in expected if name.startswith(("public/", "held-out/"))}
+    ignore = shutil.ignore_patterns("nodes", "public", "held-out")
+    shutil.copytree(pool.path, copy_path, ignore=ignore)
+    files = invoke_json("pool", "backup", copy_path, tmp_path / "fetched")["files"]
+    assert expected and all(name.endswith(files[name]) for name in expected)
+    shutil.rmtree(pool.held_out_directory)
+    with pytest.raises(HearthlineError, match="nor a running node has held-out/"):
+        invoke_json("pool", "backup", copy_path, tmp_path / "partial")
+    assert (tmp_path / "partial" / "backup.json").exists()
+
+
 def test_storage_files_do_not_drop_the_object_store(tmp_path):
     pool, path = create_synthetic_pool(tmp_path / "pool"), tmp_path / "machine" / "pool.toml"
     command = ("pool", "storage-files", pool.path, "storage-0", path.parent)

@@ -83,10 +83,11 @@ class HeldOutStore:
             for segment in get_segments():
                 digest = segment.held_out_digest
                 if digest in self._unreadable_digests or not (self.directory / digest).exists():
-                    await self._fetch_file(digest)
+                    await self.fetch_file(digest)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
-    async def _fetch_file(self, digest: Digest) -> None:
+    async def fetch_file(self, digest: Digest) -> None:
+        """Store the file `digest` from the first peer that sends it intact, if one does."""
         path = f"/internal/v1/held-out/{digest}"
         for name in await self._peers.fetch_durable_indexes():
             try:

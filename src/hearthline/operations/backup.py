@@ -17,6 +17,7 @@ from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.restore import copy_database
 from hearthline.operations.administration import fetch_storage_reports
+from hearthline.operations.backup_data import fetch_missing_data
 from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
 from hearthline.pool import files
@@ -74,6 +75,7 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
         record_usage_limit(pool.path, build_usage_limit(state.final_round_number, state.parameters))
+        missing_names = await fetch_missing_data(connection, pool, state, path)
         missing_rounds: set[int] = set()
         for blob, round_numbers in await _list_required_models(connection, state):
             if not (blob_path := path / layout.PUBLIC_DIRECTORY / blob.digest).exists():
@@ -96,6 +98,12 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             },
         )
         write_manifest(path, manifest)
+    if missing_names:
+        raise HearthlineError(
+            f"the backup has the ledger, but neither {pool.path} nor a running node has "
+            f"{', '.join(missing_names)}. Keep your older backups, copy the files from one, and "
+            "back up again"
+        )
     return manifest
 
 
